@@ -1,0 +1,1 @@
+"""Keelhaul routes every step of multi-step AI jobs across unequal model servers."""

@@ -1,0 +1,3 @@
+from keelhaul.cli import main
+
+main()

@@ -1,0 +1,80 @@
+"""What the HTTP API needs from the node behind it.
+
+Every method raises `Problem` to refuse, and answers within 9 s plus its own wait. A `tenant` of
+None stands for an operator, who sees every job.
+"""
+
+from typing import Literal, Protocol
+
+import msgspec
+
+from keelhaul.config.schema import Config
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.view import JobSummary, Rendered, Status
+from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.tally import Tally
+
+
+class NodeState(msgspec.Struct):
+    name: str
+    state: Literal["up", "down", "recovering"]
+    # What a recovering node is waiting for, or why an up node takes no work. Often empty.
+    detail: str = ""
+
+
+class WorkerReport(msgspec.Struct):
+    node: str
+    worker: int
+    shards_owned: int
+    jobs_in_flight: int
+    servers: list[ServerLoad]
+    models: list[ModelLoad]
+    tally: Tally
+    cpu_s: float
+    disk_free_bytes: int
+    # None while the disk is not filling.
+    disk_full_in_s: float | None
+
+
+class Service(Protocol):
+    @property
+    def config(self) -> Config:
+        """The settings now in force. A reload replaces the object."""
+
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def tally(self) -> Tally:
+        """This worker's counters, for the API to add to."""
+
+    async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
+        """Return the job, and whether this call created it."""
+
+    async def read(
+        self, job_id: str, tenant: str | None, wait_s: float = 0, after_version: int | None = None
+    ) -> Rendered:
+        """Return the job once it has ended or passed `after_version`, or when `wait_s` is up."""
+
+    async def cancel(self, job_id: str, tenant: str | None) -> Rendered: ...
+
+    async def delete(self, job_id: str, tenant: str | None) -> None: ...
+
+    async def feedback(self, job_id: str, tenant: str | None, correct: bool) -> None: ...
+
+    async def list_jobs(
+        self,
+        tenant: str | None,
+        status: Status | None,
+        before: tuple[float, str] | None,
+        limit: int,
+    ) -> list[JobSummary]:
+        """Jobs in falling order of (created_at, id), from just below `before`."""
+
+    async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
+        """From this node's workers, or from all that answer in a second (503 in a minority)."""
+
+    async def nodes(self) -> list[NodeState]: ...
+
+    async def unready(self) -> str | None:
+        """Why this node cannot accept jobs, or None if it can."""

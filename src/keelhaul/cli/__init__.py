@@ -1,0 +1,25 @@
+"""The `keelhaul` command."""
+
+import importlib
+import pkgutil
+
+import click
+
+
+class _Commands(click.Group):
+    """Each public module here is one command, imported only when it is called."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(m.name for m in pkgutil.iter_modules(__path__) if not m.name.startswith("_"))
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        command: click.Command = importlib.import_module(f"{__name__}.{cmd_name}").command
+        return command
+
+
+@click.group(cls=_Commands)
+@click.version_option(package_name="keelhaul")
+def main() -> None:
+    """Route multi-step AI jobs across unequal model servers."""

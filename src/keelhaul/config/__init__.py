@@ -1,0 +1,1 @@
+"""The TOML file that every node shares."""

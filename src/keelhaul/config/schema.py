@@ -1,0 +1,70 @@
+"""The settings, with their defaults. Secrets here are already resolved."""
+
+from typing import Literal
+
+import msgspec
+
+from keelhaul.jobs.request import StepRequest
+
+
+class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class Cluster(Section, frozen=True):
+    secret: str | None = None
+    retention_s: float = 86_400
+    # Processes on each node, 1 to 16, fixed when the cluster forms. Default: sized to the pool.
+    workers: int | None = None
+
+
+class Key(Section, frozen=True):
+    token: str
+    tenant: str | None = None
+
+
+class Node(Section, frozen=True):
+    name: str
+    api: str
+    peer: str
+
+
+class Model(Section, frozen=True):
+    name: str
+    servers: tuple[str, ...]
+    model: str | None = None
+    slots: int = 16
+    context_tokens: int = 32_768
+    # Servers that finish what they run and get nothing new. Each is also in `servers`.
+    draining: tuple[str, ...] = ()
+    api_key: str | None = None
+    quality: Literal["field", "logprobs", "url", "none"] = "field"
+    quality_url: str | None = None
+
+
+class Workflow(Section, frozen=True):
+    name: str
+    steps: tuple[StepRequest, ...]
+    deadline_s: float | None = None
+    timeout_s: float | None = None
+
+
+class Tls(Section, frozen=True):
+    certificate: str
+    private_key: str
+    authority: str | None = None
+
+
+class Config(Section, frozen=True):
+    nodes: tuple[Node, ...]
+    models: tuple[Model, ...]
+    cluster: Cluster = Cluster()
+    keys: tuple[Key, ...] = ()
+    workflows: tuple[Workflow, ...] = ()
+    tls: Tls | None = None
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Split "host:port" or "[v6]:port"."""
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

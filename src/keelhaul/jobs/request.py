@@ -1,0 +1,34 @@
+"""A job as a client submits it."""
+
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+MAX_STEPS = 32
+DEFAULT_TENANT = "default"
+
+Label = Annotated[str, Meta(max_length=256)]
+Seconds = Annotated[float, Meta(gt=0, le=30 * 86_400)]
+
+
+class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    instruction: str = ""
+    kind: Label = "step"
+    max_tokens: Annotated[int, Meta(ge=1, le=10_000_000)] | None = None
+    min_model: Label | None = None
+    # Passed to the model server as they are: temperature, top_p, stop, seed and the like.
+    sampling: dict[str, Any] | None = None
+    response_format: dict[str, Any] | None = None
+
+
+class JobRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Past the API, `tenant` is always set and every `min_model` was a configured name."""
+
+    input: str
+    steps: Annotated[tuple[StepRequest, ...], Meta(min_length=1, max_length=MAX_STEPS)]
+    workflow: Label | None = None
+    tenant: Label | None = None
+    deadline_s: Seconds | None = None
+    timeout_s: Seconds = 900.0
+    metadata: dict[str, Any] = {}

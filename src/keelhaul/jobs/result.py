@@ -1,0 +1,40 @@
+"""What a step produced, and why it ran where it did."""
+
+import msgspec
+
+
+class Option(msgspec.Struct, frozen=True, gc=False):
+    """How one model looked when a step was routed."""
+
+    model: str
+    confidence: float
+    predicted_tokens: int
+    predicted_s: float
+    price: float
+
+
+class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+    """One attempt at a step: where it went, why, and how it ended."""
+
+    model: str
+    server: str
+    # Why the attempt was made, such as "first", "retry", "stalled" or "low_score".
+    reason: str
+    # How it ended, such as "committed", "outscored", "closed" or "failed".
+    outcome: str
+    # Seconds since the job was accepted.
+    started_s: float
+    ended_s: float
+    job_remaining_tokens: int = 0
+    quality_score: float | None = None
+    options: tuple[Option, ...] = ()
+
+
+class StepResult(msgspec.Struct, frozen=True, gc=False):
+    output: str
+    model: str
+    quality_score: float | None
+    output_tokens: int
+    finish_reason: str
+    attempts: int
+    routing: tuple[Decision, ...] = ()

@@ -1,0 +1,1 @@
+"""The shell that gives the cores sockets, disks and time."""

@@ -1,0 +1,1 @@
+"""Replicated logs, elections and recovery. No I/O and no clock."""

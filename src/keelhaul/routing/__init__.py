@@ -1,0 +1,1 @@
+"""Where and when each step runs. No I/O and no clock."""

@@ -1,0 +1,193 @@
+"""What a router is told and what it asks for.
+
+One router serves one cell: the jobs that a worker owns and the server slots that it holds. The node
+and the virtual-clock benchmark drive it through this interface alone. Times are seconds on any
+monotonic clock. After each call, the driver performs `take_actions()` in order.
+"""
+
+import enum
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import msgspec
+
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import StepResult
+
+TICK_S = 0.1
+
+
+@dataclass(slots=True, eq=False)
+class Task:
+    """A job in flight. The driver appends to `results` as steps commit."""
+
+    id: str
+    request: JobRequest
+    accepted_at: float
+    results: list[StepResult] = field(default_factory=list)
+    # Failed attempts at the current step under earlier owners, so the budget survives a fail-over.
+    inherited_failures: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    """One request to one server, for step `len(task.results)`. A router may subclass it."""
+
+    task: Task
+    model: str
+    server: str
+    max_tokens: int
+    # The driver writes these three as text arrives, reasoning included; they may be a tick old.
+    streamed_chars: int = 0
+    first_heard_at: float | None = None
+    last_heard_at: float | None = None
+
+
+class Completion(msgspec.Struct, frozen=True, gc=False):
+    text: str
+    finish_reason: str
+    output_tokens: int
+    prompt_tokens: int | None = None
+    quality_score: float | None = None
+
+
+class Fault(enum.Enum):
+    UNREACHABLE = "unreachable"  # no connection, so the request was never seen
+    BROKEN = "broken"  # a 5xx, a reset, an error in the stream or no finish_reason
+    OVERLOADED = "overloaded"  # 429 or 503
+    DENIED = "denied"  # 401, 403 or 404: the key, path or model id is wrong for this server
+    CONTEXT = "context"  # the prompt and max_tokens do not fit
+    REJECTED = "rejected"  # any other 4xx: this request is at fault, not the server
+    UNUSABLE = "unusable"  # the output passed its size limit, or was all reasoning
+
+
+@dataclass(slots=True)
+class Refusal:
+    cause: str
+    retry_after_s: float
+    over_share: bool = False
+
+
+@dataclass(slots=True)
+class Send:
+    """Open the request. It ends in one call of `finished` or `failed`, unless it is closed."""
+
+    attempt: Attempt
+
+
+@dataclass(slots=True)
+class Close:
+    """Close the connection. Nothing more is reported about this attempt."""
+
+    attempt: Attempt
+
+
+@dataclass(slots=True)
+class Commit:
+    """Replicate this step's output, then call `advance`."""
+
+    task: Task
+    result: StepResult
+
+
+@dataclass(slots=True)
+class SpendRetry:
+    """Replicate that an attempt failed. The router does not wait for it."""
+
+    task: Task
+
+
+@dataclass(slots=True)
+class Fail:
+    """End the job. The router has already let go of it."""
+
+    task: Task
+    code: str
+    message: str
+
+
+@dataclass(slots=True)
+class Probe:
+    """Ask for the server's list of models. `probed` follows within about 2 s."""
+
+    model: str
+    server: str
+
+
+Action = Send | Close | Commit | SpendRetry | Fail | Probe
+
+
+class ServerLoad(msgspec.Struct):
+    url: str
+    model: str
+    state: str
+    running: int
+    reserved_tokens: int
+
+
+class ModelLoad(msgspec.Struct):
+    name: str
+    slots: int
+    running: int
+    waiting: int
+    reserved_tokens: int
+    price: float
+    tokens_per_s: float
+    # Whether this model's outputs have been arriving with a quality signal.
+    scored: bool
+
+
+class Router(Protocol):
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        """Set the models, weakest first, and the slots held here by server URL.
+
+        A server with 0 slots is probed and reported but gets nothing new. Attempts on a server
+        that is no longer named run to their end.
+        """
+
+    def admit(self, now: float, task: Task) -> Refusal | None:
+        """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""
+
+    def advance(self, now: float, task: Task) -> None:
+        """The job or its latest step is committed: run the next step, or let go after the last.
+
+        A job taken over from another owner arrives here without `admit`.
+        """
+
+    def drop(self, now: float, task: Task) -> None:
+        """Forget a job that was cancelled, timed out or moved. Harmless if it is unknown."""
+
+    def finished(self, now: float, attempt: Attempt, completion: Completion) -> None: ...
+
+    def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None: ...
+
+    def probed(self, now: float, server: str, alive: bool) -> None: ...
+
+    def feedback(self, now: float, task: Task, correct: bool) -> None:
+        """A label for a completed job. `task` is rebuilt from its stored record."""
+
+    def tick(self, now: float) -> None:
+        """Called every `TICK_S`. A long gap means that this process stalled, not the servers."""
+
+    def take_actions(self) -> list[Action]: ...
+
+    def server_loads(self, now: float) -> list[ServerLoad]:
+        """Every server that is held or still runs an attempt from here."""
+
+    def model_loads(self, now: float) -> list[ModelLoad]: ...
+
+    def down_servers(self) -> frozenset[str]:
+        """Held servers that cannot take work, so that the live ones can be dealt out again."""
+
+    def share(self, now: float) -> bytes | None:
+        """What was learned since the last call, for the other cells. Called about once a second."""
+
+    def absorb(self, now: float, shared: bytes) -> None:
+        """Take in another cell's `share`. Some are lost, and a cell with no slots gets them too."""
+
+    def save(self) -> bytes: ...
+
+    def restore(self, saved: bytes) -> None:
+        """Resume from `save`, after the first `hold`. Raises ValueError if it cannot be used."""
