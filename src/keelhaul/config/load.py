@@ -1,0 +1,133 @@
+"""Turn a TOML file into a `Config` that has passed every check."""
+
+import difflib
+import os
+import re
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.inspect import StructType, Type, UnionType, VarTupleType, type_info
+
+from keelhaul.config.error import ConfigError
+from keelhaul.config.rules import check_rules
+from keelhaul.config.schema import Config
+
+__all__ = ["ConfigError", "load_config"]
+
+MAX_FILE_BYTES = 16 << 20
+_ENV_PREFIX = "env:"
+_TOML_WORDS = {"`object`": "a table", "`array`": "a list", "`str`": "a quoted string"}
+
+
+def load_config(path: Path) -> Config:
+    """Read and check the file. Secrets come back resolved and paths absolute."""
+    try:
+        document = _read(path)
+        _refuse_unknown_keys(document, type_info(Config), "")
+        _convert(document)  # so that the next two steps can rely on the shapes
+        _resolve_secrets(document)
+        _resolve_paths(document, path.absolute().parent)
+        config = _convert(document)
+        check_rules(config)
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+    return config
+
+
+def _read(path: Path) -> dict[str, Any]:
+    try:
+        with path.open("rb") as file:
+            content = file.read(MAX_FILE_BYTES + 1)
+    except OSError as error:
+        raise ConfigError(f"cannot be read: {error.strerror}") from None
+    if len(content) > MAX_FILE_BYTES:
+        raise ConfigError(f"is larger than {MAX_FILE_BYTES >> 20} MiB")
+    try:
+        return tomllib.loads(content.decode("utf-8-sig"))
+    except UnicodeDecodeError as error:
+        line = content.count(b"\n", 0, error.start) + 1
+        raise ConfigError(f"line {line} is not UTF-8; save the file as UTF-8") from None
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise ConfigError(f"is not valid TOML: {error}") from None
+
+
+def _convert(document: dict[str, Any]) -> Config:
+    try:
+        return msgspec.convert(document, Config)
+    except msgspec.ValidationError as error:
+        cause, _, key = str(error).partition(" - at `$.")
+        cause = re.sub(r" \| null", "", cause).replace("Object missing required field", "missing")
+        for word, plain in _TOML_WORDS.items():
+            cause = cause.replace(word, plain)
+        cause = cause[0].lower() + cause[1:]
+        raise ConfigError(f"{key.rstrip('`')}: {cause}" if key else cause) from None
+
+
+def _refuse_unknown_keys(value: object, kind: Type, key: str) -> None:
+    if isinstance(kind, UnionType):
+        for member in kind.types:
+            _refuse_unknown_keys(value, member, key)
+    elif isinstance(kind, VarTupleType) and isinstance(value, list):
+        for index, item in enumerate(value):
+            _refuse_unknown_keys(item, kind.item_type, f"{key}[{index}]")
+    elif isinstance(kind, VarTupleType) and isinstance(value, dict):
+        raise ConfigError(f"{key}: expected a list; write [[{key}]] with two brackets")
+    elif isinstance(kind, StructType) and isinstance(value, dict):
+        known = {field.name: field.type for field in kind.fields}
+        for name, item in value.items():
+            inner = f"{key}.{name}" if key else name
+            if name not in known:
+                raise ConfigError(f"{inner}: unknown key; {_suggestion(name, list(known))}")
+            _refuse_unknown_keys(item, known[name], inner)
+
+
+def _suggestion(name: str, known: list[str]) -> str:
+    nearest = difflib.get_close_matches(name.lower(), known, n=1, cutoff=0)[0]
+    # A key under the wrong heading is spelled right, so its nearest neighbour would mislead.
+    homes = [heading for heading, names in _keys_by_heading().items() if name in names]
+    home = f' ("{name}" belongs under {" or ".join(homes)})' if homes else ""
+    return f'the nearest known one is "{nearest}"{home}'
+
+
+def _keys_by_heading() -> dict[str, set[str]]:
+    root = type_info(Config)
+    assert isinstance(root, StructType)
+    headings = {}
+    for field in root.fields:
+        kind, heading = field.type, f"[{field.name}]"
+        if isinstance(kind, UnionType):
+            kind = kind.types[0]
+        if isinstance(kind, VarTupleType):
+            kind, heading = kind.item_type, f"[{heading}]"
+        if isinstance(kind, StructType):
+            headings[heading] = {inner.name for inner in kind.fields}
+    return headings
+
+
+def _resolve_secrets(document: dict[str, Any]) -> None:
+    _resolve_secret(document.get("cluster", {}), "cluster", "secret")
+    for index, key in enumerate(document.get("keys", ())):
+        _resolve_secret(key, f"keys[{index}]", "token")
+    for index, model in enumerate(document["models"]):
+        _resolve_secret(model, f"models[{index}]", "api_key")
+
+
+def _resolve_secret(table: dict[str, Any], table_key: str, name: str) -> None:
+    written = table.get(name, "")
+    if not written.startswith(_ENV_PREFIX):
+        return
+    variable = written.removeprefix(_ENV_PREFIX).strip()
+    # An environment file saved on Windows leaves a carriage return at the end of each value.
+    value = os.environ.get(variable, "").strip()
+    if not value:
+        state = "empty" if variable in os.environ else "not set"
+        raise ConfigError(f"{table_key}.{name}: the environment variable {variable} is {state}")
+    table[name] = value
+
+
+def _resolve_paths(document: dict[str, Any], folder: Path) -> None:
+    tls = document.get("tls", {})
+    for name, written in tls.items():
+        tls[name] = str(folder / os.path.expanduser(written))

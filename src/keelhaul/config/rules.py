@@ -1,0 +1,174 @@
+"""The checks on a configuration that its types alone cannot express."""
+
+import ipaddress
+import math
+import re
+from collections.abc import Iterable
+from urllib.parse import urlsplit
+
+from keelhaul.config.error import ConfigError
+from keelhaul.config.schema import Config, Model, Workflow, split_address
+from keelhaul.jobs.request import MAX_STEPS
+
+MIN_SECRET_CHARS = 16
+MAX_WORKERS = 16
+MAX_LABEL_CHARS = 256
+MAX_TIMEOUT_S = 30 * 86_400
+
+# `keelhaul up` names a folder after each node.
+_NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
+_ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
+_VISIBLE_ASCII = re.compile(r"[!-~]+")
+_TOKEN = re.compile(r"[!-~]([ -~]*[!-~])?")
+_TOKEN_RULE = "must be printable ASCII, not empty and with no space at either end"
+
+
+def check_rules(config: Config) -> None:
+    _check_cluster(config)
+    _check_nodes(config)
+    _check_access(config)
+    _require(bool(config.models), "models", "needs at least one model")
+    for index, model in enumerate(config.models):
+        _check_model(model, f"models[{index}]")
+    _require_distinct((f"models[{i}].name", m.name) for i, m in enumerate(config.models))
+    _require_distinct(
+        (f"models[{i}].servers[{j}]", url.rstrip("/"))
+        for i, model in enumerate(config.models)
+        for j, url in enumerate(model.servers)
+    )
+    for index, workflow in enumerate(config.workflows):
+        _check_workflow(workflow, f"workflows[{index}]", [model.name for model in config.models])
+    _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+def _require(holds: bool, key: str, cause: str) -> None:
+    if not holds:
+        raise ConfigError(f"{key}: {cause}")
+
+
+def _require_distinct(entries: Iterable[tuple[str, str]], *, secret: bool = False) -> None:
+    first_keys: dict[str, str] = {}
+    for key, value in entries:
+        first = first_keys.setdefault(value, key)
+        if first != key:
+            shown = "this value" if secret else f'"{value}"'
+            raise ConfigError(f"{key}: {shown} is already used by {first}")
+
+
+def _require_label(value: str, key: str) -> None:
+    holds = bool(value.strip()) and len(value) <= MAX_LABEL_CHARS and value.isprintable()
+    _require(holds, key, f"must be 1 to {MAX_LABEL_CHARS} printable characters")
+
+
+def _check_cluster(config: Config) -> None:
+    cluster = config.cluster
+    _require(0 < cluster.retention_s < math.inf, "cluster.retention_s", "must be above 0")
+    if cluster.workers is not None:
+        holds = 1 <= cluster.workers <= MAX_WORKERS
+        _require(holds, "cluster.workers", f"must be from 1 to {MAX_WORKERS}")
+    if cluster.secret is not None:
+        holds = len(cluster.secret) >= MIN_SECRET_CHARS
+        _require(holds, "cluster.secret", f"must be {MIN_SECRET_CHARS} characters or more")
+
+
+def _check_nodes(config: Config) -> None:
+    _require(bool(config.nodes), "nodes", "needs at least one node")
+    workers = config.cluster.workers or 1
+    listeners = []
+    for index, node in enumerate(config.nodes):
+        key = f"nodes[{index}]"
+        cause = 'must be 1 to 64 letters, digits, "_", "." or "-", and not start with "." or "-"'
+        _require(bool(_NODE_NAME.fullmatch(node.name)), f"{key}.name", cause)
+        api_host, api_port = _address(node.api, f"{key}.api", 1)
+        peer_host, peer_port = _address(node.peer, f"{key}.peer", workers)
+        if api_host in ("0.0.0.0", "::"):
+            api_host = peer_host  # every interface of the machine that the peer address names
+        if len(config.nodes) > 1:
+            cause = "must be an address that the other nodes can connect to"
+            _require(peer_host not in ("0.0.0.0", "::"), f"{key}.peer", cause)
+        listeners.append((f"{key}.api", f"{api_host}:{api_port}"))
+        for worker in range(workers):
+            reach = f" (with cluster.workers = {workers}, it takes {workers} ports)"
+            owner = f"{key}.peer{reach if worker else ''}"
+            listeners.append((owner, f"{peer_host}:{peer_port + worker}"))
+    _require_distinct((f"nodes[{i}].name", node.name) for i, node in enumerate(config.nodes))
+    _require_distinct(listeners)
+
+
+def _address(address: str, key: str, ports: int) -> tuple[str, int]:
+    cause = f'"{address}" must be host:port, such as "127.0.0.1:7400" or "[::1]:7400"'
+    _require(bool(_ADDRESS.fullmatch(address)), key, cause)
+    host, port = split_address(address)
+    highest = 65_536 - ports
+    _require(1 <= port <= highest, key, f"the port must be from 1 to {highest}")
+    return "127.0.0.1" if host.lower() == "localhost" else host.lower(), port
+
+
+def _check_access(config: Config) -> None:
+    for index, key in enumerate(config.keys):
+        _require(bool(_TOKEN.fullmatch(key.token)), f"keys[{index}].token", _TOKEN_RULE)
+        if key.tenant is not None:
+            _require_label(key.tenant, f"keys[{index}].tenant")
+    tokens = ((f"keys[{i}].token", key.token) for i, key in enumerate(config.keys))
+    _require_distinct(tokens, secret=True)
+    for node in config.nodes:
+        for address in (node.api, node.peer):
+            if not is_loopback(split_address(address)[0]):
+                cause = f"is required, because {address} of node {node.name} is not loopback"
+                _require(config.cluster.secret is not None, "cluster.secret", cause)
+                _require(bool(config.keys), "keys", f"at least one {cause}")
+
+
+def _check_model(model: Model, key: str) -> None:
+    _require_label(model.name, f"{key}.name")
+    _require(model.model != "", f"{key}.model", "must not be empty")
+    _require(model.slots >= 1, f"{key}.slots", "must be 1 or more")
+    _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
+    _require(bool(model.servers), f"{key}.servers", "needs at least one server")
+    for index, url in enumerate(model.servers):
+        _check_url(url, f"{key}.servers[{index}]")
+        cause = 'must stop before "/chat/completions", as in "http://127.0.0.1:9000/v1"'
+        holds = not url.rstrip("/").endswith("/chat/completions") and "?" not in url
+        _require(holds, f"{key}.servers[{index}]", cause)
+    servers = set(model.servers)
+    for index, url in enumerate(model.draining):
+        cause = f"must be written exactly as in {key}.servers"
+        _require(url in servers, f"{key}.draining[{index}]", cause)
+    if model.api_key is not None:
+        _require(bool(_TOKEN.fullmatch(model.api_key)), f"{key}.api_key", _TOKEN_RULE)
+    if model.quality_url is None:
+        _require(model.quality != "url", f"{key}.quality_url", 'is required by quality = "url"')
+    else:
+        _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
+        _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def _check_url(url: str, key: str) -> None:
+    cause = 'must be an http:// or https:// URL, such as "http://127.0.0.1:9000/v1"'
+    try:
+        parts = urlsplit(url)
+        holds = parts.scheme in ("http", "https") and bool(parts.hostname) and parts.port != 0
+    except ValueError:
+        raise ConfigError(f"{key}: {cause}") from None
+    _require(holds and "#" not in url, key, cause)
+    _require(parts.username is None, key, "must not hold a user or password")
+    cause = "must hold no spaces, and only ASCII (percent-encode the rest)"
+    _require(bool(_VISIBLE_ASCII.fullmatch(url)), key, cause)
+
+
+def _check_workflow(workflow: Workflow, key: str, models: list[str]) -> None:
+    _require_label(workflow.name, f"{key}.name")
+    _require(1 <= len(workflow.steps) <= MAX_STEPS, f"{key}.steps", f"needs 1 to {MAX_STEPS} steps")
+    for name, seconds in (("deadline_s", workflow.deadline_s), ("timeout_s", workflow.timeout_s)):
+        holds = seconds is None or 0 < seconds <= MAX_TIMEOUT_S
+        _require(holds, f"{key}.{name}", f"must be above 0 and at most {MAX_TIMEOUT_S}")
+    for index, step in enumerate(workflow.steps):
+        cause = f'"{step.min_model}" is not one of the models: {", ".join(models)}'
+        _require(step.min_model in (None, *models), f"{key}.steps[{index}].min_model", cause)

@@ -1,0 +1,132 @@
+import pytest
+
+from keelhaul.config.load import ConfigError, load_config
+
+NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
+SECOND_NODE = '[[nodes]]\nname = "b"\napi = "127.0.0.1:7401"\npeer = "127.0.0.1:7501"\n'
+MODEL = '[[models]]\nname = "small"\nservers = ["http://127.0.0.1:9000/v1/"]\n'
+MINIMAL = NODE + MODEL
+PUBLIC = MINIMAL.replace("127.0.0.1:7400", "0.0.0.0:7400")
+SECRET = '[cluster]\nsecret = "sixteen-or-more-characters"\n'
+WORKFLOW = '[[workflows]]\nname = "w"\n[[workflows.steps]]\n'
+
+
+@pytest.fixture
+def load(tmp_path):
+    def load(content):
+        path = tmp_path / "keelhaul.toml"
+        path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return load_config(path)
+
+    return load
+
+
+def test_defaults_fill_a_minimal_file_and_urls_stay_as_written(load):
+    config = load(MINIMAL)
+    assert config.cluster.retention_s == 86_400
+    assert config.models[0].slots == 16
+    assert config.models[0].servers == ("http://127.0.0.1:9000/v1/",)
+
+
+def test_a_file_saved_on_windows_gives_the_same_config(load):
+    assert load("\ufeff" + MINIMAL.replace("\n", "\r\n")) == load(MINIMAL)
+
+
+def test_every_secret_can_come_from_the_environment(load, monkeypatch):
+    monkeypatch.setenv("S", "sixteen-or-more-characters\r")
+    monkeypatch.setenv("T", "token")
+    monkeypatch.setenv("K", "key")
+    config = load(
+        PUBLIC + 'api_key = "env:K"\n[cluster]\nsecret = "env:S"\n[[keys]]\ntoken = "env:T"'
+    )
+    assert config.cluster.secret == "sixteen-or-more-characters"
+    assert (config.keys[0].token, config.models[0].api_key) == ("token", "key")
+
+
+def test_paths_are_relative_to_the_file(load, tmp_path):
+    tls = load(MINIMAL + '[tls]\ncertificate = "tls/c.pem"\nprivate_key = "/etc/k.pem"').tls
+    assert (tls.certificate, tls.private_key) == (str(tmp_path / "tls/c.pem"), "/etc/k.pem")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        MINIMAL + SECOND_NODE,
+        MINIMAL.replace("127.0.0.1", "[::1]"),
+        MINIMAL.replace("127.0.0.1", "localhost"),
+        # Two machines, each listening on all of its own interfaces.
+        (PUBLIC + SECOND_NODE.replace("127.0.0.1:7401", "0.0.0.0:7400")).replace(
+            "127.0.0.1:7501", "b.example:7500"
+        )
+        + SECRET
+        + '[[keys]]\ntoken = "t"',
+    ],
+)
+def test_accepted_addresses(load, content):
+    assert load(content).nodes[0].name == "a"
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (MINIMAL + "slot = 4", 'models[0].slot: unknown key; the nearest known one is "slots"'),
+        ("[clustr]\n" + MINIMAL, 'clustr: unknown key; the nearest known one is "cluster"'),
+        (MINIMAL + "retention_s = 4", '"retention_s" belongs under [cluster]'),
+        (MINIMAL + WORKFLOW + "max_token = 1", 'the nearest known one is "max_tokens"'),
+        (MINIMAL + "[tls]\ncertificat = 1", 'the nearest known one is "certificate"'),
+        (MINIMAL.replace("[[nodes]]", "[nodes]"), "write [[nodes]] with two brackets"),
+        (MINIMAL + 'slots = "4"', "models[0].slots: expected `int`, got a quoted string"),
+        (MINIMAL + "slots = 0", "models[0].slots: must be 1 or more"),
+        (MINIMAL + "slots = ", "is not valid TOML"),
+        (MINIMAL.encode("utf-16"), "save the file as UTF-8"),
+        (NODE, "missing `models`"),
+        ("models = []\n" + NODE, "models: needs at least one model"),
+        (MINIMAL + NODE, 'nodes[1].name: "a" is already used by nodes[0].name'),
+        (MINIMAL + MODEL, 'models[1].name: "small" is already used'),
+        (
+            MINIMAL + MODEL.replace("small", "large").replace("v1/", "v1"),
+            "already used by models[0].servers[0]",
+        ),
+        (MINIMAL.replace("7500", "7400"), "already used by nodes[0].api"),
+        (MINIMAL + SECOND_NODE + "[cluster]\nworkers = 2", "it takes 2 ports"),
+        (MINIMAL + "[cluster]\nworkers = 17", "cluster.workers: must be from 1 to 16"),
+        (MINIMAL + "[cluster]\nretention_s = nan", "cluster.retention_s: must be above 0"),
+        (MINIMAL.replace(":7400", ""), "nodes[0].api: "),
+        (MINIMAL.replace("7400", "74000"), "the port must be from 1 to 65535"),
+        (MINIMAL.replace('"a"', '"../a"'), "nodes[0].name: "),
+        (MINIMAL + '[cluster]\nsecret = "short"', "must be 16 characters or more"),
+        (MINIMAL + 'api_key = "env:NOT_SET_HERE"', "variable NOT_SET_HERE is not set"),
+        (MINIMAL + 'api_key = "a\\r\\nX: b"', "models[0].api_key: must be printable"),
+        (PUBLIC, "cluster.secret: is required, because 0.0.0.0:7400"),
+        (PUBLIC + SECRET, "keys: at least one is required"),
+        (MINIMAL.replace("http://", ""), "must be an http:// or https:// URL"),
+        (MINIMAL.replace("v1/", "v1/chat/completions"), 'must stop before "/chat/completions"'),
+        (MINIMAL + 'draining = ["http://127.0.0.1:1"]', "models[0].draining[0]"),
+        (MINIMAL + 'quality = "url"', "models[0].quality_url: is required"),
+        (MINIMAL + WORKFLOW + 'min_model = "big"', '"big" is not one of the models: small'),
+    ],
+)
+def test_an_error_names_the_file_the_key_and_the_cause(load, tmp_path, content, expected):
+    with pytest.raises(ConfigError) as raised:
+        load(content)
+    assert str(raised.value).startswith(str(tmp_path / "keelhaul.toml"))
+    assert expected in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        MINIMAL + '[[keys]]\ntoken = "hunter2"\n' * 2,
+        MINIMAL + '[cluster]\nsecret = "hunter2"',
+        MINIMAL.replace("http://", "http://me:hunter2@"),
+    ],
+)
+def test_an_error_never_shows_a_secret(load, content):
+    with pytest.raises(ConfigError) as raised:
+        load(content)
+    assert "hunter2" not in str(raised.value)
+
+
+def test_a_missing_file_is_a_config_error(tmp_path):
+    with pytest.raises(ConfigError, match="cannot be read: No such file"):
+        load_config(tmp_path / "absent.toml")
