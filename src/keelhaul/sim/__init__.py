@@ -1,0 +1,1 @@
+"""Simulated model servers and traffic. The scheduler imports nothing from here."""

@@ -1,0 +1,96 @@
+"""The world as text: a server answers a prompt, and a client grades what was committed."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from zlib import crc32
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.world import markers
+from keelhaul.sim.world.spec import CHARS_PER_TOKEN, DEFAULT_MAX_TOKENS, World
+from keelhaul.sim.world.text import write_filler
+from keelhaul.sim.world.traffic import job_truth
+from keelhaul.sim.world.truth import JobTruth, attempt
+
+_SEPARATOR = "\n\n"
+
+
+@dataclass(slots=True)
+class Answer:
+    text: str
+    tokens: int
+    finish_reason: str
+    score: float | None
+
+
+@dataclass(slots=True)
+class Grade:
+    right: bool
+    # How the chain of outputs is broken, which is the scheduler's fault and not a model's.
+    violation: str | None = None
+
+
+def count_tokens(text: str) -> int:
+    return -(-len(text) // CHARS_PER_TOKEN)
+
+
+def answer(
+    world: World,
+    model: str,
+    prompt: str,
+    *,
+    nonce: int,
+    max_tokens: int = DEFAULT_MAX_TOKENS,
+    skill_drop: float = 0.0,
+) -> Answer:
+    """One attempt. `nonce` is 32 random bits for each request. Any prompt gets an answer."""
+    job, tier = _truth_in(prompt), world.tier_index[model]
+    previous = markers.OUTPUT.last_in(prompt)
+    step, sound = ((previous[0] + 1) % 256, bool(previous[2])) if previous else (0, True)
+    kind = world.kind_of(prompt.rpartition(_SEPARATOR)[2])
+    outcome = attempt(
+        world,
+        job,
+        step,
+        kind,
+        tier,
+        sound=sound,
+        nonce=nonce,
+        max_tokens=max_tokens,
+        skill_drop=skill_drop,
+    )
+    fields = step, tier, outcome.sound, outcome.tokens, crc32(prompt.encode()), nonce
+    return Answer(_output(job, fields), outcome.tokens, outcome.finish_reason, outcome.score)
+
+
+def grade(
+    world: World, request: JobRequest, outputs: Sequence[str], models: Sequence[str]
+) -> Grade:
+    """Check a job's committed outputs and the models named for them. Unfinished is not right."""
+    job = _truth_in(request.input)
+    seen = crc32((request.input + _SEPARATOR).encode())
+    sound = False
+    if len(outputs) > len(request.steps):
+        return Grade(False, f"{len(outputs)} outputs for {len(request.steps)} steps")
+    for step, (output, model) in enumerate(zip(outputs, models, strict=True)):
+        fields = markers.OUTPUT.last_in(output)
+        if fields is None or output != _output(job, fields):
+            return Grade(False, f"step {step} is not one request's whole, unchanged text")
+        _, tier, sound, _, prompt_checksum, _ = fields
+        if prompt_checksum != crc32(request.steps[step].instruction.encode(), seen):
+            return Grade(False, f"step {step} did not see exactly the outputs committed before it")
+        if world.tiers[tier].name != model:
+            return Grade(False, f"step {step} came from {world.tiers[tier].name}, not {model}")
+        seen = crc32((output + _SEPARATOR).encode(), seen)
+    return Grade(bool(sound) and len(outputs) == len(request.steps))
+
+
+def _truth_in(prompt: str) -> JobTruth:
+    if fields := markers.JOB.last_in(prompt):
+        return job_truth(*fields)
+    return JobTruth(crc32(prompt.partition(_SEPARATOR)[0].encode()), 0.0, 0.0, 0)
+
+
+def _output(job: JobTruth, fields: tuple[int, ...]) -> str:
+    *_, tokens, _, nonce = fields
+    marker = markers.OUTPUT.seal(*fields)
+    return marker + write_filler(job.topic, max(0, tokens * CHARS_PER_TOKEN - len(marker)), nonce)

@@ -1,0 +1,132 @@
+"""What a world is made of: models, kinds of step, workflows, tenants and how much shows."""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+from keelhaul.sim.world.phrases import INSTRUCTIONS
+
+CHARS_PER_TOKEN = 4
+DEFAULT_MAX_TOKENS = 8192
+FIRST_TOKEN_S = 0.02
+
+
+@dataclass(frozen=True)
+class Tier:
+    """One model and its servers. Skill and difficulty are in standard deviations of luck."""
+
+    name: str
+    servers: int
+    slots: int
+    token_ms: float
+    token_ms_per_request: float
+    prefill_tokens_per_s: float
+    skill: float
+    context_tokens: int = 65_536
+    verbosity: float = 1.0
+    # The model's own scale: score = logistic(score_bias + score_scale * evidence).
+    score_bias: float = 0.0
+    score_scale: float = 1.0
+
+    def prefill_s(self, prompt_tokens: int) -> float:
+        """The wait for the first token. The request holds a slot and counts in the batch."""
+        return FIRST_TOKEN_S + prompt_tokens / self.prefill_tokens_per_s
+
+    def token_s(self, running: int) -> float:
+        """Seconds for each token of each request, while `running` requests share the server."""
+        return (self.token_ms + self.token_ms_per_request * running) / 1000
+
+    def servers_at(self, scale: float) -> int:
+        return max(1, round(self.servers * scale))
+
+
+@dataclass(frozen=True)
+class Kind:
+    """A kind of step. A job is right if it is still sound, or sound again, after its last step."""
+
+    name: str
+    median_tokens: float
+    difficulty: float
+    # The chances that doing it wrong spoils a sound job, and that doing it right mends a bad one.
+    harm: float
+    repair: float = 0.0
+
+
+@dataclass(frozen=True)
+class Workflow:
+    name: str
+    kinds: tuple[str, ...]
+    deadline_s: float
+    topics: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Tenant:
+    name: str
+    share: float
+    # One weight for each of the world's workflows.
+    mix: tuple[float, ...]
+    difficulty: float = 0.0
+    patience: float = 1.0
+
+
+@dataclass(frozen=True)
+class World:
+    name: str
+    about: str
+    tiers: tuple[Tier, ...]  # weakest first, as an operator would list them
+    kinds: tuple[Kind, ...]
+    workflows: tuple[Workflow, ...]
+    tenants: tuple[Tenant, ...]
+    jobs_per_minute: float = 30_000
+
+    # Standard deviations of difficulty between topics, jobs and the steps of a job.
+    topic_spread: float = 0.35
+    job_spread: float = 0.75
+    step_spread: float = 0.5
+    # How much each model's skill varies by topic.
+    affinity_spread: float = 0.1
+    # Shares of an attempt's luck that all models have in common, and that a retry draws afresh.
+    shared_luck: float = 0.35
+    fresh_luck: float = 0.2
+
+    # Standard deviations of log length between jobs and between the steps of a job.
+    job_size_spread: float = 1.05
+    step_size_spread: float = 0.45
+    size_follows_difficulty: float = 0.3
+    wrong_stretch: float = 1.25
+    # A deadline grows with the size that the text suggests, to this power.
+    deadline_follows_size: float = 0.7
+
+    # Correlations between the truth and the hints in the input.
+    text_reveals_difficulty: float = 0.6
+    text_reveals_size: float = 0.65
+    # The gap between right and wrong outputs' scores, in deviations of noise. None: no scores.
+    score_separation: float | None = 1.7
+    # The share of jobs in which the score also marks down good work built on a spoiled step.
+    score_sees_chain: float = 0.3
+
+    @cached_property
+    def tier_index(self) -> dict[str, int]:
+        return {tier.name: index for index, tier in enumerate(self.tiers)}
+
+    @cached_property
+    def _kind_by_instruction(self) -> dict[str, Kind]:
+        return {text: kind for kind in self.kinds for text in INSTRUCTIONS[kind.name]}
+
+    def kind_of(self, instruction: str) -> Kind:
+        """A server never sees a step's label. Unknown instructions count as the first kind."""
+        return self._kind_by_instruction.get(instruction, self.kinds[0])
+
+    def faster(self, times: float) -> "World":
+        """The same world with servers and deadlines sped up, for short tests."""
+        tiers = tuple(
+            replace(
+                tier,
+                token_ms=tier.token_ms / times,
+                token_ms_per_request=tier.token_ms_per_request / times,
+                prefill_tokens_per_s=tier.prefill_tokens_per_s * times,
+            )
+            for tier in self.tiers
+        )
+        workflows = tuple(replace(w, deadline_s=w.deadline_s / times) for w in self.workflows)
+        return replace(self, tiers=tiers, workflows=workflows)

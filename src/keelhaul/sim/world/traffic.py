@@ -1,0 +1,82 @@
+"""The jobs that a world's tenants submit."""
+
+import math
+import random
+from dataclasses import dataclass
+from itertools import accumulate
+
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.sim.world import markers
+from keelhaul.sim.world.phrases import INSTRUCTIONS
+from keelhaul.sim.world.spec import Tenant, World
+from keelhaul.sim.world.text import TOPIC_NAMES, write_input
+from keelhaul.sim.world.truth import JobTruth, topic_traits
+
+_MEDIAN_INPUT_CHARS = 650
+_MAX_INPUT_CHARS = 5000
+
+
+@dataclass(slots=True)
+class Job:
+    request: JobRequest
+    truth: JobTruth
+
+
+def steps_of(kinds: tuple[str, ...], wording: int = 0) -> tuple[StepRequest, ...]:
+    """Steps whose kinds a simulated server recognises from their instructions."""
+    return tuple(
+        StepRequest(INSTRUCTIONS[kind][wording % len(INSTRUCTIONS[kind])], kind) for kind in kinds
+    )
+
+
+class Traffic:
+    """An endless, seeded stream of jobs. When they arrive is up to the caller."""
+
+    def __init__(self, world: World, seed: int) -> None:
+        self._world = world
+        self._rng = random.Random(f"{world.name} {seed}")
+        self._shares = list(accumulate(tenant.share for tenant in world.tenants))
+        self._steps = {w.name: steps_of(w.kinds, i) for i, w in enumerate(world.workflows)}
+
+    def next_job(
+        self, *, tenant: Tenant | None = None, stretch: float = 1.0, input_chars: int | None = None
+    ) -> Job:
+        """`stretch` multiplies the job's output lengths with no sign of it in the request."""
+        world, rng = self._world, self._rng
+        tenant = tenant or rng.choices(world.tenants, cum_weights=self._shares)[0]
+        workflow = rng.choices(world.workflows, tenant.mix)[0]
+        topic = TOPIC_NAMES.index(rng.choice(workflow.topics))
+        hardness = rng.gauss()
+        size = self._echo(hardness, world.size_follows_difficulty)
+        difficulty = (
+            tenant.difficulty
+            + world.topic_spread * topic_traits(world.name, topic)
+            + world.job_spread * hardness
+        )
+        log_size = world.job_size_spread * size + math.log(stretch)
+        fields = rng.getrandbits(64), round(1000 * difficulty), round(1000 * log_size), topic
+
+        shown_hardness = self._echo(hardness, world.text_reveals_difficulty)
+        shown_size = self._echo(size, world.text_reveals_size)
+        if input_chars is None:
+            spread = math.exp(0.6 * self._echo(shown_size, 0.5))
+            input_chars = min(_MAX_INPUT_CHARS, round(_MEDIAN_INPUT_CHARS * spread))
+        text = write_input(rng, topic, input_chars, shown_hardness, shown_size)
+        # Clients pick from a few deadlines: the usual one, doubled for what looks like a long job.
+        guess = world.job_size_spread * shown_size * world.deadline_follows_size
+        request = JobRequest(
+            input=f"{text} {markers.JOB.seal(*fields)}",
+            steps=self._steps[workflow.name],
+            workflow=workflow.name,
+            tenant=tenant.name,
+            deadline_s=workflow.deadline_s * tenant.patience * 2 ** max(0, round(guess / 0.7)),
+        )
+        return Job(request, job_truth(*fields))
+
+    def _echo(self, value: float, correlation: float) -> float:
+        return correlation * value + math.sqrt(1 - correlation**2) * self._rng.gauss()
+
+
+def job_truth(seed: int, difficulty: int, log_size: int, topic: int) -> JobTruth:
+    """From the fields of a job's marker."""
+    return JobTruth(seed, difficulty / 1000, log_size / 1000, topic)

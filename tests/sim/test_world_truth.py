@@ -1,0 +1,94 @@
+import random
+import statistics
+
+import pytest
+
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.sim.world import QUILLMARK, Traffic, answer, grade
+from keelhaul.sim.world.truth import attempt, prospect
+
+
+def run(request, model="small", nonce=1):
+    outputs = []
+    for step in request.steps:
+        prompt = "\n\n".join([request.input, *outputs, step.instruction])
+        outputs.append(answer(QUILLMARK, model, prompt, nonce=nonce).text)
+    return outputs
+
+
+def outcomes(world, job, tier, nonce=1):
+    sound, found = True, []
+    for index, step in enumerate(job.request.steps):
+        kind = world.kind_of(step.instruction)
+        found.append(attempt(world, job.truth, index, kind, tier, sound=sound, nonce=nonce))
+        sound = found[-1].sound
+    return found
+
+
+def jobs(count):
+    traffic = Traffic(QUILLMARK, 1)
+    return [traffic.next_job() for _ in range(count)]
+
+
+def test_text_alone_carries_the_same_truth_as_the_virtual_clock():
+    grades = []
+    for job in jobs(200):
+        outputs, direct = run(job.request), outcomes(QUILLMARK, job, 0)
+        found = grade(QUILLMARK, job.request, outputs, ["small"] * len(outputs))
+        assert (found.right, found.violation) == (direct[-1].sound, None)
+        assert [len(text) for text in outputs] == [4 * outcome.tokens for outcome in direct]
+        grades.append(found.right)
+    assert 0.5 < statistics.mean(grades) < 0.9
+
+
+@pytest.mark.parametrize(
+    ("spoil", "complaint"),
+    [
+        (lambda good, other: [other[0], *good[1:]], "step 1 did not see"),
+        (lambda good, other: [good[0][:-1], *good[1:]], "step 0 is not one request"),
+        (lambda good, other: [good[0] + good[0], *good[1:]], "step 0 is not one request"),
+        (lambda good, other: [good[1], good[0], *good[2:]], "step 0 did not see"),
+        (lambda good, other: [*good, good[-1]], "outputs for"),
+    ],
+)
+def test_a_broken_chain_is_named(spoil, complaint):
+    request = jobs(1)[0].request
+    outputs = spoil(run(request), run(request, nonce=2))
+    assert complaint in grade(QUILLMARK, request, outputs, ["small"] * len(outputs)).violation
+
+
+def test_the_wrong_model_is_named():
+    request = jobs(1)[0].request
+    outputs = run(request, "large")
+    assert "came from large" in grade(QUILLMARK, request, outputs[:1], ["small"]).violation
+
+
+def test_a_prompt_from_outside_the_world_is_answered_and_verified():
+    request = JobRequest("Why?\n\nReally, why?", (StepRequest("Think."), StepRequest("Say.")))
+    assert grade(QUILLMARK, request, run(request), ["small"] * 2).violation is None
+
+
+def test_a_low_limit_cuts_the_answer_short():
+    reply = answer(QUILLMARK, "small", "Why?", nonce=1, max_tokens=5)
+    assert (reply.tokens, reply.finish_reason) == (5, "length")
+
+
+def test_the_longest_twentieth_of_jobs_give_ten_times_the_median():
+    lengths = [[o.tokens for o in outcomes(QUILLMARK, job, 0)] for job in jobs(6000)]
+    totals = sorted(map(sum, lengths))
+    assert 9 < statistics.mean(totals[-300:]) / statistics.median(totals) < 11.5
+    assert 270 < sum(totals) / sum(map(len, lengths)) < 330
+
+
+def test_chances_are_calibrated_and_a_retry_mostly_repeats_a_mistake():
+    rng, kind = random.Random(1), QUILLMARK.kinds[0]
+    chances, pairs = [], []
+    for job in jobs(4000):
+        chances.append(prospect(QUILLMARK, job.truth, 0, kind, 0).chance)
+        tries = (
+            attempt(QUILLMARK, job.truth, 0, kind, 0, sound=True, nonce=rng.getrandbits(32))
+            for _ in range(2)
+        )
+        pairs.append([outcome.right for outcome in tries])
+    assert statistics.mean(a for a, _ in pairs) == pytest.approx(statistics.mean(chances), abs=0.02)
+    assert 0.1 < statistics.mean(b for a, b in pairs if not a) < 0.4
