@@ -1,15 +1,19 @@
 """Simulated worlds: the one source of truth for the virtual clock and for simulated servers."""
 
 from keelhaul.sim.world.exchange import Answer, Grade, answer, count_tokens, grade
+from keelhaul.sim.world.held_out import HELD_OUT
 from keelhaul.sim.world.quillmark import QUILLMARK
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, Tenant, Tier, Workflow, World
 from keelhaul.sim.world.traffic import Job, Traffic, steps_of
+from keelhaul.sim.world.tuning import TUNING
 
-WORLDS = {world.name: world for world in (QUILLMARK,)}
+WORLDS = {world.name: world for world in (*TUNING, *HELD_OUT)}
 
 __all__ = [
     "CHARS_PER_TOKEN",
+    "HELD_OUT",
     "QUILLMARK",
+    "TUNING",
     "WORLDS",
     "Answer",
     "Grade",
