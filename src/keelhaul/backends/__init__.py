@@ -1,1 +1,1 @@
-"""The client for OpenAI-style model servers."""
+"""Talking to model servers: OpenAI chat completions, streamed over HTTP/1.1."""

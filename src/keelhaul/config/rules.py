@@ -18,6 +18,7 @@ MAX_TIMEOUT_S = 30 * 86_400
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
 _ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
+_TAG = re.compile(r"[\w:.-]+")
 _VISIBLE_ASCII = re.compile(r"[!-~]+")
 _TOKEN = re.compile(r"[!-~]([ -~]*[!-~])?")
 _TOKEN_RULE = "must be printable ASCII, not empty and with no space at either end"
@@ -143,6 +144,9 @@ def _check_model(model: Model, key: str) -> None:
         _require(url in servers, f"{key}.draining[{index}]", cause)
     if model.api_key is not None:
         _require(bool(_TOKEN.fullmatch(model.api_key)), f"{key}.api_key", _TOKEN_RULE)
+    if model.reasoning_tag is not None:
+        holds = bool(_TAG.fullmatch(model.reasoning_tag))
+        _require(holds, f"{key}.reasoning_tag", 'must be the name alone, such as "think"')
     if model.quality_url is None:
         _require(model.quality != "url", f"{key}.quality_url", 'is required by quality = "url"')
     else:

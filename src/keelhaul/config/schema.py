@@ -40,6 +40,8 @@ class Model(Section, frozen=True):
     api_key: str | None = None
     quality: Literal["field", "logprobs", "url", "none"] = "field"
     quality_url: str | None = None
+    # Such as "think", for a server that leaves <think>...</think> in the content.
+    reasoning_tag: str | None = None
 
 
 class Workflow(Section, frozen=True):

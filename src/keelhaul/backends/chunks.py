@@ -1,0 +1,97 @@
+"""Decode a batch of server-sent events into chat completion chunks."""
+
+import json
+import re
+from typing import Any
+
+import msgspec
+
+from keelhaul.backends.faults import AttemptError, stream_error
+from keelhaul.routing.interface import Fault
+
+
+class Delta(msgspec.Struct, gc=False):
+    content: str | None = None
+    reasoning: str | None = None
+    reasoning_content: str | None = None
+
+
+class TokenChance(msgspec.Struct, gc=False):
+    logprob: float | None = None
+
+
+class Logprobs(msgspec.Struct, gc=False):
+    content: list[TokenChance] | None = None
+
+
+class Choice(msgspec.Struct, gc=False):
+    delta: Delta | None = None
+    finish_reason: str | None = None
+    logprobs: Logprobs | None = None
+
+
+class Chunk(msgspec.Struct, gc=False):
+    choices: list[Choice] | None = None
+    # Untyped, so that nonsense in one of these does not cost a good answer.
+    usage: Any = None
+    quality_score: Any = None
+    error: Any = None
+
+
+_decode_lines = msgspec.json.Decoder(Chunk).decode_lines
+_LINE_END = re.compile(rb"\r\n|\r(?!\Z)")
+_DONE = b"data: [DONE]\n\n"
+
+
+def take_events(buffer: bytearray) -> bytearray:
+    """Remove the whole events from the front of `buffer`, and return them."""
+    if b"\r" in buffer:
+        buffer[:] = _LINE_END.sub(b"\n", buffer)
+    end = buffer.rfind(b"\n\n")
+    if end < 0:
+        return bytearray()
+    events = buffer[: end + 2]
+    del buffer[: end + 2]
+    return events
+
+
+def decode_events(events: bytearray) -> tuple[list[Chunk], bool]:
+    """The chunks, and whether `[DONE]` followed them."""
+    if events.startswith(b"data:"):
+        # Nearly every batch is plain `data:` lines, which one call decodes. JSON holds no raw
+        # line break, so the replacement cannot touch the text.
+        done = events.endswith(_DONE)
+        lines = events[5 : -len(_DONE)] if done else events[5:]
+        try:
+            return _decode_lines(lines.replace(b"\ndata:", b"\n")), done
+        except (ValueError, RecursionError):
+            pass
+    return _decode_each(events)
+
+
+def _decode_each(events: bytearray) -> tuple[list[Chunk], bool]:
+    """The whole event format: comments, other fields, and data over several lines."""
+    chunks: list[Chunk] = []
+    for event in events.removeprefix(b"\xef\xbb\xbf").split(b"\n\n"):
+        fields: dict[bytes, list[bytes]] = {}
+        for line in bytes(event).split(b"\n"):
+            name, _, value = line.partition(b":")
+            fields.setdefault(name, []).append(value.strip())
+        data = b"\n".join(fields.get(b"data", ())).strip()
+        if b"error" in fields or fields.get(b"event") == [b"error"]:
+            error = b"\n".join(fields.get(b"error", ())) or data
+            raise stream_error(error.decode(errors="replace"))
+        if data == b"[DONE]":
+            return chunks, True
+        if data:
+            chunks.append(_decode_leniently(data))
+    return chunks, False
+
+
+def _decode_leniently(data: bytes) -> Chunk:
+    """Unlike msgspec, `json` takes NaN, and half of a surrogate pair whose rest comes later."""
+    try:
+        return msgspec.convert(json.loads(data), Chunk)
+    except (ValueError, RecursionError):
+        # Skipping it could leave a hole in the text.
+        raise AttemptError(Fault.BROKEN, "the stream held a malformed chunk") from None

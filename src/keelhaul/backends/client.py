@@ -1,0 +1,102 @@
+"""Run the router's attempts and probes against model servers."""
+
+import asyncio
+import functools
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from keelhaul.backends.exchange import FetchError, fetch
+from keelhaul.backends.faults import AttemptError, brief
+from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.scoring import fetch_score, scoring_body
+from keelhaul.backends.stream import Outcome, Stream
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Attempt, Completion, Fault
+
+PROBE_TIMEOUT_S = 2.0
+# Streams are decoded this often, in a batch, and at their first token and their end.
+SWEEP_S = 0.2
+SCORING_WARNING_GAP_S = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class ModelClient:
+    """Each `send` ends in one callback: never from inside `send`, and never after `close`."""
+
+    def __init__(
+        self,
+        on_finished: Callable[[Attempt, Completion], None],
+        on_failed: Callable[[Attempt, Fault, str], None],
+    ) -> None:
+        self._on_finished = on_finished
+        self._on_failed = on_failed
+        self._streams: dict[Attempt, Stream] = {}
+        self._scoring: dict[Attempt, asyncio.Task[None]] = {}
+        self._sweeper: asyncio.TimerHandle | None = None
+        self._next_scoring_warning_at = 0.0
+
+    @functools.cached_property
+    def _pool(self) -> Pool:
+        return Pool()
+
+    def send(self, attempt: Attempt, model: Model) -> None:
+        self._streams[attempt] = Stream(self._pool, attempt, model, self._on_outcome)
+        if self._sweeper is None:
+            self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
+
+    def close(self, attempt: Attempt) -> None:
+        if (stream := self._streams.pop(attempt, None)) is not None:
+            stream.close()
+        elif (scoring := self._scoring.pop(attempt, None)) is not None:
+            scoring.cancel()
+
+    async def probe(self, server: str, model: Model) -> bool:
+        listing = route("GET", server, "/models", model.api_key)
+        try:
+            status, _ = await fetch(self._pool, listing, None, PROBE_TIMEOUT_S)
+        except FetchError:
+            return False
+        return status in (200, 429)  # a rate limit is a sign of life too
+
+    async def aclose(self) -> None:
+        for attempt in [*self._streams, *self._scoring]:
+            self.close(attempt)
+        if self._sweeper is not None:
+            self._sweeper.cancel()
+            self._sweeper = None
+        self._pool.close()
+        await asyncio.sleep(0.01)  # transports close on later turns of the loop
+
+    def _sweep(self) -> None:
+        loop = self._pool.loop
+        self._sweeper = loop.call_later(SWEEP_S, self._sweep) if self._streams else None
+        now = loop.time()
+        for stream in list(self._streams.values()):
+            stream.sweep(now)
+
+    def _on_outcome(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:
+        del self._streams[attempt]
+        if isinstance(outcome, AttemptError):
+            self._on_failed(attempt, outcome.fault, brief(str(outcome), model.api_key))
+        elif model.quality == "url" and model.quality_url is not None:
+            body = scoring_body(attempt, outcome.text)
+            scoring = self._score(attempt, outcome, model.quality_url, body)
+            self._scoring[attempt] = self._pool.loop.create_task(scoring)
+        else:
+            self._on_finished(attempt, outcome)
+
+    async def _score(self, attempt: Attempt, completion: Completion, url: str, body: bytes) -> None:
+        """A scorer that fails costs the score, never the answer."""
+        try:
+            score = await fetch_score(self._pool, url, body)
+            completion = msgspec.structs.replace(completion, quality_score=score)
+        except FetchError as error:
+            now = self._pool.loop.time()
+            if now >= self._next_scoring_warning_at:
+                self._next_scoring_warning_at = now + SCORING_WARNING_GAP_S
+                logger.warning("quality_url failed: %s", error, extra={"model": attempt.model})
+        del self._scoring[attempt]
+        self._on_finished(attempt, completion)

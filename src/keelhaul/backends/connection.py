@@ -1,0 +1,96 @@
+"""One HTTP/1.1 connection, which carries one request at a time."""
+
+import asyncio
+from typing import Protocol, cast
+
+import httptools
+
+# A reader hears at once when this much of a body is waiting, so that a fast sender is bounded.
+HIGH_WATER_BYTES = 64 << 10
+
+
+class Reader(Protocol):
+    def on_body(self) -> None: ...
+
+    def on_end(self, *, reusable: bool, cause: str | None) -> None:
+        """The response is over. `cause` says why if it was cut short."""
+
+
+class Connection(asyncio.Protocol):
+    """Gathers the body in `body` without waking the reader, unless the reader asks for that."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.body = bytearray()
+        self.status = 0
+        self.heard_at = 0.0  # 0 until the first byte of this response
+        self.eager = True
+        self.is_open = True
+        # httptools calls this for each piece of the body, and so runs no Python code for it.
+        self.on_body = self.body.extend
+        self._time = loop.time
+        self._reader: Reader | None = None
+        self._complete = False
+        self._keep_alive = False
+        self._parser = httptools.HttpResponseParser(self)
+
+    def send(self, request: bytes, reader: Reader) -> None:
+        self.body.clear()
+        self.status = 0
+        self.heard_at = 0.0
+        self.eager = True
+        self._complete = False
+        self._reader = reader
+        self._transport.write(request)
+
+    def close(self) -> None:
+        """The reader hears no more."""
+        self._reader = None
+        if self.is_open:
+            self.is_open = False
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        reader = self._reader
+        if reader is None:
+            self.close()  # nothing was asked, so the next reply could not be trusted
+            return
+        self.heard_at = self._time()
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            self._reader = None
+            reader.on_end(reusable=False, cause="the reply is not valid HTTP")
+            return
+        if self._complete:
+            self._reader = None
+            unsent = self._transport.get_write_buffer_size()
+            reader.on_end(reusable=self._keep_alive and not unsent, cause=None)
+        elif self.eager or len(self.body) > HIGH_WATER_BYTES:
+            reader.on_body()
+
+    def eof_received(self) -> None:
+        self._lose("the server closed the connection")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        del self._parser  # it points back here, and cycles wait for the garbage collector
+        self._lose("the connection was reset")
+
+    def _lose(self, cause: str) -> None:
+        reader = self._reader
+        self.close()
+        if reader is not None:
+            reader.on_end(reusable=False, cause=cause)
+
+    def on_headers_complete(self) -> None:
+        if self._complete:
+            raise httptools.HttpParserError("two replies to one request")
+        status = self._parser.get_status_code()
+        if status >= 200:
+            self.status = status
+            self._keep_alive = self._parser.should_keep_alive()
+
+    def on_message_complete(self) -> None:
+        self._complete = self.status != 0  # not after an interim reply such as 100 Continue

@@ -1,0 +1,135 @@
+"""One request and its response, on an idle connection or a new one."""
+
+import abc
+import asyncio
+import os
+import ssl
+
+from keelhaul.backends.connection import Connection
+from keelhaul.backends.pool import Origin, Pool, Route
+
+# An idle connection that the server had already closed fails within a round trip. A later failure
+# means that the server took the request, and whether to repeat it is then the router's choice.
+STALE_WITHIN_S = 1.0
+MAX_FETCH_BYTES = 4 << 20
+
+
+class Exchange(abc.ABC):
+    """Ends in one call of `on_unreachable` or `on_response`, unless it is closed first."""
+
+    __slots__ = ("_connecting", "_origin", "_pool", "_request", "_stale_until", "connection")
+
+    def __init__(self, pool: Pool, origin: Origin, request: bytes) -> None:
+        self._pool = pool
+        self._origin = origin
+        self._request = request
+        self._stale_until = 0.0
+        self._connecting: asyncio.Task[None] | None = None
+        self.connection = pool.take(origin)
+        if self.connection is None:
+            self._connecting = pool.loop.create_task(self._connect())
+        else:
+            self._stale_until = pool.loop.time() + STALE_WITHIN_S
+            self.connection.send(request, self)
+
+    @abc.abstractmethod
+    def on_unreachable(self, cause: str) -> None: ...
+
+    @abc.abstractmethod
+    def on_body(self) -> None: ...
+
+    @abc.abstractmethod
+    def on_response(self, connection: Connection, cause: str | None) -> None:
+        """The response is over; `cause` says why if it was cut short. Read it before returning."""
+
+    def close(self) -> None:
+        if self._connecting is not None:
+            self._connecting.cancel()
+            self._connecting = None
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
+
+    def on_end(self, *, reusable: bool, cause: str | None) -> None:
+        connection, self.connection = self.connection, None
+        assert connection is not None
+        if reusable:
+            self._pool.keep(self._origin, connection)
+        else:
+            connection.close()
+        unheard = not connection.heard_at or connection.status == 408
+        if unheard and self._pool.loop.time() < self._stale_until:
+            self._stale_until = 0.0
+            self._connecting = self._pool.loop.create_task(self._connect())
+        else:
+            self.on_response(connection, cause)
+
+    async def _connect(self) -> None:
+        try:
+            connection = await self._pool.connect(self._origin)
+        except (OSError, UnicodeError) as error:
+            self._connecting = None
+            self.on_unreachable(f"cannot connect: {_connect_cause(error)}")
+            return
+        self._connecting = None
+        if connection.is_open:
+            self.connection = connection
+            connection.send(self._request, self)
+        else:
+            self.on_unreachable("cannot connect: the server closed the connection at once")
+
+
+def _connect_cause(error: Exception) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"TLS: {error.verify_message}"
+    if isinstance(error, ssl.SSLError):
+        return f"TLS: {error.reason}"
+    if isinstance(error, TimeoutError):
+        return "timed out"
+    if isinstance(error, OSError) and error.errno:
+        return os.strerror(error.errno) if error.errno > 0 else str(error.strerror)
+    return str(error) or type(error).__name__
+
+
+class FetchError(Exception):
+    pass
+
+
+class _Fetch(Exchange):
+    __slots__ = ("outcome",)
+
+    def __init__(self, pool: Pool, route: Route, body: bytes | None) -> None:
+        self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
+        super().__init__(pool, route.origin, route.request(body))
+
+    def on_unreachable(self, cause: str) -> None:
+        self.settle(cause)
+
+    def on_body(self) -> None:
+        if self.connection is not None and len(self.connection.body) > MAX_FETCH_BYTES:
+            self.settle(f"the reply passed {MAX_FETCH_BYTES >> 20} MiB")
+
+    def on_response(self, connection: Connection, cause: str | None) -> None:
+        status = connection.status
+        self.settle((status, bytes(connection.body)) if status else str(cause))
+
+    def settle(self, outcome: tuple[int, bytes] | str) -> None:
+        self.close()
+        if not self.outcome.done():
+            self.outcome.set_result(outcome)
+
+
+async def fetch(
+    pool: Pool, route: Route, body: bytes | None, timeout_s: float
+) -> tuple[int, bytes]:
+    """The status and the body of a small reply. Raises FetchError."""
+    exchange = _Fetch(pool, route, body)
+    timer = pool.loop.call_later(timeout_s, exchange.settle, f"no reply within {timeout_s:g} s")
+    try:
+        outcome = await exchange.outcome
+    finally:
+        timer.cancel()
+        exchange.close()
+    if isinstance(outcome, str):
+        raise FetchError(outcome)
+    return outcome

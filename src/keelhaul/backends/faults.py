@@ -1,0 +1,71 @@
+"""Tell what kind of failure a server's reply is, and say it briefly."""
+
+import json
+import re
+
+from keelhaul.routing.interface import Fault
+
+MAX_MESSAGE_CHARS = 240
+
+# Each server words it differently, and llama.cpp sometimes sends it with a 500.
+_CONTEXT_OVERFLOW = re.compile(
+    r"context[ _-](length|size|window)|max_model_len|maximum model length"
+    r"|maximum allowed length|(prompt|input) is too long|max_(completion_)?tokens'? is too large",
+    re.IGNORECASE,
+)
+
+
+class AttemptError(Exception):
+    def __init__(self, fault: Fault, message: str) -> None:
+        super().__init__(message)
+        self.fault = fault
+
+
+def status_error(status: int, body: bytes) -> AttemptError:
+    if status in (401, 403):
+        # The body is left out because servers quote part of the key in it.
+        return AttemptError(Fault.DENIED, f"HTTP {status}: the server refused the api_key")
+    if 300 <= status < 400:
+        return AttemptError(Fault.DENIED, f"HTTP {status}: redirects are not followed")
+    wording = _wording(body.decode(errors="replace"))
+    if status == 404:
+        fault = Fault.DENIED
+    elif status in (429, 503):
+        fault = Fault.OVERLOADED
+    elif _CONTEXT_OVERFLOW.search(wording):
+        fault = Fault.CONTEXT
+    elif 400 <= status < 500 and status != 408:
+        fault = Fault.REJECTED
+    else:
+        fault = Fault.BROKEN
+    return AttemptError(fault, f"HTTP {status}: {wording}" if wording else f"HTTP {status}")
+
+
+def stream_error(error: object) -> AttemptError:
+    wording = _wording(error)
+    fault = Fault.CONTEXT if _CONTEXT_OVERFLOW.search(wording) else Fault.BROKEN
+    return AttemptError(fault, f"error in the stream: {wording}")
+
+
+def brief(message: str, api_key: str | None) -> str:
+    """One short line that is safe to store and show."""
+    if api_key:
+        message = message.replace(api_key, "[api_key]")
+    line = " ".join(message.split()).encode(errors="replace").decode()
+    return line if len(line) <= MAX_MESSAGE_CHARS else line[: MAX_MESSAGE_CHARS - 3] + "..."
+
+
+def _wording(error: object) -> str:
+    """The server's own sentence, out of whichever envelope it came in."""
+    if isinstance(error, str):
+        try:
+            error = json.loads(error)
+        except (ValueError, RecursionError):
+            return str(error)
+    if isinstance(error, dict) and isinstance(error.get("error"), dict | str):
+        error = error["error"]
+    if not isinstance(error, dict):
+        return str(error)
+    sentence = error.get("message") or error.get("detail") or error
+    labels = [error[name] for name in ("type", "code") if isinstance(error.get(name), str)]
+    return f"{sentence} ({', '.join(labels)})" if labels else str(sentence)

@@ -1,0 +1,105 @@
+"""Where requests go, and the idle connections that lead there."""
+
+import asyncio
+import functools
+import ssl
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from keelhaul.backends.connection import Connection
+
+# Model servers close theirs after 5 s. Expiry is checked each second.
+IDLE_S = 3.0
+MAX_IDLE_PER_ORIGIN = 512
+CONNECT_TIMEOUT_S = 5.0
+
+
+class Origin(NamedTuple):
+    host: str
+    port: int
+    secure: bool
+
+
+class Route(NamedTuple):
+    origin: Origin
+    head: bytes
+
+    def request(self, body: bytes | None) -> bytes:
+        if body is None:
+            return self.head + b"\r\n"
+        return b"%bContent-Length: %d\r\n\r\n%b" % (self.head, len(body), body)
+
+
+@functools.lru_cache(maxsize=16_384)
+def route(method: str, base: str, suffix: str, api_key: str | None) -> Route:
+    parts = urlsplit(base.rstrip("/") + suffix if suffix else base)
+    secure = parts.scheme == "https"
+    query = f"?{parts.query}" if parts.query else ""
+    lines = [
+        f"{method} {parts.path or '/'}{query} HTTP/1.1",
+        f"Host: {parts.netloc}",
+        "User-Agent: keelhaul",
+        "Accept-Encoding: identity",
+    ]
+    if method == "POST":
+        lines.append("Content-Type: application/json")
+    if api_key:
+        lines.append(f"Authorization: Bearer {api_key}")
+    origin = Origin(parts.hostname or "", parts.port or (443 if secure else 80), secure)
+    return Route(origin, "".join(f"{line}\r\n" for line in lines).encode())
+
+
+class Pool:
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
+        self._expiry: asyncio.TimerHandle | None = None
+
+    @functools.cached_property
+    def _tls(self) -> ssl.SSLContext:
+        return ssl.create_default_context()
+
+    def take(self, origin: Origin) -> Connection | None:
+        """The most recently used connection, so that spare ones expire."""
+        idle = self._idle.get(origin)
+        while idle:
+            _, connection = idle.pop()
+            if connection.is_open:
+                return connection
+        return None
+
+    async def connect(self, origin: Origin) -> Connection:
+        """Raises OSError, of which TimeoutError is one."""
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            _, connection = await self.loop.create_connection(
+                lambda: Connection(self.loop),
+                origin.host,
+                origin.port,
+                ssl=self._tls if origin.secure else None,
+            )
+        return connection
+
+    def keep(self, origin: Origin, connection: Connection) -> None:
+        idle = self._idle.setdefault(origin, [])
+        if len(idle) >= MAX_IDLE_PER_ORIGIN:
+            connection.close()
+            return
+        idle.append((self.loop.time(), connection))
+        if self._expiry is None:
+            self._expiry = self.loop.call_later(1, self._expire)
+
+    def close(self) -> None:
+        if self._expiry is not None:
+            self._expiry.cancel()
+        self._drop_older_than(float("inf"))
+
+    def _expire(self) -> None:
+        self._drop_older_than(self.loop.time() - IDLE_S)
+        self._expiry = self.loop.call_later(1, self._expire) if self._idle else None
+
+    def _drop_older_than(self, moment: float) -> None:
+        for origin, idle in list(self._idle.items()):
+            while idle and idle[0][0] < moment:
+                idle.pop(0)[1].close()
+            if not idle:
+                del self._idle[origin]

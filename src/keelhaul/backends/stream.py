@@ -1,0 +1,98 @@
+"""One attempt's request, from its first byte to an answer or a fault."""
+
+from collections.abc import Callable
+
+from keelhaul.backends.answer import Answer
+from keelhaul.backends.connection import Connection
+from keelhaul.backends.exchange import Exchange
+from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.prompt import chat_body
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Attempt, Completion, Fault
+
+MAX_ERROR_BYTES = 16 << 10
+# Once the outcome is known, how long to wait for the rest: the usage chunk, or an error's body.
+TAIL_S = 1.0
+
+Outcome = Completion | AttemptError
+
+
+class Stream(Exchange):
+    __slots__ = ("_answer", "_attempt", "_model", "_on_outcome")
+
+    def __init__(
+        self,
+        pool: Pool,
+        attempt: Attempt,
+        model: Model,
+        on_outcome: Callable[[Attempt, Model, Outcome], None],
+    ) -> None:
+        self._attempt = attempt
+        self._model = model
+        self._answer = Answer(model)
+        self._on_outcome = on_outcome
+        chat = route("POST", attempt.server, "/chat/completions", model.api_key)
+        super().__init__(pool, chat.origin, chat.request(chat_body(attempt, model)))
+
+    def sweep(self, now: float) -> None:
+        """Decode what has gathered, and end a reply that is over in all but its framing."""
+        connection = self.connection
+        if connection is None or not connection.status:
+            return
+        if connection.status != 200:
+            if now - connection.heard_at > TAIL_S:
+                self.on_response(connection, None)
+        elif self._answer.finish_reason is None and not self._answer.done:
+            if connection.body:
+                self.on_body()
+        elif self._answer.done or now - (self._attempt.last_heard_at or 0) > TAIL_S:
+            self.on_response(connection, None)
+        else:
+            self.on_body()
+
+    def on_unreachable(self, cause: str) -> None:
+        self._end(AttemptError(Fault.UNREACHABLE, cause))
+
+    def on_body(self) -> None:
+        connection = self.connection
+        assert connection is not None
+        if connection.status == 200:
+            try:
+                self._answer.read(connection.body)
+            except AttemptError as error:
+                self._end(error)
+            else:
+                self._note_progress(connection)
+        elif len(connection.body) > MAX_ERROR_BYTES:
+            self.on_response(connection, None)
+
+    def on_response(self, connection: Connection, cause: str | None) -> None:
+        outcome: Outcome
+        if not connection.status:
+            outcome = AttemptError(Fault.BROKEN, f"{cause} before a reply")
+        elif connection.status != 200:
+            outcome = status_error(connection.status, bytes(connection.body[:MAX_ERROR_BYTES]))
+        else:
+            try:
+                self._answer.read_last(connection.body)
+                self._note_progress(connection)
+                if cause is not None and self._answer.finish_reason is None:
+                    raise AttemptError(Fault.BROKEN, f"{cause} before a finish_reason")
+                outcome = self._answer.completion()
+            except AttemptError as error:
+                outcome = error.with_traceback(None)
+        self._end(outcome)
+
+    def _note_progress(self, connection: Connection) -> None:
+        attempt, chars = self._attempt, self._answer.chars
+        if chars > attempt.streamed_chars:
+            attempt.streamed_chars = chars
+            attempt.last_heard_at = connection.heard_at
+            if attempt.first_heard_at is None:
+                attempt.first_heard_at = connection.heard_at
+                connection.eager = False  # only the first token needs an exact time
+
+    def _end(self, outcome: Outcome) -> None:
+        self.close()
+        self._on_outcome(self._attempt, self._model, outcome)
