@@ -1,0 +1,95 @@
+"""Submitting, reading, listing, cancelling and deleting jobs."""
+
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from keelhaul.api import replies
+from keelhaul.api.access import acting_for
+from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_body, decode_query, invalid
+from keelhaul.api.shapes import Feedback, JobPage, JobQuery, ListQuery
+from keelhaul.api.workflows import find_workflow, job_fields, known_workflows
+from keelhaul.config.schema import Config
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+
+
+async def submit(call: Call) -> web.Response:
+    key, config = call.idempotency_key(), call.service.config
+    request = _decode_job(await call.body(), config)
+    _check_min_models(request, config)
+    tenant = acting_for(call.tenant, request.tenant) or DEFAULT_TENANT
+    if tenant != request.tenant:
+        request = msgspec.structs.replace(request, tenant=tenant)
+    job, created = await call.service.submit(request, key)
+    response = replies.encoded(job.json, 202 if created else 200)
+    response.headers["Location"] = f"/v1/jobs/{job.id}"
+    return response
+
+
+def _decode_job(body: bytes, config: Config) -> JobRequest:
+    try:
+        return decode_body(body, JobRequest)
+    except Problem as problem:
+        if problem.detail != "`steps` is required.":
+            raise
+    # Only a job that leaves its steps to a named workflow pays for a second decoding.
+    given = decode_body(body, dict[str, Any])
+    workflow = find_workflow(config, given.get("workflow"))
+    if workflow is None:
+        raise invalid(
+            f"`steps` is required, unless `workflow` names one. {known_workflows(config)}"
+        )
+    return decode_body(msgspec.json.encode(job_fields(workflow) | given), JobRequest)
+
+
+def _check_min_models(request: JobRequest, config: Config) -> None:
+    for index, step in enumerate(request.steps):
+        if step.min_model is not None and all(m.name != step.min_model for m in config.models):
+            names = ", ".join(model.name for model in config.models)
+            raise invalid(
+                f"`steps[{index}].min_model` is {step.min_model!r}, but the models are: {names}."
+            )
+
+
+async def read(call: Call) -> web.Response:
+    wait_s = decode_query(call.http.query, JobQuery).wait
+    if wait_s:
+        call.need_room_to_wait()
+        with call.waiting():
+            job = await call.service.read(call.id, call.tenant, wait_s)
+    else:
+        job = await call.service.read(call.id, call.tenant)
+    return replies.encoded(job.json)
+
+
+async def cancel(call: Call) -> web.Response:
+    return replies.encoded((await call.service.cancel(call.id, call.tenant)).json)
+
+
+async def delete(call: Call) -> web.Response:
+    await call.service.delete(call.id, call.tenant)
+    return web.Response(status=204)
+
+
+async def feedback(call: Call) -> web.Response:
+    label = decode_body(await call.body(), Feedback)
+    await call.service.feedback(call.id, call.tenant, label.correct)
+    return web.Response(status=204)
+
+
+async def list_recent(call: Call) -> web.Response:
+    query = decode_query(call.http.query, ListQuery)
+    before = None
+    if query.cursor is not None:
+        created_at, _, job_id = query.cursor.partition("~")
+        before = (float(created_at), job_id)
+    tenant = acting_for(call.tenant, query.tenant)
+    # One more than a page tells whether another page follows.
+    jobs = await call.service.list_jobs(tenant, query.status, before, query.limit + 1)
+    page, cursor = jobs[: query.limit], None
+    if len(jobs) > len(page):
+        cursor = f"{float(page[-1].created_at)!r}~{page[-1].id}"
+    return replies.json(JobPage(page, cursor))

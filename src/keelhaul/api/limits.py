@@ -1,0 +1,23 @@
+"""Every bound that the API puts on a client. docs/api.md lists them."""
+
+BODY_BYTES = 8 * 2**20
+BODY_DEPTH = 64
+# Commas and brackets outside strings. Decoding millions of tiny values would stall the node.
+BODY_MARKS = 100_000
+BODY_SILENCE_S = 9.0
+BODY_TOTAL_S = 60.0
+# All the bodies that one worker is part-way through reading.
+ARRIVING_BYTES = 128 * 2**20
+
+KEY_CHARS = 1024
+WAIT_S = 300
+PAGE_JOBS = 1000
+
+CONNECTIONS = 60_000
+# Waiters leave the rest of the connections to submissions and health checks.
+WAITER_SHARE = 0.9
+# Longer than common proxies and clients keep an idle connection, so that they close it first.
+IDLE_S = 120.0
+# How long a client may leave a reply unread.
+UNREAD_S = 60
+HEARTBEAT_S = 10.0

@@ -1,0 +1,132 @@
+"""This node's figures as Prometheus text. Labels come from the config or from fixed sets."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import accumulate
+
+from aiohttp import web
+from prometheus_client import generate_latest
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
+from prometheus_client.registry import Collector
+
+from keelhaul.api.call import Call
+from keelhaul.api.service import NodeState
+from keelhaul.api.shapes import NodeLoad
+from keelhaul.api.totals import model_totals, node_total, server_totals
+from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.tally import BUCKETS_S, Tally
+
+_COUNTERS = {
+    "jobs_accepted": "Jobs saved on a majority.",
+    "jobs_completed": "Jobs that ended with an output.",
+    "jobs_on_time": "Jobs completed within their deadline.",
+    "elections_won": "Times that this node took a shard over.",
+}
+_LABELLED_COUNTERS = {
+    "jobs_failed": ("code", "Jobs that ended with an error."),
+    "requests_refused": ("code", "Error replies of the API."),
+    "steps_committed": ("model", "Steps whose output was committed."),
+    "output_tokens": ("model", "Tokens in committed outputs."),
+    "attempts_failed": ("fault", "Requests to model servers that failed."),
+}
+_HISTOGRAMS = {
+    "job_duration": "From a job's acceptance to its end.",
+    "commit_duration": "From proposing a record to a majority having it.",
+    "sync_duration": "One write and fsync of the log.",
+}
+_MODEL_GAUGES = {
+    "slots": "Server slots that this node holds.",
+    "running": "Requests running from this node.",
+    "waiting": "Steps waiting here for a slot.",
+    "reserved_tokens": "Predicted output still to come from this node's requests.",
+    "price": "The congestion price that routing charges.",
+    "scored": "1 if outputs arrive with a quality signal.",
+}
+# Present from the start, so that an alert on their rate sees the first one.
+_EXPECTED_REFUSALS = {"busy": 0, "unavailable": 0, "outcome_unknown": 0, "internal": 0}
+
+
+async def scrape(call: Call) -> web.Response:
+    service = call.service
+    reports = await service.reports(whole_cluster=False)
+    families = [
+        _gauge("ready", "1 if this node can accept jobs.", await service.unready() is None),
+        _peers(await service.nodes()),
+        _servers(server_totals(service.config, reports)),
+        *_models(model_totals(service.config, reports)),
+        *(_node(node_total(reports)) if reports else ()),
+    ]
+    return web.Response(
+        body=generate_latest(_Snapshot(families)),
+        headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"},
+    )
+
+
+@dataclass
+class _Snapshot(Collector):
+    families: list[Metric]
+
+    def collect(self) -> Iterable[Metric]:
+        return self.families
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"keelhaul_{name}", meaning, value)
+
+
+def _peers(nodes: list[NodeState]) -> Metric:
+    family = GaugeMetricFamily("keelhaul_nodes", "Nodes as this one sees them.", labels=["state"])
+    for state in ("up", "down", "recovering"):
+        family.add_metric([state], sum(node.state == state for node in nodes))
+    return family
+
+
+def _servers(servers: list[ServerLoad]) -> Metric:
+    family = GaugeMetricFamily(
+        "keelhaul_servers", "Model servers that this node watches.", labels=["model", "state"]
+    )
+    counts = Counter({(server.model, state): 0 for server in servers for state in ("up", "down")})
+    counts.update((server.model, server.state) for server in servers if server.state != "unknown")
+    for labels, count in counts.items():
+        family.add_metric(labels, count)
+    return family
+
+
+def _models(models: list[ModelLoad]) -> Iterator[Metric]:
+    for name, meaning in _MODEL_GAUGES.items():
+        family = GaugeMetricFamily(f"keelhaul_model_{name}", meaning, labels=["model"])
+        for model in models:
+            family.add_metric([model.name], getattr(model, name))
+        yield family
+
+
+def _node(load: NodeLoad) -> Iterator[Metric]:
+    yield _gauge("shards_owned", "Shards whose jobs this node runs.", load.shards_owned)
+    yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
+    yield _gauge("disk_free_bytes", "Free space under the data folder.", load.disk_free_bytes)
+    full_in_s = float("inf") if load.disk_full_in_s is None else load.disk_full_in_s
+    yield _gauge("disk_full_in_seconds", "When the disk fills at this rate.", full_in_s)
+    yield CounterMetricFamily("keelhaul_cpu_seconds", "CPU time of the workers.", load.cpu_s)
+    load.tally.requests_refused = _EXPECTED_REFUSALS | load.tally.requests_refused
+    yield from _tally(load.tally)
+
+
+def _tally(tally: Tally) -> Iterator[Metric]:
+    for name, meaning in _COUNTERS.items():
+        yield CounterMetricFamily(f"keelhaul_{name}", meaning, getattr(tally, name))
+    for name, (label, meaning) in _LABELLED_COUNTERS.items():
+        family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=[label])
+        for key, count in getattr(tally, name).items():
+            family.add_metric([key], count)
+        yield family
+    bounds = [*map(str, BUCKETS_S), "+Inf"]
+    for name, meaning in _HISTOGRAMS.items():
+        histogram = getattr(tally, name)
+        buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+        yield HistogramMetricFamily(f"keelhaul_{name}_seconds", meaning, buckets, histogram.total_s)

@@ -1,0 +1,71 @@
+"""The table of endpoints. The dispatcher and /openapi.json both read it."""
+
+import functools
+
+import msgspec
+from aiohttp import web
+
+from keelhaul.api import chat, cluster, dashboard, events, jobs, metrics, replies
+from keelhaul.api.call import Call
+from keelhaul.api.chat_shapes import ChatCompletion, ChatRequest, ModelCard, ModelList
+from keelhaul.api.openapi import describe
+from keelhaul.api.route import Route
+from keelhaul.api.shapes import (
+    ClusterStatus,
+    Feedback,
+    Health,
+    JobPage,
+    JobQuery,
+    ListQuery,
+    Members,
+    Pool,
+)
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.view import Job
+
+
+async def schema(call: Call) -> web.Response:
+    return replies.encoded(_encoded_schema())
+
+
+@functools.cache
+def _encoded_schema() -> bytes:
+    return msgspec.json.encode(describe(ROUTES))
+
+
+# fmt: off
+ROUTES = (
+    Route("POST", "/v1/jobs", jobs.submit, "tenant", "Submit a job",
+          headers=("Idempotency-Key",), body=JobRequest, reply=Job, successes=(202, 200),
+          refusals=(429, 504)),
+    Route("GET", "/v1/jobs", jobs.list_recent, "tenant", "List jobs, newest first",
+          query=ListQuery, reply=JobPage),
+    Route("GET", "/v1/jobs/{id}", jobs.read, "tenant", "Read a job, or wait for its end",
+          query=JobQuery, reply=Job),
+    Route("DELETE", "/v1/jobs/{id}", jobs.delete, "tenant", "Erase an ended job and its key",
+          successes=(204,), refusals=(409, 504)),
+    Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",
+          headers=("Last-Event-ID",), media="text/event-stream"),
+    Route("POST", "/v1/jobs/{id}/cancel", jobs.cancel, "tenant", "Cancel a job",
+          reply=Job, refusals=(504,)),
+    Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",
+          body=Feedback, successes=(204,), refusals=(409, 504)),
+
+    Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
+          headers=("Idempotency-Key",), body=ChatRequest, reply=ChatCompletion,
+          media="text/event-stream", refusals=(404, 429, 502, 504)),
+    Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
+    Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),
+
+    Route("GET", "/v1/pool", cluster.pool, "operator", "Every model server's load", reply=Pool),
+    Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
+    Route("GET", "/v1/status", cluster.status, "operator", "Nodes, models, servers and warnings",
+          reply=ClusterStatus),
+    Route("GET", "/metrics", metrics.scrape, "operator", "This node's Prometheus metrics",
+          media="text/plain"),
+    Route("GET", "/healthz", cluster.alive, "anyone", "Whether the process lives", reply=Health),
+    Route("GET", "/readyz", cluster.ready, "anyone", "Whether it can accept jobs", reply=Health),
+    Route("GET", "/openapi.json", schema, "anyone"),
+    *(Route("GET", path, dashboard.serve, "anyone") for path in dashboard.FILES),
+)
+# fmt: on

@@ -1,0 +1,96 @@
+"""The API's own JSON bodies, shared by the server, the schema and the client."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from keelhaul.api import limits
+from keelhaul.api.service import NodeState
+from keelhaul.jobs.request import Label
+from keelhaul.jobs.view import JobSummary, Status
+from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.tally import Tally
+
+
+class ProblemDetails(msgspec.Struct):
+    """An RFC 9457 error. Branch on `code`; `detail` is for people."""
+
+    type: str
+    title: str
+    status: int
+    code: str
+    detail: str
+
+
+class Feedback(msgspec.Struct, forbid_unknown_fields=True):
+    correct: bool
+
+
+class JobQuery(msgspec.Struct):
+    wait: Annotated[
+        float, Meta(ge=0, le=limits.WAIT_S, description="Seconds to wait for the job to end.")
+    ] = 0.0
+
+
+class ListQuery(msgspec.Struct, forbid_unknown_fields=True):
+    tenant: Label | None = None
+    status: Status | None = None
+    limit: Annotated[int, Meta(ge=1, le=limits.PAGE_JOBS)] = 50
+    cursor: (
+        Annotated[
+            str,
+            Meta(
+                pattern=r"^[0-9]{1,12}\.[0-9]{1,20}~[0-9A-Za-z_-]{1,128}$",
+                description="The `next_cursor` of the page before.",
+            ),
+        ]
+        | None
+    ) = None
+
+
+class JobPage(msgspec.Struct):
+    jobs: list[JobSummary]
+    next_cursor: str | None
+
+
+class Pool(msgspec.Struct):
+    servers: list[ServerLoad]
+    missing_nodes: list[str]
+
+
+class Members(msgspec.Struct):
+    nodes: list[NodeState]
+
+
+class Health(msgspec.Struct):
+    status: Literal["alive", "ready"]
+    node: str
+
+
+class NodeLoad(msgspec.Struct):
+    """One node's workers, summed. The counters start again when the node does."""
+
+    shards_owned: int
+    jobs_in_flight: int
+    cpu_s: float
+    disk_free_bytes: int
+    disk_full_in_s: float | None
+    tally: Tally
+
+
+class NodeStatus(NodeState):
+    load: NodeLoad | None = None
+
+
+class ClusterStatus(msgspec.Struct):
+    """All that the dashboard and `keelhaul status` show. A minority reports only itself."""
+
+    node: str
+    majority: bool
+    nodes: list[NodeStatus]
+    models: list[ModelLoad]
+    servers: list[ServerLoad]
+    # The upper bounds of every histogram's counts.
+    buckets_s: tuple[float, ...]
+    warnings: list[str]

@@ -1,0 +1,88 @@
+"""Summing what each worker reports into one view of servers, models and nodes."""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from keelhaul.api.service import WorkerReport
+from keelhaul.api.shapes import NodeLoad
+from keelhaul.config.schema import Config
+from keelhaul.routing.interface import ModelLoad, ServerLoad
+
+
+def server_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ServerLoad]:
+    """Every configured server once, then any removed one that still runs a request."""
+    parts: dict[tuple[str, str], list[ServerLoad]] = {
+        (url, model.name): [] for model in config.models for url in model.servers
+    }
+    for report in reports:
+        for server in report.servers:
+            if server.running or (server.url, server.model) in parts:
+                parts.setdefault((server.url, server.model), []).append(server)
+    return [
+        ServerLoad(
+            url=url,
+            model=model,
+            state=_agreed_state([part.state for part in found]),
+            running=sum(part.running for part in found),
+            reserved_tokens=sum(part.reserved_tokens for part in found),
+        )
+        for (url, model), found in parts.items()
+    ]
+
+
+def _agreed_state(states: list[str]) -> str:
+    if len(states) <= 1:
+        return states[0] if states else "unknown"
+    # A worker that cannot reach a server knows less about it than one that can.
+    heard = Counter(state for state in states if state != "down")
+    return heard.most_common(1)[0][0] if heard else "down"
+
+
+def model_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ModelLoad]:
+    parts = defaultdict(list)
+    for report in reports:
+        for load in report.models:
+            parts[load.name].append(load)
+    return [_model_total(model.name, parts[model.name]) for model in config.models]
+
+
+def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
+    slots = sum(part.slots for part in parts)
+    return ModelLoad(
+        name=name,
+        slots=slots,
+        running=sum(part.running for part in parts),
+        waiting=sum(part.waiting for part in parts),
+        reserved_tokens=sum(part.reserved_tokens for part in parts),
+        price=sum(part.price * part.slots for part in parts) / max(slots, 1),
+        tokens_per_s=sum(part.tokens_per_s * part.slots for part in parts) / max(slots, 1),
+        scored=any(part.scored for part in parts),
+    )
+
+
+def node_total(workers: Sequence[WorkerReport]) -> NodeLoad:
+    forecasts = [w.disk_full_in_s for w in workers if w.disk_full_in_s is not None]
+    return NodeLoad(
+        shards_owned=sum(worker.shards_owned for worker in workers),
+        jobs_in_flight=sum(worker.jobs_in_flight for worker in workers),
+        cpu_s=sum(worker.cpu_s for worker in workers),
+        disk_free_bytes=min(worker.disk_free_bytes for worker in workers),
+        disk_full_in_s=min(forecasts, default=None),
+        tally=add_up([worker.tally for worker in workers]),
+    )
+
+
+def add_up(counters: Sequence[Any]) -> Any:
+    """Sum like-shaped counters field by field, key by key and bucket by bucket."""
+    first = counters[0]
+    if isinstance(first, msgspec.Struct):
+        return type(first)(*map(add_up, zip(*map(msgspec.structs.astuple, counters), strict=True)))
+    if isinstance(first, dict):
+        keys = sorted({key for counts in counters for key in counts})
+        return {key: sum(counts.get(key, 0) for counts in counters) for key in keys}
+    if isinstance(first, list):
+        return [sum(bucket) for bucket in zip(*counters, strict=True)]
+    return sum(counters)

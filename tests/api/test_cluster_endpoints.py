@@ -1,0 +1,69 @@
+from prometheus_client.parser import text_string_to_metric_families
+from support.scripted_api import SERVERS, assert_problem, report
+
+from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.tally import Tally
+
+
+def small(index, state, running=0, reserved=0):
+    return ServerLoad(SERVERS[index], "small", state, running, reserved)
+
+
+def load(slots, price, scored):
+    return ModelLoad("small", slots, 1, 0, 10, price, 50.0, scored)
+
+
+async def test_the_pool_lists_every_server_once(api):
+    removed = [ServerLoad(f"http://127.0.0.1:{n + 8}", "small", "up", n, 0) for n in (0, 1)]
+    api.service.worker_reports = [
+        report("a", [small(0, "down"), small(1, "down"), *removed]),
+        report("a", [small(0, "up", 2, 300)], worker=1),
+        report("a", [small(0, "up", 1, 50)], worker=2),
+    ]
+    pool = (await api.ask("GET", "/v1/pool")).data
+    assert [tuple(server.values()) for server in pool["servers"]] == [
+        (SERVERS[0], "small", "up", 3, 350),
+        (SERVERS[1], "small", "down", 0, 0),
+        (SERVERS[2], "large", "unknown", 0, 0),
+        ("http://127.0.0.1:9", "small", "up", 1, 0),
+    ]
+    assert pool["missing_nodes"] == ["b"]
+
+
+async def test_a_minority_refuses_the_pool_but_gives_its_own_status(api):
+    api.service.majority, api.service.not_ready = False, "Waiting for b."
+    assert_problem(await api.ask("GET", "/v1/pool"), 503, "unavailable")
+    assert_problem(await api.ask("GET", "/readyz"), 503, "unavailable", "Waiting for b.")
+    assert (await api.ask("HEAD", "/healthz")).status == 200
+    status = (await api.ask("GET", "/v1/status")).data
+    assert not status["majority"] and "no majority" in status["warnings"][0]
+
+
+async def test_status_warns_of_a_missing_signal_and_a_filling_disk(api):
+    tally = Tally(steps_committed={"small": 3})
+    api.service.worker_reports = [
+        report("a", models=[load(30, 1.0, False)], tally=tally, disk_full_in_s=5 * 3600),
+        report("b", models=[load(10, 5.0, False)]),
+    ]
+    status = (await api.ask("GET", "/v1/status")).data
+    assert (status["models"][0]["slots"], status["models"][0]["price"]) == (40, 2.0)
+    warnings = " ".join(status["warnings"])
+    assert "node a fills in 5 hours" in warnings and "small has no quality signal" in warnings
+    assert "large" not in warnings
+
+
+async def test_metrics_sum_the_workers_of_this_node_only(api):
+    tallies = [Tally(jobs_accepted=n, jobs_failed={"timed_out": n}) for n in (1, 2, 40)]
+    tallies[0].job_duration.observe(0.3)
+    tallies[1].job_duration.observe(5000)
+    api.service.worker_reports = [
+        report(node, [small(0, "up")], tally=tally)
+        for node, tally in zip("aab", tallies, strict=True)
+    ]
+    families = text_string_to_metric_families((await api.ask("GET", "/metrics")).data.decode())
+    values = {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
+    assert values["keelhaul_jobs_accepted_total",] == 3
+    assert values["keelhaul_jobs_failed_total", "timed_out"] == 3
+    assert values["keelhaul_job_duration_seconds_bucket", "0.5"] == 1
+    assert values["keelhaul_job_duration_seconds_bucket", "+Inf"] == 2
+    assert values["keelhaul_servers", "small", "up"] == 1

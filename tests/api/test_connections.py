@@ -1,0 +1,124 @@
+import asyncio
+import json
+
+import pytest
+from support.scripted_api import JOB, assert_problem, until
+
+from keelhaul.api import limits
+
+BODY = json.dumps(JOB).encode()
+
+
+def post(length, extra=b""):
+    return b"POST /v1/jobs HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%b\r\n" % (
+        length,
+        extra,
+    )
+
+
+def get(path):
+    return f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+
+
+async def reply_to(api, raw):
+    reader, writer = await api.connect(raw)
+    reply = await reader.readuntil(b"}")
+    writer.close()
+    return reply
+
+
+async def test_unknown_paths_and_methods_are_problems(api):
+    assert_problem(await api.ask("GET", "/v1/job"), 404, "unknown_path")
+    wrong = await api.ask("PUT", "/v1/jobs/x")
+    assert_problem(wrong, 405, "method_not_allowed")
+    assert wrong.headers["Allow"] == "GET, DELETE"
+
+
+@pytest.mark.parametrize("raw", [b"nonsense\r\n\r\n", post(0, b"X: " + b"x" * 9000 + b"\r\n")])
+async def test_malformed_http_is_a_problem(api, raw):
+    reply = await reply_to(api, raw)
+    assert b"application/problem+json" in reply and b'"malformed_http"' in reply
+
+
+@pytest.mark.parametrize("job_id", ["%ff%00", "%7Bid%7D", "{id}", "x" * 5000])
+async def test_a_strange_id_is_not_found(api, job_id):
+    assert b'"not_found"' in await reply_to(api, get(f"/v1/jobs/{job_id}"))
+
+
+async def test_a_bug_is_a_problem_that_tells_nothing(api):
+    api.service.refusals = [KeyError("secret")]
+    response = await api.ask("POST", "/v1/jobs", json=JOB)
+    assert_problem(response, 500, "internal")
+    assert "secret" not in str(response.data)
+
+
+async def test_the_body_limit_is_exact_and_refused_before_the_body_is_sent(api):
+    fitting = BODY.ljust(limits.BODY_BYTES)
+    assert b" 202 " in await reply_to(api, post(len(fitting)) + fitting)
+    assert b'"too_large"' in await reply_to(api, post(len(fitting) + 1))
+    assert api.server.room.arriving_bytes == 0
+
+
+async def test_a_chunked_body_meets_the_same_limit(api):
+    async def chunks():
+        for _ in range(9):
+            yield b" " * 2**20
+
+    assert_problem(await api.ask("POST", "/v1/jobs", data=chunks()), 413, "too_large", "8 MiB")
+
+
+async def test_a_client_that_expects_100_continue_gets_it(api):
+    assert (await api.ask("POST", "/v1/jobs", json=JOB, expect100=True)).status == 202
+
+
+async def test_a_stalled_body_is_refused(api, monkeypatch):
+    monkeypatch.setattr(limits, "BODY_SILENCE_S", 0.05)
+    assert b'"body_timeout"' in await reply_to(api, post(100) + b"{")
+
+
+async def test_a_client_that_leaves_frees_its_waiter(api):
+    job_id = await api.submit()
+    for path in (f"/v1/jobs/{job_id}?wait=300", f"/v1/jobs/{job_id}/events"):
+        _, writer = await api.connect(get(path))
+        await until(lambda: api.service.waiters == 1)
+        writer.close()
+        await until(lambda: api.service.waiters == 0 and not api.server.room.waiters)
+
+
+async def test_a_client_that_leaves_does_not_cancel_its_submission(api):
+    api.service.submit_gate = asyncio.Event()
+    _, writer = await api.connect(post(len(BODY)) + BODY)
+    await until(lambda: api.service.submit_gate._waiters)
+    writer.close()
+    await until(lambda: api.server.connections == 0)
+    api.service.submit_gate.set()
+    await until(lambda: api.service.jobs)
+
+
+async def test_waiters_past_the_limit_are_refused_but_submissions_are_not(api):
+    api.server.room.most_waiters = 1
+    path = f"/v1/jobs/{await api.submit()}?wait=300"
+    _, writer = await api.connect(get(path))
+    await until(lambda: api.service.waiters == 1)
+    assert_problem(await api.ask("GET", path), 503, "unavailable", "waiters")
+    await api.submit()
+    writer.close()
+
+
+async def test_connections_past_the_limit_are_told_so(api):
+    api.server.most_connections = 1
+    _, writer = await api.connect()
+    await until(lambda: api.server.connections == 1)
+    assert_problem(await api.ask("GET", "/healthz"), 503, "unavailable", "connections")
+    writer.close()
+    await until(lambda: api.server.connections == 0)
+    assert (await api.ask("GET", "/healthz")).status == 200
+
+
+async def test_stopping_lets_a_submission_finish(api):
+    api.service.submit_gate = asyncio.Event()
+    submission = asyncio.create_task(api.submit())
+    await until(lambda: api.service.submit_gate._waiters)
+    asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
+    await api.server.stop()
+    assert await submission in api.service.jobs

@@ -1,0 +1,229 @@
+"""The real HTTP server in front of a service that the test scripts."""
+
+import asyncio
+import contextlib
+import dataclasses
+import socket
+
+import aiohttp
+import msgspec
+
+from keelhaul.api.server import ApiServer, start_api
+from keelhaul.api.service import NodeState, WorkerReport
+from keelhaul.config.schema import Config, Model, Node, Workflow
+from keelhaul.jobs.problem import Problem, not_found
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.view import CompletedStep, Job, JobError, JobSummary, PendingStep, Rendered
+from keelhaul.telemetry.tally import Tally
+
+JOB = {"input": "Why?", "steps": [{"kind": "plan"}, {"kind": "solve"}]}
+SERVERS = [f"http://127.0.0.1:{port}/v1" for port in (1, 2, 3)]
+
+
+def report(node, servers=(), models=(), **fields):
+    defaults = {
+        "worker": 0,
+        "shards_owned": 1,
+        "jobs_in_flight": 0,
+        "tally": Tally(),
+        "cpu_s": 1.0,
+        "disk_free_bytes": 2**30,
+        "disk_full_in_s": None,
+    }
+    return WorkerReport(node=node, servers=list(servers), models=list(models), **defaults | fields)
+
+
+class ScriptedService:
+    """Jobs move only when the test says so, or at once if `automatic`."""
+
+    def __init__(self, port, **settings):
+        self.name = "a"
+        self.tally = Tally()
+        self.config = Config(
+            nodes=(Node("a", f"127.0.0.1:{port}", "127.0.0.1:1"), Node("b", "[::1]:1", "[::1]:2")),
+            models=(Model("small", tuple(SERVERS[:2])), Model("large", (SERVERS[2],))),
+            workflows=(
+                Workflow("review", (StepRequest("Plan.", "plan"), StepRequest("Do.", "solve")), 9),
+            ),
+            **settings,
+        )
+        self.jobs, self.requests, self.keys, self.labels = {}, {}, {}, []
+        self.automatic = False
+        # Raised in turn by the next calls. An `outcome_unknown` submission is saved all the same.
+        self.refusals = []
+        self.submit_gate = None
+        self.waiters = 0
+        self.worker_reports = [report("a")]
+        self.majority = True
+        self.not_ready = None
+        self._changed = asyncio.Event()
+
+    def _refuse_if_told(self):
+        if self.refusals:
+            raise self.refusals.pop(0)
+
+    def _job(self, job_id, tenant):
+        job = self.jobs.get(job_id)
+        if job is None or tenant not in (None, job.tenant):
+            raise not_found()
+        return job
+
+    def _render(self, job):
+        ended = job.status in ("completed", "failed")
+        return Rendered(job.id, job.version, ended, msgspec.json.encode(job))
+
+    def _touch(self, job, status):
+        job.version += 1
+        job.status = status
+        if status != "in_progress":
+            job.duration_s = 1.0
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def commit_step(self, job_id):
+        job = self.jobs[job_id]
+        index = sum(isinstance(step, CompletedStep) for step in job.steps)
+        output = f"step {index} of {self.requests[job_id].input}"
+        job.steps[index] = CompletedStep(
+            job.steps[index].kind, output, "small", 0.5, 7, "stop", 1, ()
+        )
+        last = index == len(job.steps) - 1
+        job.output = output if last else None
+        self._touch(job, "completed" if last else "in_progress")
+
+    def fail(self, job_id, code):
+        self.jobs[job_id].error = JobError(code, "It went wrong.")
+        self._touch(self.jobs[job_id], "failed")
+
+    async def submit(self, request, key):
+        if self.submit_gate is not None:
+            await self.submit_gate.wait()
+        if self.refusals and getattr(self.refusals[0], "code", None) != "outcome_unknown":
+            self._refuse_if_told()
+        job_id = self.keys.get((request.tenant, key)) if key else None
+        created = job_id is None
+        if created:
+            job_id = self.keys[request.tenant, key] = self._create(request)
+        elif self.requests[job_id] != request:
+            raise Problem(422, "key_reused", "The key came with another body.")
+        self._refuse_if_told()
+        return self._render(self.jobs[job_id]), created
+
+    def _create(self, request):
+        job_id = f"job_{len(self.requests):04}"
+        self.requests[job_id] = request
+        steps = [PendingStep(step.kind) for step in request.steps]
+        self.jobs[job_id] = Job(
+            *(job_id, "accepted", 1, request.tenant, request.workflow, steps, None, None),
+            *(request.metadata, 1.8e9 + len(self.requests) // 2 / 3, request.deadline_s, None),
+        )
+        for _ in steps if self.automatic else ():
+            self.commit_step(job_id)
+        return job_id
+
+    async def read(self, job_id, tenant, wait_s=0, after_version=None):
+        self._refuse_if_told()
+        job = self._job(job_id, tenant)
+        self.waiters += 1
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    while job.duration_s is None and job.version <= (after_version or 10**9):
+                        await self._changed.wait()
+        finally:
+            self.waiters -= 1
+        return self._render(job)
+
+    async def cancel(self, job_id, tenant):
+        job = self._job(job_id, tenant)
+        if job.duration_s is None:
+            self.fail(job_id, "cancelled")
+        return self._render(job)
+
+    async def delete(self, job_id, tenant):
+        if self._job(job_id, tenant).duration_s is None:
+            raise Problem(409, "not_ended", "The job has not ended.")
+        del self.jobs[job_id]
+        self.keys = {key: kept for key, kept in self.keys.items() if kept != job_id}
+
+    async def feedback(self, job_id, tenant, correct):
+        self.labels.append((self._job(job_id, tenant).id, correct))
+
+    async def list_jobs(self, tenant, status, before, limit):
+        found = [
+            JobSummary(job.id, job.status, job.tenant, job.created_at)
+            for job in reversed(self.jobs.values())
+            if tenant in (None, job.tenant)
+            and status in (None, job.status)
+            and (before is None or (job.created_at, job.id) < before)
+        ]
+        return found[:limit]
+
+    async def reports(self, *, whole_cluster):
+        if whole_cluster and not self.majority:
+            raise Problem(503, "unavailable", "No majority.")
+        return [r for r in self.worker_reports if whole_cluster or r.node == self.name]
+
+    async def nodes(self):
+        return [NodeState("a", "up"), NodeState("b", "down")]
+
+    async def unready(self):
+        return self.not_ready
+
+
+@dataclasses.dataclass
+class Api:
+    service: ScriptedService
+    server: ApiServer
+    http: aiohttp.ClientSession
+    port: int
+
+    @property
+    def url(self):
+        return f"http://127.0.0.1:{self.port}"
+
+    async def ask(self, method, path, **options):
+        async with self.http.request(method, self.url + path, **options) as response:
+            body = await response.read()
+        is_json = body and response.content_type.endswith("json")
+        response.data = msgspec.json.decode(body) if is_json else body
+        return response
+
+    async def submit(self, **options):
+        response = await self.ask("POST", "/v1/jobs", json=JOB, **options)
+        assert response.status == 202, response.data
+        return response.data["id"]
+
+    async def connect(self, raw=b""):
+        reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
+        writer.write(raw)
+        return reader, writer
+
+
+@contextlib.asynccontextmanager
+async def scripted_api(**settings):
+    # Holding the port with SO_REUSEPORT, unlistened, keeps other tests off it.
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        holder.bind(("127.0.0.1", 0))
+        port = holder.getsockname()[1]
+        service = ScriptedService(port, **settings)
+        server = await start_api(service, reuse_port=True, tls=None)
+        try:
+            async with aiohttp.ClientSession() as http:
+                yield Api(service, server, http, port)
+        finally:
+            await server.stop()
+
+
+async def until(condition):
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+def assert_problem(response, status, code, *mentions):
+    assert (response.status, response.content_type) == (status, "application/problem+json")
+    assert (response.data["status"], response.data["code"]) == (status, code)
+    for words in mentions:
+        assert words in response.data["detail"]
