@@ -1,0 +1,1 @@
+"""Benchmarks. The scheduler imports nothing from here."""

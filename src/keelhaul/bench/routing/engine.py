@@ -1,0 +1,273 @@
+"""A discrete-event driver for routers: it plays the node, the clients and the model servers."""
+
+import heapq
+import random
+from collections.abc import Callable, Sequence
+from itertools import count
+from typing import Any
+
+from keelhaul.bench.routing import cases
+from keelhaul.bench.routing.arrivals import Arrival, Fate
+from keelhaul.bench.routing.cases import Case
+from keelhaul.bench.routing.ground import Ground
+from keelhaul.bench.routing.server import Request, Server
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import (
+    TICK_S,
+    Attempt,
+    Close,
+    Commit,
+    Completion,
+    Fail,
+    Fault,
+    Probe,
+    Router,
+    Send,
+)
+from keelhaul.sim.world import CHARS_PER_TOKEN
+from keelhaul.sim.world.text import write_filler
+
+COMMIT_S = 0.005
+NETWORK_S = 0.001
+_TICKS_PER_SHARE = round(1 / TICK_S)
+
+
+class Engine:
+    def __init__(
+        self, ground: Ground, case: Case, arrivals: list[Arrival], server_counts: Sequence[int]
+    ) -> None:
+        self.ground, self.case, self.now = ground, case, 0.0
+        self.arrivals = {arrival.task.id: arrival for arrival in arrivals}
+        self.tiers = [
+            [Server(f"http://{tier.name}-{n}.invalid/v1", tier, index) for n in range(servers)]
+            for index, (tier, servers) in enumerate(
+                zip(ground.world.tiers, server_counts, strict=True)
+            )
+        ]
+        self.servers = {server.url: server for tier in self.tiers for server in tier}
+        self.skill_drops = [0.0] * len(self.tiers)
+        self.routers: Sequence[Router] = ()
+        # Called after every tick, by whoever wants to sample the run.
+        self.watch: Callable[[], None] | None = None
+        self.attempts = 0
+        self._rng = random.Random(0)
+        self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._order = count()
+        self._open: dict[Attempt, Request] = {}
+        self._unsettled = len(arrivals)
+
+    def deal(self, routers: Sequence[Router], *, shared: bool = False) -> None:
+        """Give each router an equal run of each model's slots, or with `shared` all of them."""
+        self.routers = routers
+        models = [
+            Model(
+                name=servers[0].tier.name,
+                servers=tuple(server.url for server in servers),
+                slots=servers[0].tier.slots,
+                context_tokens=servers[0].tier.context_tokens,
+            )
+            for servers in self.tiers
+        ]
+        for cell, router in enumerate(routers):
+            held = {}
+            for model in models:
+                total = len(model.servers) * model.slots
+                low, high = (total * edge // len(routers) for edge in (cell, cell + 1))
+                for n, url in enumerate(model.servers):
+                    overlap = min(high, (n + 1) * model.slots) - max(low, n * model.slots)
+                    if shared or overlap > 0:
+                        held[url] = model.slots if shared else overlap
+            router.hold(self.now, models, held)
+
+    def run(self) -> None:
+        """Until every job has ended, been refused or timed out."""
+        for arrival in self.arrivals.values():
+            arrival.cell = self._rng.randrange(len(self.routers))
+            self.at(arrival.task.accepted_at, self._arrive, arrival)
+        self.at(TICK_S, self._tick, 1)
+        self.at(self.case.lead_in_s + cases.TROUBLE_AT_S, self._make_trouble)
+        while self._unsettled:
+            self.now, _, handle, arguments = heapq.heappop(self._events)
+            handle(*arguments)
+
+    def at(self, when: float, handle: Callable[..., None], *arguments: Any) -> None:
+        heapq.heappush(self._events, (when, next(self._order), handle, arguments))
+
+    def _perform(self, router: Router) -> None:
+        for action in router.take_actions():
+            if isinstance(action, Send):
+                self._send(action.attempt)
+            elif isinstance(action, Commit):
+                self.at(self.now + COMMIT_S, self._commit, action)
+            elif isinstance(action, Close):
+                self._remove(action.attempt)
+            elif isinstance(action, Probe):
+                self.at(self.now + NETWORK_S, self._probe, router, action.server)
+            elif isinstance(action, Fail):
+                self._end(self.arrivals[action.task.id], Fate.FAILED)
+
+    # Jobs
+
+    def _arrive(self, arrival: Arrival) -> None:
+        router = self.routers[arrival.cell]
+        if router.admit(self.now, arrival.task):
+            self._end(arrival, Fate.REFUSED)
+        else:
+            self.at(self.now + COMMIT_S, self._advance, arrival)
+            self.at(self.now + arrival.task.request.timeout_s, self._time_out, arrival)
+        self._perform(router)
+
+    def _advance(self, arrival: Arrival) -> None:
+        router = self.routers[arrival.cell]
+        router.advance(self.now, arrival.task)
+        self._perform(router)
+
+    def _commit(self, commit: Commit) -> None:
+        task, arrival = commit.task, self.arrivals[commit.task.id]
+        if arrival.fate:
+            return
+        # A KeyError here means that the router committed a text that no attempt at this step gave.
+        arrival.sound = arrival.drafts[commit.result.output].sound
+        arrival.drafts.clear()
+        arrival.tried.clear()
+        arrival.prompt_chars += len(commit.result.output)
+        task.results.append(commit.result)
+        self._advance(arrival)
+        if len(task.results) < len(task.request.steps):
+            return
+        arrival.took_s = self.now - task.accepted_at
+        late = arrival.took_s > (task.request.deadline_s or 0)
+        self._end(arrival, Fate.LATE if late else Fate.HIT if arrival.sound else Fate.WRONG)
+        if self._rng.random() < self.case.labelled_share:
+            self.at(self.now + cases.LABEL_DELAY_S, self._label, arrival)
+
+    def _label(self, arrival: Arrival) -> None:
+        router = self.routers[arrival.cell]
+        router.feedback(self.now, arrival.task, arrival.sound)
+        self._perform(router)
+
+    def _time_out(self, arrival: Arrival) -> None:
+        if not arrival.fate:
+            router = self.routers[arrival.cell]
+            router.drop(self.now, arrival.task)
+            self._perform(router)
+            self._end(arrival, Fate.FAILED)
+
+    def _end(self, arrival: Arrival, fate: Fate) -> None:
+        arrival.fate = fate
+        self._unsettled -= 1
+
+    # Requests
+
+    def _send(self, attempt: Attempt) -> None:
+        server, arrival = self.servers[attempt.server], self.arrivals[attempt.task.id]
+        step, tier = len(attempt.task.results), server.tier_index
+        outcome = self.ground.attempt(
+            arrival.job,
+            step,
+            tier,
+            sound=arrival.sound,
+            # The nth try on a model turns out the same under every router.
+            nonce=arrival.tried.count(tier),
+            max_tokens=attempt.max_tokens,
+            skill_drop=self.skill_drops[tier],
+        )
+        arrival.tried.append(tier)
+        self.attempts += 1
+        prompt_chars = arrival.prompt_chars + len(attempt.task.request.steps[step].instruction)
+        request = Request(arrival, attempt, outcome, prompt_chars // CHARS_PER_TOKEN)
+        self._open[attempt] = request
+        if server.dead:
+            self.at(self.now + NETWORK_S, self._fail, request, Fault.UNREACHABLE)
+        elif request.prompt_tokens + attempt.max_tokens > server.tier.context_tokens:
+            self.at(self.now + NETWORK_S, self._fail, request, Fault.CONTEXT)
+        else:
+            server.advance(self.now)
+            server.waiting.append(request)
+            self._settle(server)
+
+    def _settle(self, server: Server) -> None:
+        if finish := server.settle(self.now):
+            self.at(finish[0], self._finish, server, server.version, finish[1])
+
+    def _remove(self, attempt: Attempt) -> None:
+        if request := self._open.pop(attempt, None):
+            server = self.servers[attempt.server]
+            server.advance(self.now)
+            if request in server.running:
+                server.running.remove(request)
+            elif request in server.waiting:
+                server.waiting.remove(request)
+            self._settle(server)
+
+    def _finish(self, server: Server, version: int, request: Request) -> None:
+        if version != server.version:
+            return
+        attempt, outcome, arrival = request.attempt, request.outcome, request.arrival
+        self._remove(attempt)
+        serial = next(self._order)
+        label = f"{serial:x}"
+        chars = max(0, outcome.tokens * CHARS_PER_TOKEN - len(label))
+        text = label + write_filler(0, chars, 7919 * serial)
+        arrival.drafts[text] = outcome
+        attempt.streamed_chars, attempt.last_heard_at = len(text), self.now
+        if attempt.first_heard_at is None:
+            attempt.first_heard_at = min(self.now, request.first_token_at)
+        completion = Completion(
+            text, outcome.finish_reason, outcome.tokens, request.prompt_tokens, outcome.score
+        )
+        router = self.routers[arrival.cell]
+        router.finished(self.now, attempt, completion)
+        self._perform(router)
+
+    def _fail(self, request: Request, fault: Fault) -> None:
+        if request.attempt in self._open:
+            self._remove(request.attempt)
+            router = self.routers[request.arrival.cell]
+            router.failed(self.now, request.attempt, fault, f"simulated: {fault.value}")
+            self._perform(router)
+
+    def _probe(self, router: Router, url: str) -> None:
+        router.probed(self.now, url, not self.servers[url].dead)
+        self._perform(router)
+
+    # Time
+
+    def _tick(self, number: int) -> None:
+        for server in self.servers.values():
+            if server.running:
+                server.stream(self.now)
+        for router in self.routers:
+            router.tick(self.now)
+            self._perform(router)
+        if number % _TICKS_PER_SHARE == 0:
+            self._share()
+        if self.watch:
+            self.watch()
+        self.at((number + 1) * TICK_S, self._tick, number + 1)
+
+    def _share(self) -> None:
+        for teller in self.routers:
+            if shared := teller.share(self.now):
+                for router in self.routers:
+                    if router is not teller:
+                        router.absorb(self.now, shared)
+        for router in self.routers:
+            self._perform(router)
+
+    def _make_trouble(self) -> None:
+        for server in list(self.servers.values())[::5]:
+            server.advance(self.now)
+            server.slowdown = self.case.slowdown
+            self._settle(server)
+        if self.case.second_model_worsens:
+            first, second = self.ground.world.tiers[:2]
+            self.skill_drops[1] = second.skill - first.skill + 0.5
+        if self.case.large_servers_die:
+            for server in self.tiers[-1][1::3]:
+                self.kill(server)
+
+    def kill(self, server: Server) -> None:
+        server.dead = True
+        for request in [*server.waiting, *server.running]:
+            self._fail(request, Fault.BROKEN)
