@@ -1,1 +1,14 @@
-"""Where and when each step runs. No I/O and no clock."""
+"""Where and when each step runs. No I/O and no clock.
+
+`router.CellRouter` holds the mechanics that any router needs; a `policy.Policy` makes its choices.
+"""
+
+from keelhaul.routing.interface import Router
+
+
+def create_router(seed: int) -> Router:
+    # Imported here so that a module that needs only the interface does not load numpy.
+    from keelhaul.routing.first_rule import FirstRule
+    from keelhaul.routing.router import CellRouter
+
+    return CellRouter(seed, FirstRule)

@@ -1,0 +1,51 @@
+"""Everything that one router knows. A policy reads it; the mechanics change it."""
+
+from collections.abc import Mapping, Sequence
+from random import Random
+
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Action, Task
+from keelhaul.routing.pool import Server, Tier
+from keelhaul.routing.predictor import Predictor
+from keelhaul.routing.work import Job
+
+FIRST_PROBES_S = 2.0
+
+
+class Cell:
+    def __init__(self, seed: int) -> None:
+        self.rng = Random(seed)
+        # Weakest first.
+        self.tiers: list[Tier] = []
+        self.servers: dict[str, Server] = {}
+        # Servers that are no longer held but still run something from here.
+        self.leaving: dict[str, Server] = {}
+        self.jobs: dict[Task, Job] = {}
+        self.predictor = Predictor(self.tiers)
+        self.actions: list[Action] = []
+
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        old_tiers = {tier.name: tier for tier in self.tiers}
+        old_servers = self.leaving | self.servers
+        self.tiers.clear()
+        self.servers = {}
+        for rank, model in enumerate(models):
+            tier = old_tiers.get(model.name) or Tier(model)
+            tier.model, tier.rank, tier.servers = model, rank, []
+            self.tiers.append(tier)
+            for url in model.servers:
+                if url not in slots:
+                    continue
+                if url in old_servers and old_servers[url].tier is tier:
+                    server = old_servers.pop(url)
+                else:
+                    server = Server(url, tier, now + self.rng.uniform(0, FIRST_PROBES_S))
+                server.draining = url in model.draining
+                server.slots = 0 if server.draining else slots[url]
+                self.servers[url] = server
+                tier.servers.append(server)
+                tier.recount(server)
+        for server in old_servers.values():
+            server.slots = 0
+            server.tier.recount(server)
+        self.leaving = {url: server for url, server in old_servers.items() if server.runs}

@@ -1,0 +1,69 @@
+"""Turns labels and text into positions in a fixed table of weights, the same in every process."""
+
+from dataclasses import dataclass
+from zlib import crc32
+
+import numpy as np
+from numpy.typing import NDArray
+
+from keelhaul.jobs.request import JobRequest
+
+Positions = NDArray[np.intp]
+
+HEAD_CHARS = 1200
+TAIL_CHARS = 400
+_WORD_BYTES = bytes(
+    byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)
+).lower()
+
+
+@dataclass(frozen=True, slots=True)
+class Region:
+    """A part of the table. The variances say how large its effects are and how fast they drift."""
+
+    start: int
+    size: int
+    prior_variance: float
+    least_variance: float
+
+    def position(self, label: str) -> int:
+        return self.start + crc32(_encode(label)) % self.size
+
+
+OVERALL = Region(0, 1, 1.0, 0.004)
+MODELS = Region(1, 1021, 0.1, 0.002)
+KINDS = Region(1022, 1021, 0.3, 0.001)
+DETAILS = Region(2043, 4093, 0.03, 0.001)
+GROUPS = Region(6136, 2039, 0.1, 0.001)
+WORDS = Region(8175, 16381, 0.01, 0.0003)
+REGIONS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, WORDS)
+TABLE_SIZE = WORDS.start + WORDS.size
+
+
+def _encode(text: str) -> bytes:
+    return text.encode(errors="replace")
+
+
+def job_positions(request: JobRequest) -> Positions:
+    """What is known of a whole job. Only the two ends of a long input are read."""
+    text = request.input
+    size = len(text).bit_length()
+    if len(text) > HEAD_CHARS + TAIL_CHARS:
+        text = f"{text[:HEAD_CHARS]} {text[-TAIL_CHARS:]}"
+    words = set(_encode(text).translate(_WORD_BYTES).split())
+    positions = {WORDS.start + crc32(word) % WORDS.size for word in words}
+    positions.add(GROUPS.position(f"tenant {request.tenant}"))
+    positions.add(GROUPS.position(f"workflow {request.workflow}"))
+    positions.add(GROUPS.position(f"size {size}"))
+    return np.array(sorted(positions), np.intp)
+
+
+def step_positions(request: JobRequest) -> list[tuple[int, int, int]]:
+    return [
+        (
+            OVERALL.start,
+            KINDS.position(step.kind),
+            DETAILS.position(f"{request.workflow} {step.kind} {step.instruction[:200]}"),
+        )
+        for step in request.steps
+    ]

@@ -1,0 +1,87 @@
+"""Which models can run a step, and with what `max_tokens`.
+
+The router sees characters, not tokens. So the room in a context is an estimate, which a server's
+refusal or its count of the prompt corrects.
+"""
+
+from collections.abc import Sequence
+
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.work import Run, Step
+
+TEMPLATE_TOKENS = 32
+ESTIMATE_MARGIN = 1.03
+# No tokenizer packs ordinary text tighter, so a prompt this long is not even tried.
+MOST_CHARS_PER_TOKEN = 12
+
+
+def room(step: Step, tier: Tier) -> int:
+    """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
+    if tier in step.room:
+        return step.room[tier]
+    prompt_tokens = step.prompt_chars / tier.speed.prompt_chars_per_token * ESTIMATE_MARGIN
+    return tier.model.context_tokens - int(prompt_tokens) - TEMPLATE_TOKENS
+
+
+def max_tokens(step: Step, tier: Tier) -> int:
+    tokens = room(step, tier)
+    if tokens < 1:
+        # The estimate may be wrong, so the server gets the last word.
+        tokens = max(tier.model.context_tokens // 16, 1)
+    return min(tokens, step.wanted_tokens)
+
+
+def allowed_tiers(step: Step, tiers: Sequence[Tier]) -> list[Tier]:
+    """The models that might run the step, whatever the state of their servers."""
+    weakest = 0
+    if step.request.min_model is not None:
+        # If that model has left the configuration, only the strongest is sure to be as good.
+        named = (tier.rank for tier in tiers if tier.name == step.request.min_model)
+        weakest = next(named, len(tiers) - 1)
+    least_context = step.prompt_chars / MOST_CHARS_PER_TOKEN
+    return [
+        tier
+        for tier in tiers[weakest:]
+        if tier.model.context_tokens > least_context and tier not in step.barred
+    ]
+
+
+def roomy_tiers(step: Step, tiers: list[Tier], predicted_tokens: float) -> list[Tier]:
+    """Those in which the output is unlikely to be cut short, or else those with the most room."""
+    enough = min(step.wanted_tokens, 4 * predicted_tokens)
+    roomy = [tier for tier in tiers if room(step, tier) >= enough]
+    if roomy or not tiers:
+        return roomy
+    largest = max(tier.model.context_tokens for tier in tiers)
+    return [tier for tier in tiers if tier.model.context_tokens == largest]
+
+
+def note_overflow(run: Run, tiers: Sequence[Tier]) -> None:
+    """A server found that the request does not fit. Ask for less, faster each time."""
+    step, refused = run.step, run.choice.tier
+    smaller = run.max_tokens // (2 if run.max_tokens > 1000 else 4)
+    for tier in tiers:
+        if tier.model.context_tokens <= refused.model.context_tokens:
+            step.room[tier] = min(smaller, room(step, tier)) if tier is not refused else smaller
+            if smaller < 1:
+                step.barred.add(tier)
+
+
+def find_more_room(run: Run, completion: Completion, tiers: Sequence[Tier]) -> bool:
+    """If the lowering of `max_tokens` cut this output short, steer the step to more room."""
+    step, tier = run.step, run.choice.tier
+    if completion.finish_reason != "length" or run.max_tokens >= step.wanted_tokens:
+        return False
+    context = tier.model.context_tokens
+    allowed = allowed_tiers(step, tiers)
+    if any(other.model.context_tokens > context for other in allowed):
+        step.barred.update(other for other in allowed if other.model.context_tokens <= context)
+        return True
+    if completion.prompt_tokens is not None and step.cut_draft is None:
+        true_room = context - completion.prompt_tokens
+        if true_room > 1.1 * run.max_tokens + 2 * TEMPLATE_TOKENS:
+            step.room[tier] = true_room
+            step.barred.update(other for other in allowed if other is not tier)
+            return True
+    return False

@@ -1,0 +1,47 @@
+"""The choices that make one router differ from another."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.work import Choice, Draft, Job, Step
+
+# How long a job without a deadline may be expected to queue before it is refused.
+DEFAULT_PATIENCE_S = 30.0
+
+
+class Policy(ABC):
+    """Every `choices` is not empty, is in the configured order, and holds only usable models."""
+
+    def __init__(self, cell: Cell) -> None:
+        self.cell = cell
+
+    @abstractmethod
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        """The model for a step. The step waits in that model's queue if no slot is free."""
+
+    def priority(self, now: float, step: Step) -> float:
+        """The step's place in a queue: the lowest goes first."""
+        return step.job.due_at
+
+    def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
+        """Having seen `step.drafts`, the model for another attempt, or None to commit."""
+        return None
+
+    def best_draft(self, step: Step) -> Draft:
+        return max(step.drafts, key=lambda draft: draft.confidence)
+
+    def patience_s(self, job: Job, service_s: float) -> float:
+        """The longest predicted queueing with which a job that needs `service_s` is admitted."""
+        deadline_s = job.task.request.deadline_s
+        if deadline_s is None:
+            return DEFAULT_PATIENCE_S
+        return max(0.6 * deadline_s - service_s, 0.1 * deadline_s)
+
+    def price(self, tier: Tier) -> float:
+        """How dear the model is now, for the record."""
+        return 0.0
+
+    def tick(self, now: float) -> None:  # noqa: B027
+        """Called every `TICK_S`."""

@@ -1,0 +1,77 @@
+"""What a failed attempt means for its server and for its step."""
+
+from keelhaul.routing import fitting
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.dispatch import RECORDED_ATTEMPTS, TOO_LONG, Dispatcher
+from keelhaul.routing.interface import Fault, SpendRetry
+from keelhaul.routing.work import Run
+
+MAX_FAILURES = 8
+FIRST_BACKOFF_S = 0.1
+LONGEST_BACKOFF_S = 4.0
+# For this long, failures on servers that fail every job are not held against a step.
+OUTAGE_GRACE_S = 30.0
+REJECTIONS_PER_MODEL = 2
+MESSAGE_CHARS = 300
+
+_CODES = {
+    Fault.BROKEN: "attempts_exhausted",
+    Fault.DENIED: "server_denied",
+    Fault.REJECTED: "rejected",
+    Fault.UNUSABLE: "unusable_output",
+}
+
+
+class Retries:
+    def __init__(self, cell: Cell, dispatcher: Dispatcher) -> None:
+        self._cell = cell
+        self._dispatcher = dispatcher
+
+    def failed(self, now: float, run: Run, fault: Fault, message: str) -> None:
+        """`run` has been released already."""
+        step = run.step
+        step.ended.append(run.decision(now, "failed"))
+        del step.ended[:-RECORDED_ATTEMPTS]
+        step.reason = "retry"
+        said = f"Model {run.model} said: {message[:MESSAGE_CHARS]}"
+        if fault is Fault.CONTEXT:
+            fitting.note_overflow(run, self._cell.tiers)
+            step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
+            self._dispatcher.route(now, step)
+            return
+        step.avoided.add(run.host)
+        step.setbacks += 1
+        step.first_setback_at = min(step.first_setback_at, now)
+        excused = run.host.failing and now - step.first_setback_at < OUTAGE_GRACE_S
+        if fault in (Fault.REJECTED, Fault.UNUSABLE):
+            self._doubt_model(run)
+            excused = False
+        else:
+            self._doubt_server(now, run, fault)
+        if fault in _CODES and not excused:
+            step.spent += 1
+            step.problem = (_CODES[fault], f"gave up after {step.spent} failed attempts. {said}")
+            self._cell.actions.append(SpendRetry(run.task))
+            if step.spent >= MAX_FAILURES:
+                self._dispatcher.give_up(now, step, *step.problem)
+                return
+        if step.ticket is not None or any(not other.stalled for other in step.runs):
+            return
+        if step.setbacks == 1 or step.drafts:
+            self._dispatcher.route(now, step)
+        else:
+            backoff_s = min(FIRST_BACKOFF_S * 2 ** min(step.setbacks - 2, 10), LONGEST_BACKOFF_S)
+            self._dispatcher.postpone(step, now + backoff_s * self._cell.rng.uniform(0.5, 1.5))
+
+    def _doubt_model(self, run: Run) -> None:
+        step, tier = run.step, run.choice.tier
+        tried = sum(server.tier is tier for server in step.avoided)
+        if tried >= REJECTIONS_PER_MODEL or not tier.has_server_for(step):
+            step.barred.add(tier)
+
+    def _doubt_server(self, now: float, run: Run, fault: Fault) -> None:
+        # Only a broken request can be the job's own doing.
+        witness = run.task.id if fault in (Fault.BROKEN, Fault.DENIED) else object()
+        run.host.strike(now, witness, self._cell.rng)
+        if fault in (Fault.BROKEN, Fault.UNREACHABLE):
+            run.host.probe_soon(now)

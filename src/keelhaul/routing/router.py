@@ -1,0 +1,190 @@
+"""The front door: takes the driver's events and hands each to the part that it concerns."""
+
+import contextlib
+import math
+from collections.abc import Callable, Mapping, Sequence
+
+from keelhaul.config.schema import Model
+from keelhaul.routing import fitting
+from keelhaul.routing.admission import Admission
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.dispatch import Dispatcher
+from keelhaul.routing.interface import (
+    Action,
+    Attempt,
+    Completion,
+    Fault,
+    ModelLoad,
+    Refusal,
+    ServerLoad,
+    Task,
+)
+from keelhaul.routing.policy import Policy
+from keelhaul.routing.retries import Retries
+from keelhaul.routing.watch import Watch
+from keelhaul.routing.work import Draft, Job, Run, Step
+
+SLOWNESS_RATE = 0.15
+
+
+class CellRouter:
+    """Implements `interface.Router`."""
+
+    def __init__(self, seed: int, make_policy: Callable[[Cell], Policy]) -> None:
+        self.cell = cell = Cell(seed)
+        self.policy = make_policy(cell)
+        self._admission = Admission(cell, self.policy)
+        self._dispatcher = Dispatcher(cell, self.policy, self._admission)
+        self._retries = Retries(cell, self._dispatcher)
+        self._watch = Watch(cell, self._dispatcher, self._retries)
+
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        before = self.cell.tiers[:]
+        self.cell.hold(now, models, slots)
+        self._watch.regroup()
+        for tier in before:
+            if tier not in self.cell.tiers:
+                for step in list(tier.waiting):
+                    self._dispatcher.route(now, step)
+
+    def admit(self, now: float, task: Task) -> Refusal | None:
+        job = self._new_job(task)
+        refusal = self._admission.refusal(job, self._dispatcher.has_trial_step())
+        if refusal is None:
+            self._admission.enter(job)
+        return refusal
+
+    def advance(self, now: float, task: Task) -> None:
+        job = self.cell.jobs.get(task)
+        if job is None:
+            job = self._new_job(task)
+            self._admission.enter(job)
+        index, request = len(task.results), task.request
+        if job.step is not None:
+            if job.step.index == index:
+                return
+            self._dispatcher.stop(now, job.step)
+        if index == len(request.steps):
+            self.cell.predictor.conclude(job.forecast)
+            self._dispatcher.forget(now, job)
+            return
+        tokens = self.cell.predictor.step_tokens(task, job.forecast, index)
+        self._admission.revise(job, sum(tokens))
+        prompt_chars = len(request.input) + len(request.steps[index].instruction)
+        prompt_chars += sum([len(result.output) + 2 for result in task.results])
+        spent = 0 if job.last_server else task.inherited_failures
+        job.step = Step(job, index, request.steps[index], prompt_chars, tokens[0], spent)
+        job.step.attempts = spent
+        self._dispatcher.route(now, job.step)
+
+    def drop(self, now: float, task: Task) -> None:
+        if task in self.cell.jobs:
+            self._dispatcher.forget(now, self.cell.jobs[task])
+
+    def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
+        if not isinstance(attempt, Run) or not attempt.live:
+            return
+        run, step, tier = attempt, attempt.step, attempt.choice.tier
+        self._dispatcher.release(run)
+        run.host.succeed(now)
+        self._measure(now, run, completion)
+        tier.scored = completion.quality_score is not None
+        confidence = self.cell.predictor.learn(step.job.forecast, step.index, tier, completion)
+        draft = Draft(run, completion, now, confidence)
+        if fitting.find_more_room(run, completion, self.cell.tiers):
+            step.cut_draft, step.reason = draft, "more_room"
+            step.ended.append(run.decision(now, "cut_short"))
+        else:
+            step.drafts.append(draft)
+        for other in step.runs[:]:
+            self._dispatcher.close(now, other)
+        self._dispatcher.route(now, step)
+        self._dispatcher.fill(now, tier)
+
+    def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None:
+        if isinstance(attempt, Run) and attempt.live:
+            self._dispatcher.release(attempt)
+            self._retries.failed(now, attempt, fault, message)
+            self._dispatcher.fill(now, attempt.choice.tier)
+
+    def probed(self, now: float, server: str, alive: bool) -> None:
+        if server in self.cell.servers:
+            self._watch.probed(now, self.cell.servers[server], alive)
+
+    def feedback(self, now: float, task: Task, correct: bool) -> None:
+        self.cell.predictor.feedback(task, correct)
+
+    def tick(self, now: float) -> None:
+        self._watch.tick(now)
+        self.policy.tick(now)
+        self._dispatcher.tick(now)
+
+    def take_actions(self) -> list[Action]:
+        actions, self.cell.actions = self.cell.actions, []
+        return actions
+
+    def server_loads(self, now: float) -> list[ServerLoad]:
+        leaving = [server for server in self.cell.leaving.values() if server.runs]
+        return [
+            ServerLoad(s.url, s.tier.name, s.state, len(s.runs), s.reserved_tokens(now))
+            for s in (*self.cell.servers.values(), *leaving)
+        ]
+
+    def model_loads(self, now: float) -> list[ModelLoad]:
+        return [
+            ModelLoad(
+                tier.name,
+                tier.slots,
+                tier.running,
+                len(tier.waiting),
+                sum(server.reserved_tokens(now) for server in tier.servers),
+                self.policy.price(tier),
+                1 / tier.speed.token_s if tier.speed.samples else 0.0,
+                tier.scored,
+            )
+            for tier in self.cell.tiers
+        ]
+
+    def down_servers(self) -> frozenset[str]:
+        return frozenset(url for url, s in self.cell.servers.items() if s.down_at is not None)
+
+    def share(self, now: float) -> bytes | None:
+        return self.cell.predictor.share()
+
+    def absorb(self, now: float, shared: bytes) -> None:
+        # During an upgrade a peer may share in another format, and that news can be done without.
+        with contextlib.suppress(ValueError):
+            self.cell.predictor.absorb(shared)
+
+    def save(self) -> bytes:
+        return self.cell.predictor.save()
+
+    def restore(self, saved: bytes) -> None:
+        self.cell.predictor.restore(saved)
+
+    def _new_job(self, task: Task) -> Job:
+        forecast = self.cell.predictor.forecast(task)
+        tokens = self.cell.predictor.step_tokens(task, forecast, len(task.results))
+        return Job(task, forecast, sum(tokens))
+
+    def _measure(self, now: float, run: Run, completion: Completion) -> None:
+        speed, server, prompt_chars = run.choice.tier.speed, run.host, run.step.prompt_chars
+        if completion.prompt_tokens is not None:
+            speed.observe_prompt(prompt_chars, completion.prompt_tokens)
+        self._watch.notice_own_stall(now)
+        if run.started_at < self._watch.woke_at and speed.samples:
+            return
+        tokens = completion.output_tokens
+        if speed.samples:
+            usual_s = max(speed.seconds(prompt_chars, tokens), 0.02)
+            ratio = min(max((now - run.started_at) / usual_s, 0.2), 10.0)
+            server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)
+        first_at = now if run.first_heard_at is None else min(run.first_heard_at, now)
+        speed.observe(
+            prompt_chars,
+            max(first_at - run.started_at, 0.0),
+            tokens,
+            max(run.streamed_chars, len(completion.text)),
+            now - first_at,
+            run.longest_pause_s,
+        )

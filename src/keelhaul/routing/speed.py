@@ -1,0 +1,60 @@
+"""How fast one model's servers are, as measured from here."""
+
+import msgspec
+
+MEMORY = 50
+# Until a model has been measured, it is taken to be quick, so that it gets tried.
+GUESSED_TOKEN_S = 0.005
+
+
+class Speed(msgspec.Struct):
+    """Running means over about the last `MEMORY` requests."""
+
+    samples: int = 0
+    tokens: float = 1.0
+    decode_s: float = GUESSED_TOKEN_S
+    prompt_chars: float = 1.0
+    prefill_s: float = 0.0
+    # The longest pause within a stream.
+    pause_s: float = 0.0
+    output_chars: float = 4.0
+    prompt_chars_per_token: float = 4.0
+
+    @property
+    def token_s(self) -> float:
+        return self.decode_s / self.tokens
+
+    @property
+    def chars_per_token(self) -> float:
+        return max(self.output_chars / self.tokens, 1.0)
+
+    def first_token_s(self, prompt_chars: int) -> float:
+        # Half is taken to be fixed, which keeps both a tiny and a huge prompt within reason.
+        return self.prefill_s * (0.5 + 0.5 * prompt_chars / self.prompt_chars)
+
+    def seconds(self, prompt_chars: int, tokens: float) -> float:
+        return self.first_token_s(prompt_chars) + tokens * self.decode_s / self.tokens
+
+    def observe(
+        self,
+        prompt_chars: int,
+        prefill_s: float,
+        tokens: int,
+        chars: int,
+        decode_s: float,
+        pause_s: float,
+    ) -> None:
+        self.samples += 1
+        rate = 1 / min(self.samples, MEMORY)
+        self.tokens += rate * (max(tokens, 1) - self.tokens)
+        self.output_chars += rate * (chars - self.output_chars)
+        self.decode_s += rate * (max(decode_s, 1e-6) - self.decode_s)
+        self.prompt_chars += rate * (max(prompt_chars, 1) - self.prompt_chars)
+        self.prefill_s += rate * (prefill_s - self.prefill_s)
+        self.pause_s += rate * (pause_s - self.pause_s)
+
+    def observe_prompt(self, chars: int, tokens: int) -> None:
+        # In a short prompt the chat template's own tokens would hide the ratio.
+        if tokens >= 200 and chars:
+            rate = 1 / min(self.samples + 1, 10)
+            self.prompt_chars_per_token += rate * (chars / tokens - self.prompt_chars_per_token)

@@ -1,0 +1,177 @@
+"""Inspects each server in turn: its signs of life, its silent requests and its predicted work."""
+
+import math
+
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.dispatch import Dispatcher
+from keelhaul.routing.interface import Fault, Probe
+from keelhaul.routing.pool import Server
+from keelhaul.routing.retries import Retries
+from keelhaul.routing.work import SILENCE_S, Run
+
+TICKS_PER_ROUND = 4
+# Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
+QUIET_S = (1.4, 2.0)
+IDLE_FADE = 0.9
+LOST_PROBE_S = 6.0
+# A gap between calls that means this process was not running.
+OWN_STALL_S = 1.0
+# A server that ignores probes may still run steps, so one is tried now and then.
+SILENT_TRIAL_S = 10.0
+UNMEASURED_PREFILL_S = 12.0
+MAX_LIVE_ATTEMPTS = 3
+# A request is closed for silence only after this many times its patience, and never sooner than:
+ABANDON_FACTOR = 10
+ABANDON_PREFILL_S = 120.0
+
+
+class Watch:
+    def __init__(self, cell: Cell, dispatcher: Dispatcher, retries: Retries) -> None:
+        self._cell = cell
+        self._dispatcher = dispatcher
+        self._retries = retries
+        self._turn = 0
+        self._groups: list[list[Server]] = [[]] * TICKS_PER_ROUND
+        self._awake_at = math.inf
+        # Silence before this time is no evidence against a server.
+        self.woke_at = -math.inf
+
+    def regroup(self) -> None:
+        servers = [*self._cell.servers.values(), *self._cell.leaving.values()]
+        self._groups = [servers[turn::TICKS_PER_ROUND] for turn in range(TICKS_PER_ROUND)]
+        self._dispatcher.trials.clear()
+
+    def notice_own_stall(self, now: float) -> None:
+        if now - self._awake_at > OWN_STALL_S:
+            self.woke_at = now
+        self._awake_at = now
+
+    def tick(self, now: float) -> None:
+        self.notice_own_stall(now)
+        self._turn = (self._turn + 1) % TICKS_PER_ROUND
+        for server in self._groups[self._turn]:
+            if server.runs:
+                self._inspect_runs(now, server)
+            if now >= server.probe_at:
+                self._probe(now, server)
+            if not server.healthy:
+                self._offer_trial(now, server)
+            elif self._dispatcher.trials:
+                self._dispatcher.trials.pop(server, None)
+
+    def probed(self, now: float, server: Server, alive: bool) -> None:
+        self.notice_own_stall(now)
+        sent_at, server.probed_at = server.probed_at, None
+        if sent_at is None:
+            return
+        server.probe_at = now + self._cell.rng.uniform(*QUIET_S)
+        if alive:
+            # It is idle, perhaps for having been slow, and only a request can tell if it still is.
+            server.slowness **= IDLE_FADE
+            self._show_life(now, server, now)
+            return
+        if sent_at < self.woke_at:
+            server.probe_at = now
+            return
+        heard_at = max([server.alive_at, *(run.last_heard_at or -math.inf for run in server.runs)])
+        if heard_at > sent_at:
+            server.probe_at = heard_at + QUIET_S[0]
+            return
+        if server.down_at is None:
+            server.down_at = now
+            server.trial_at = now + SILENT_TRIAL_S
+            server.tier.recount(server)
+            self._inspect_runs(now, server)
+        if now - sent_at < 1.0:
+            # It was refused, not ignored, so a step would be refused too.
+            server.trial_at = now + SILENT_TRIAL_S
+
+    def _show_life(self, now: float, server: Server, heard_at: float) -> None:
+        server.alive_at = max(server.alive_at, heard_at)
+        if server.down_at is not None and heard_at > server.down_at - 1e-9:
+            server.down_at = None
+            server.trial_at = now if server.failing else math.inf
+            server.tier.recount(server)
+
+    def _probe(self, now: float, server: Server) -> None:
+        if server.url not in self._cell.servers:
+            server.probe_at = now + QUIET_S[1]
+        elif now - server.alive_at < QUIET_S[0] and not server.strikes:
+            server.probe_at = server.alive_at + self._cell.rng.uniform(*QUIET_S)
+        else:
+            server.probed_at, server.probe_at = now, now + LOST_PROBE_S
+            self._cell.actions.append(Probe(server.tier.name, server.url))
+
+    def _offer_trial(self, now: float, server: Server) -> None:
+        if now >= server.trial_at and len(server.runs) < server.slots:
+            self._dispatcher.trials[server] = None
+            return
+        self._dispatcher.trials.pop(server, None)
+        if server.trial_at == math.inf and not server.runs:
+            # The last trial ended with no verdict.
+            server.trial_at = now + (SILENCE_S if server.down_at is None else SILENT_TRIAL_S)
+
+    def _inspect_runs(self, now: float, server: Server) -> None:
+        reserved, heard_at, silent = 0.0, -math.inf, []
+        for run in server.runs:
+            run.reserved = run.remaining_tokens(now)
+            reserved += run.reserved
+            if run.last_heard_at is not None:
+                heard_at = max(heard_at, run.last_heard_at)
+                pause_s = now - max(run.last_heard_at, self.woke_at)
+                run.longest_pause_s = max(run.longest_pause_s, pause_s)
+            if not run.reserved or run.stalled or server.down_at is not None:
+                silent.append(run)
+        server.tier.running_tokens += reserved - server.reserved
+        server.reserved = reserved
+        self._show_life(now, server, heard_at)
+        for run in silent:
+            if run.live:
+                self._inspect_silence(now, run, server_is_silent=now - heard_at >= SILENCE_S)
+
+    def _inspect_silence(self, now: float, run: Run, server_is_silent: bool) -> None:
+        step, server = run.step, run.host
+        silent_s = min(run.silent_s(now), now - self.woke_at)
+        patience_s = _patience_s(run)
+        if server.down_at is not None:
+            patience_s = SILENCE_S if run.reason == "trial" else 0.0
+        if silent_s < patience_s:
+            if run.stalled and run.reserved:
+                self._resume(now, run)
+        elif not run.stalled:
+            run.stalled = True
+            step.avoided.add(server)
+            if server_is_silent and server.down_at is None:
+                server.strike(now, run.task.id, self._cell.rng)
+            others_stalled = all(other.stalled for other in step.runs)
+            if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
+                step.reason = "stalled"
+                self._dispatcher.route(now, step)
+        elif silent_s > _abandon_s(run):
+            self._dispatcher.abandon(run)
+            self._retries.failed(now, run, Fault.BROKEN, f"nothing, for {silent_s:.0f} s")
+
+    def _resume(self, now: float, run: Run) -> None:
+        """A stalled request is streaming again, so a second one that has not begun is needless."""
+        run.stalled = False
+        self._dispatcher.withdraw(run.step)
+        for other in run.step.runs[:]:
+            if other.last_heard_at is None:
+                self._dispatcher.close(now, other)
+
+
+def _patience_s(run: Run) -> float:
+    """The silence after which a second attempt starts."""
+    speed = run.choice.tier.speed
+    if run.last_heard_at is not None:
+        usual_s = 4 * speed.pause_s
+    elif speed.samples:
+        usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
+    else:
+        usual_s = UNMEASURED_PREFILL_S
+    return max(usual_s, SILENCE_S) * (2 if run.reason == "stalled" else 1)
+
+
+def _abandon_s(run: Run) -> float:
+    is_prefill = run.last_heard_at is None and run.host.down_at is None
+    return max(ABANDON_FACTOR * _patience_s(run), ABANDON_PREFILL_S if is_prefill else 0.0)

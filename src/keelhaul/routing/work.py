@@ -1,0 +1,155 @@
+"""The jobs, steps and requests that a router is looking after."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
+from keelhaul.jobs.result import Decision, Option
+from keelhaul.routing.interface import Attempt, Completion, Task
+
+if TYPE_CHECKING:
+    from keelhaul.routing.pool import Server, Tier
+    from keelhaul.routing.predictor import Forecast
+
+DEFAULT_DEADLINE_S = 60.0
+DEFAULT_MAX_TOKENS = 8192
+# A request that has been silent for this long reserves nothing.
+SILENCE_S = 3.0
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    task: Task
+    forecast: Forecast
+    # Predicted output from the start of the current step to the job's end.
+    remaining_tokens: float = 0.0
+    # None until the job is committed, and while a step's output is being committed.
+    step: Step | None = None
+    last_server: Server | None = None
+
+    @property
+    def tenant(self) -> str:
+        return self.task.request.tenant or DEFAULT_TENANT
+
+    @property
+    def due_at(self) -> float:
+        return self.task.accepted_at + (self.task.request.deadline_s or DEFAULT_DEADLINE_S)
+
+
+@dataclass(slots=True, eq=False)
+class Step:
+    """One step of a job, from when it is ready until its output is chosen."""
+
+    job: Job
+    index: int
+    request: StepRequest
+    prompt_chars: int
+    # Its predicted length on a typical model.
+    tokens: float
+    # Failures that count against the budget, and all failures, which set the back-off.
+    spent: int
+    setbacks: int = 0
+    first_setback_at: float = math.inf
+    attempts: int = 0
+    # Why the next attempt is being made.
+    reason: str = "first"
+    # Its place in a queue, or among the steps that are backing off or have nowhere to go.
+    ticket: Ticket | None = None
+    runs: list[Run] = field(default_factory=list)
+    # Whole outputs, one of which will be committed.
+    drafts: list[Draft] = field(default_factory=list)
+    # An output cut short to fit a context, kept in case no model turns out to have more room.
+    cut_draft: Draft | None = None
+    # Servers that failed it, models that cannot run it, and room that differs from the estimate.
+    avoided: set[Server] = field(default_factory=set)
+    barred: set[Tier] = field(default_factory=set)
+    room: dict[Tier, int] = field(default_factory=dict)
+    # The code and message to fail with if nothing else can be tried.
+    problem: tuple[str, str] | None = None
+    ended: list[Decision] = field(default_factory=list)
+    options: tuple[Option, ...] = ()
+
+    @property
+    def wanted_tokens(self) -> int:
+        return self.request.max_tokens or DEFAULT_MAX_TOKENS
+
+
+@dataclass(slots=True, eq=False)
+class Choice:
+    """A model that could run a step, with what is predicted of it."""
+
+    tier: Tier
+    confidence: float
+    tokens: float
+    # On a server, not counting any wait for a slot.
+    seconds: float
+    max_tokens: int
+
+
+@dataclass(slots=True, eq=False)
+class Ticket:
+    """Valid while it is its step's `ticket`. Without a choice, the step is in no model's queue."""
+
+    step: Step
+    choice: Choice | None = None
+
+
+@dataclass(slots=True, eq=False, kw_only=True)
+class Run(Attempt):
+    step: Step
+    choice: Choice
+    host: Server
+    reason: str
+    started_at: float
+    # The standard deviation of the logarithm of its length.
+    spread: float
+    # `remaining_tokens` as last worked out, for choosing among servers.
+    reserved: float
+    longest_pause_s: float = 0.0
+    stalled: bool = False
+    live: bool = True
+
+    def silent_s(self, now: float) -> float:
+        return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
+
+    def streamed_tokens(self) -> float:
+        return self.streamed_chars / self.choice.tier.speed.chars_per_token
+
+    def remaining_tokens(self, now: float) -> float:
+        """The mean of what is still to come of a log-normal length, given how far it has got."""
+        if self.silent_s(now) >= SILENCE_S:
+            return 0.0
+        mean, done = self.choice.tokens, self.streamed_tokens()
+        if done < 1:
+            return mean
+        shift = self.spread * math.sqrt(0.5)
+        # Far out in the tail, the rest stays in proportion to what has come.
+        mean = max(mean, done * math.exp(-6 * shift))
+        past = math.log(done / mean) / (2 * shift) + shift / 2
+        rest = mean * math.erfc(past - shift) / math.erfc(past) - done
+        return max(min(rest, self.max_tokens - done), 1.0)
+
+    def decision(self, now: float, outcome: str, score: float | None = None) -> Decision:
+        accepted_at = self.task.accepted_at
+        return Decision(
+            self.model,
+            self.server,
+            self.reason,
+            outcome,
+            round(self.started_at - accepted_at, 3),
+            round(now - accepted_at, 3),
+            int(self.step.job.remaining_tokens),
+            score,
+        )
+
+
+@dataclass(slots=True, eq=False)
+class Draft:
+    run: Run
+    completion: Completion
+    ended_at: float
+    # The chance that this output is right, now that its score is known.
+    confidence: float
