@@ -1,0 +1,106 @@
+"""One shard's jobs, as its committed entries leave them. Every replica derives the same."""
+
+from collections import deque
+from itertools import takewhile
+
+import msgspec
+
+from keelhaul.jobs.records import Accepted, Deleted, Entry, Expired, Failed, StepDone
+from keelhaul.jobs.row import Row
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class LedgerImage(msgspec.Struct, array_like=True):
+    live: dict[bytes, list[Entry]]
+    rows: list[Row]
+    rows_after: int
+    expired_through_s: float
+    last_ended_s: float
+
+
+class Ledger:
+    """Live jobs, and the newest rows on their way to the archive."""
+
+    def __init__(self, image: LedgerImage | None = None) -> None:
+        image = image or LedgerImage({}, [], 0, -1.0, -1.0)
+        # A job's history: its acceptance, then its committed steps and spent retries.
+        self.live = {slot: list(history) for slot, history in image.live.items()}
+        self.live_bytes = sum(entry.size for history in self.live.values() for entry in history)
+        # Every row past index `rows_after` is here. Earlier ones are only in the archive.
+        self.rows_after = image.rows_after
+        self.row_bytes = 0
+        self.newest_row: dict[bytes, Row] = {}
+        self._rows: deque[Row] = deque()
+        for row in image.rows:
+            self._add_row(row)
+        self.expired_through_s = image.expired_through_s
+        self.last_ended_s = image.last_ended_s
+
+    def apply(self, index: int, entry: Entry) -> None:
+        """The first record to decide something wins, and any later rival changes nothing."""
+        record = entry.record
+        if record is None:
+            return
+        if isinstance(record, Expired):
+            self.expired_through_s = max(self.expired_through_s, record.through_s)
+        elif isinstance(record, Deleted):
+            self._add_row(Row(index, record.slot, entry.time_s))
+        elif isinstance(record, Accepted):
+            if record.slot not in self.live:
+                self.live[record.slot] = [entry]
+                self.live_bytes += entry.size
+        elif (history := self.live.get(record.slot)) is not None:
+            if isinstance(record, StepDone) and record.step != steps_done(history):
+                return
+            history.append(entry)
+            self.live_bytes += entry.size
+            if record.last if isinstance(record, StepDone) else isinstance(record, Failed):
+                self._end(index, record.slot)
+
+    def rows_since(self, index: int) -> list[Row]:
+        rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))
+        rows.reverse()
+        return rows
+
+    def forget_rows(self, through: int) -> None:
+        """Drop rows that the archive now has."""
+        self.rows_after = max(self.rows_after, through)
+        while self._rows and self._rows[0].index <= through:
+            row = self._rows.popleft()
+            self.row_bytes -= len(row.records)
+            if self.newest_row[row.slot] is row:
+                del self.newest_row[row.slot]
+
+    def image(self, archived: int) -> LedgerImage:
+        """The whole state, for a reader whose archive is complete through `archived`."""
+        live = {slot: list(history) for slot, history in self.live.items()}
+        rows = self.rows_since(archived)
+        return LedgerImage(live, rows, archived, self.expired_through_s, self.last_ended_s)
+
+    def _end(self, index: int, slot: bytes) -> None:
+        history = self.live.pop(slot)
+        self.live_bytes -= sum(entry.size for entry in history)
+        job, end = acceptance(history), history[-1]
+        failed = isinstance(end.record, Failed)
+        records = _encode(history)
+        self._add_row(
+            Row(index, slot, end.time_s, records, job.job_id, job.tenant, failed, job.created_at)
+        )
+
+    def _add_row(self, row: Row) -> None:
+        self._rows.append(row)
+        self.newest_row[row.slot] = row
+        self.row_bytes += len(row.records)
+        self.last_ended_s = row.ended_s
+
+
+def acceptance(history: list[Entry]) -> Accepted:
+    record = history[0].record
+    if not isinstance(record, Accepted):
+        raise RuntimeError("a job's history does not begin with its acceptance")
+    return record
+
+
+def steps_done(history: list[Entry]) -> int:
+    return len([entry for entry in history if isinstance(entry.record, StepDone)])

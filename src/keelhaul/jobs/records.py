@@ -1,0 +1,59 @@
+"""What a shard's log holds. Replicas read the headers and leave each `body` packed."""
+
+import msgspec
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Accepted(_Record, frozen=True, tag=1):
+    slot: bytes
+    job_id: str
+    tenant: str
+    created_at: float
+    body: bytes
+
+
+class StepDone(_Record, frozen=True, tag=2):
+    slot: bytes
+    step: int
+    last: bool
+    body: bytes
+
+
+class RetrySpent(_Record, frozen=True, tag=3):
+    slot: bytes
+
+
+class Failed(_Record, frozen=True, tag=4):
+    slot: bytes
+    code: str
+    message: str
+
+
+class Deleted(_Record, frozen=True, tag=5):
+    slot: bytes
+
+
+class Expired(_Record, frozen=True, tag=6):
+    """Jobs that ended at or before this time on the shard's clock are gone."""
+
+    through_s: float
+
+
+Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired
+
+_ENTRY_OVERHEAD_BYTES = 64
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    term: int
+    # On the shard's clock, which may lag real time but never leads it.
+    time_s: float
+    # None opens a term, or only saves the clock.
+    record: Record | None = None
+
+    @property
+    def size(self) -> int:
+        return _ENTRY_OVERHEAD_BYTES + len(getattr(self.record, "body", b""))

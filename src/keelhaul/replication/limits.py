@@ -1,0 +1,27 @@
+"""The protocol's timers and bounds. None of them bears on safety."""
+
+from dataclasses import dataclass
+
+TICK_S = 0.05
+
+
+@dataclass(frozen=True, slots=True)
+class Limits:
+    heartbeat_s: float = 0.1
+    # A peer that is silent for this long counts as down.
+    silence_s: float = 0.75
+    # An owner that no majority confirms for this long steps down.
+    isolation_s: float = 1.2
+    # How long the chosen candidate has before others stand. Doubles with each failed election.
+    election_s: float = 0.4
+    # A node is fit for this long before shards move to it.
+    settle_s: float = 2.0
+    hand_over_s: float = 0.5
+    # How long a recovering node listens for more reports than the least that it needs.
+    recovery_grace_s: float = 1.0
+    fetch_s: float = 5.0
+    # Committed entries kept in memory, for peers that fall a little behind.
+    tail_s: float = 8.0
+    tail_bytes: int = 8 << 20
+    # Past this much that the disk has not taken, a node takes no more entries.
+    backlog_bytes: int = 192 << 20

@@ -1,0 +1,109 @@
+"""What replicas send each other and write to disk."""
+
+import msgspec
+
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Entry
+from keelhaul.jobs.row import Row
+
+# The term of a log's last entry, then its index. A replica's position never falls.
+Position = tuple[int, int]
+
+
+class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a node has on disk. Published after the fsync, it is its vote, ack and report."""
+
+    recovering: bool
+    vouched: bool
+    # Rises with each fsync of a node that is up. 0 marks an empty or damaged disk.
+    serial: int
+    # By node: its newest start, and the highest serial that it was seen with.
+    incarnations: list[int]
+    witnessed: list[int]
+    # By shard.
+    terms: list[int]
+    last_terms: list[int]
+    last_indexes: list[int]
+
+    def position(self, shard: int) -> Position:
+        return self.last_terms[shard], self.last_indexes[shard]
+
+
+class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    shard: int
+    term: int
+    previous_term: int
+    previous_index: int
+    entries: list[Entry]
+    commit: int
+    clock_s: float
+    # On the shard's clock: `commit` covers all that was committed before this time.
+    confirmed_s: float
+
+
+class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A node's whole state in brief, the same for every peer, so any frame may be lost."""
+
+    standing: Standing
+    # Rises with each frame. `heard` echoes the newest stamp from each node.
+    stamp: float
+    heard: list[float]
+    # By shard: the term of the live owner that the sender follows or is, or 0.
+    following: list[int]
+    # Whether the sender should be given shards.
+    fit: bool
+    wants_reply: bool
+    appends: list[Append]
+
+
+class Fetch(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    shard: int
+    commit: int
+    archived: int
+
+
+class Transfer(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    """A log from just after `index`, with the ledger at `index` if the reader lacks it."""
+
+    shard: int
+    index: int
+    index_term: int
+    index_time_s: float
+    entries: list[Entry]
+    ledger: LedgerImage | None = None
+
+
+class Page(msgspec.Struct, frozen=True, array_like=True, tag=4):
+    """Every archived row in (after, through]."""
+
+    shard: int
+    after: int
+    through: int
+    rows: list[Row]
+
+
+class TakeOver(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    shard: int
+    term: int
+
+
+Message = Frame | Fetch | Transfer | Page | TakeOver
+
+
+class Extend(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=6):
+    """Cut the log after `index`, then add `entries`."""
+
+    shard: int
+    index: int
+    entries: list[Entry]
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True):
+    """One record of the write-ahead log."""
+
+    changes: list[Extend | Transfer]
+    standing: Standing
+    commits: list[int]
+    # Each shard's clock less the machine's monotonic one, which `clock_id` names.
+    clock_offsets_s: list[float]
+    clock_id: str

@@ -1,0 +1,55 @@
+"""Which node should own which shard. This is about balance, never safety.
+
+Shard s belongs to cell s % cells. A cell's shards stay together, on the node with the cell's number
+whenever that node is fit.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+
+class Placement:
+    def __init__(self, holders: Sequence[int | None], cells: int, lane: int) -> None:
+        """`holders` gives, by shard, the live node that owns or is winning it."""
+        self._holders = list(holders)
+        self._cells = cells
+        self._lane = lane
+        self._load = Counter(node for node in holders[:cells] if node is not None)
+
+    def successor(self, shard: int, fit: Collection[int]) -> int | None:
+        """Who should take a shard that has no usable owner. Call in rising order of shard."""
+        if not fit:
+            return None
+        node = self._anchor(shard, fit)
+        if node is None:
+            node = self._least_loaded(fit)
+        self._move(shard, node)
+        return node
+
+    def better_owner(self, shard: int, me: int, fit: Collection[int]) -> int | None:
+        """Where a fit owner should send a shard, if anywhere. `fit` includes the owner."""
+        node = self._anchor(shard, fit)
+        if node is None and shard < self._cells:
+            lightest = self._least_loaded(fit)
+            node = lightest if self._load[me] >= self._load[lightest] + 2 else None
+        if node is None or node == me:
+            return None
+        self._move(shard, node)
+        return node
+
+    def _anchor(self, shard: int, fit: Collection[int]) -> int | None:
+        node = shard if shard < self._cells else self._holders[shard % self._cells]
+        return node if node in fit else None
+
+    def _least_loaded(self, fit: Collection[int]) -> int:
+        # Each lane starts from another node, so that lanes do not all burden the same ones.
+        size = len(self._holders)
+        return min(fit, key=lambda node: (self._load[node], (node + self._lane) % size))
+
+    def _move(self, shard: int, node: int) -> None:
+        previous = self._holders[shard]
+        self._holders[shard] = node
+        if shard < self._cells:
+            self._load[node] += 1
+            if previous is not None:
+                self._load[previous] -= 1

@@ -1,0 +1,346 @@
+"""One worker's part in the protocol, for all of its shards.
+
+The driver feeds it messages and ticks, and after each call collects `take_events()`. At its own
+pace it sends `take_frame()` and writes `take_write()`, one write at a time.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from random import Random
+
+import msgspec
+
+from keelhaul.jobs.records import Record
+from keelhaul.jobs.row import Row
+from keelhaul.replication.catch_up import CatchUp
+from keelhaul.replication.elections import Elections
+from keelhaul.replication.limits import Limits
+from keelhaul.replication.messages import Batch, Fetch, Frame, Message, Page, Standing, Transfer
+from keelhaul.replication.outbox import Event, Outbox
+from keelhaul.replication.recovery import Recovery, highest_serials
+from keelhaul.replication.replay import replay
+from keelhaul.replication.roster import Roster
+from keelhaul.replication.shard import Shard
+
+_encode = msgspec.msgpack.Encoder().encode
+# An incarnation is a count of starts above random bits, so that a wiped node repeats none.
+_NONCE_BITS = 32
+# Each recovery skips this far, past what a peer that was out of reach may remember.
+_SERIAL_STEP = 1 << 36
+
+
+@dataclass(slots=True)
+class Write:
+    """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
+
+    payload: bytes
+    starts_segment: bool
+    # Once this is durable, no earlier segment is needed.
+    frees_older: bool
+    standing: Standing
+    tell: Iterable[int]
+
+
+class Replica:
+    def __init__(
+        self,
+        size: int,
+        me: int,
+        *,
+        archived: Mapping[int, int],
+        random: Random,
+        lane: int = 0,
+        limits: Limits | None = None,
+    ) -> None:
+        self.limits = limits = limits or Limits()
+        self._outbox = outbox = Outbox()
+        self.shards = [Shard(number, archived.get(number, 0), outbox) for number in range(size)]
+        self.roster = Roster(size, me, limits)
+        self._catch_up = CatchUp(self.roster, outbox, limits)
+        self.elections = Elections(self.shards, self.roster, self._catch_up, outbox, limits, random)
+        self.recovery: Recovery | None = None
+        # What this start has made durable. Nothing is sent before there is one.
+        self.saved: Standing | None = None
+        # The driver sets these. A node that is not `able` owns shards only if no other can.
+        self.cells = size
+        self.able = True
+        self.leaving = False
+        self.fit = False
+        self.has_majority = False
+        self.congested = False
+        self._others = [node for node in range(size) if node != me]
+        self._random = random
+        self._lane = lane
+        self._serial = 0
+        self._clock_id = ""
+        self._terms = [0] * size
+        self._stamp = -math.inf
+        self._wants_reply = False
+        self._broadcast_at = -math.inf
+        self._to_checkpoint: list[int] = []
+
+    def load(self, now: float, payloads: Iterable[bytes], clock_id: str) -> None:
+        """Load the write-ahead log. `clock_id` is the same only while `now` keeps its origin."""
+        self._clock_id = clock_id
+        if (last := replay(payloads, self.shards, self._outbox, self.limits)) is not None:
+            self._resume(last)
+        for shard in self.shards:
+            shard.clock_offset_s = max(shard.clock_offset_s, shard.log.last.time_s - now)
+
+    def start(self, *, damaged: bool = False, vouched: bool = False) -> None:
+        """Begin recovering, after `load`. A damaged log counts as an empty one."""
+        roster = self.roster
+        if damaged:
+            self._serial = 0
+        self._reincarnate(roster.incarnations[roster.me], vouched=vouched)
+
+    @property
+    def up(self) -> bool:
+        return self.recovery is None and self.saved is not None and not self.saved.recovering
+
+    def owner_of(self, shard: int) -> int | None:
+        term = self.elections.following[shard]
+        return term % self.roster.size if term else None
+
+    def serves(self, shard: int) -> bool:
+        ownership = self.elections.owned.get(shard)
+        return ownership is not None and ownership.serving
+
+    def propose(self, now: float, shard: int, record: Record | None) -> None:
+        if not self.serves(shard):
+            raise RuntimeError(f"shard {shard} is not served here")
+        self.elections.owned[shard].propose(now, record)
+
+    def ask_confirmation(self) -> float:
+        """A `Confirmed` with a stamp above the one returned proves ownership after this call."""
+        self._wants_reply = self._outbox.tell_all = True
+        return self._stamp
+
+    def receive(self, now: float, node: int, message: Message) -> None:
+        if isinstance(message, Frame):
+            self._receive_frame(now, node, message)
+            return
+        shard = self.shards[message.shard]
+        if isinstance(message, Fetch):
+            self._catch_up.serve(shard, node, message)
+        elif isinstance(message, Page):
+            self._catch_up.paged(shard, node, message)
+        elif isinstance(message, Transfer):
+            self._catch_up.answered(shard)
+            newest = message.entries[-1].term if message.entries else message.index_term
+            self.elections.observe_term(shard, newest)
+            if shard.number not in self.elections.owned:
+                shard.adopt(now, message)
+                self._outbox.tell_after_sync.update(self._others)
+            self._review(now)
+        elif message.term == shard.term and self.up and not self.leaving:
+            self.elections.stand(shard)
+
+    def disconnected(self, now: float, node: int) -> None:
+        """A connection with `node` broke, and messages may have been lost."""
+        self._catch_up.disconnected(node)
+        peer = self.roster.peers[node]
+        peer.heard_at = peer.answered_at = -math.inf
+        self._review(now)
+
+    def tick(self, now: float) -> None:
+        limits, outbox = self.limits, self._outbox
+        self.roster.tick(now)
+        self._review(now)
+        if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
+            outbox.tell_all = True
+        backlog = outbox.change_bytes
+        for shard in self.shards:
+            shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
+            backlog += max(0, shard.ledger.row_bytes - 2 * limits.tail_bytes)
+        self.congested = backlog > limits.backlog_bytes
+
+    def take_events(self) -> list[Event]:
+        events, self._outbox.events = self._outbox.events, []
+        return events
+
+    @property
+    def wants_write(self) -> bool:
+        outbox = self._outbox
+        return bool(outbox.changes or outbox.standing_changed or self._to_checkpoint)
+
+    @property
+    def wants_frame(self) -> bool:
+        return self.saved is not None and (self._outbox.tell_all or bool(self._outbox.tell))
+
+    def take_frame(self, now: float) -> tuple[Frame, list[int]] | None:
+        """The next frame and the nodes to send it to."""
+        outbox, roster, owned = self._outbox, self.roster, self.elections.owned
+        if self.saved is None or not self.wants_frame:
+            return None
+        self._stamp = max(now, math.nextafter(self._stamp, math.inf))
+        frame = Frame(
+            self.saved,
+            self._stamp,
+            list(roster.heard),
+            list(self.elections.following),
+            self.fit,
+            self._wants_reply,
+            [ownership.next_append(now) for ownership in owned.values()],
+        )
+        nodes = self._others if outbox.tell_all else sorted(outbox.tell)
+        if outbox.tell_all:
+            self._broadcast_at = now
+        self._wants_reply = outbox.tell_all = False
+        outbox.tell.clear()
+        if roster.size == 1:
+            for ownership in owned.values():
+                ownership.acknowledged(roster.me, self.saved)
+                ownership.echoed(roster.me, self._stamp, self._stamp)
+        return frame, nodes
+
+    def compact(self) -> None:
+        """Begin a new segment, and checkpoint one shard in each write until it stands alone."""
+        self._to_checkpoint = self._to_checkpoint or list(range(len(self.shards)))
+
+    def take_write(self) -> Write | None:
+        if not self.wants_write:
+            return None
+        outbox, roster, shards = self._outbox, self.roster, self.shards
+        starts_segment, frees_older = (len(self._to_checkpoint) == n for n in (len(shards), 1))
+        if self._to_checkpoint:
+            shard = shards[self._to_checkpoint.pop()]
+            outbox.changes.append(shard.checkpoint(shard.archived))
+        if self.recovery is None:
+            self._serial += 1
+        standing = Standing(
+            self.recovery is not None,
+            self.recovery is not None and self.recovery.vouched,
+            self._serial,
+            list(roster.incarnations),
+            list(roster.witnessed),
+            [shard.term for shard in shards],
+            [shard.log.last.term for shard in shards],
+            [shard.log.last_index for shard in shards],
+        )
+        commits = [shard.commit for shard in shards]
+        offsets_s = [shard.clock_offset_s for shard in shards]
+        payload = _encode(Batch(outbox.changes, standing, commits, offsets_s, self._clock_id))
+        tell = self._others if outbox.standing_changed else outbox.tell_after_sync
+        outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
+        outbox.standing_changed = False
+        return Write(payload, starts_segment, frees_older, standing, tell)
+
+    def synced(self, now: float, write: Write) -> None:
+        was_up, self.saved = self.up, write.standing
+        self._terms = write.standing.terms
+        self._outbox.tell.update(write.tell)
+        for ownership in self.elections.owned.values():
+            ownership.acknowledged(self.roster.me, write.standing)
+        if self.elections.unsettled or not was_up:
+            self._review(now)
+
+    def unarchived(self) -> list[tuple[int, list[Row], int]]:
+        """For each shard that has some: the rows to archive, and the index that they reach."""
+        return [
+            (shard.number, rows, shard.commit)
+            for shard in self.shards
+            if (rows := shard.ledger.rows_since(shard.archived))
+        ]
+
+    def archived(self, number: int, through: int) -> None:
+        shard = self.shards[number]
+        shard.archived = max(shard.archived, through)
+        self._catch_up.archived(shard)
+
+    def _resume(self, last: Batch) -> None:
+        standing = last.standing
+        self._serial = standing.serial
+        self.roster.incarnations = list(standing.incarnations)
+        self.roster.witnessed = list(standing.witnessed)
+        for number, shard in enumerate(self.shards):
+            whole = shard.log.position == standing.position(number)
+            if not whole or shard.ledger.rows_after > shard.archived:
+                shard = self.shards[number] = Shard(number, shard.archived, self._outbox)
+                self._serial = 0
+                self.compact()
+            elif last.clock_id == self._clock_id:
+                shard.clock_offset_s = last.clock_offsets_s[number]
+            shard.term = standing.terms[number]
+
+    def _reincarnate(self, above: int, *, vouched: bool) -> None:
+        starts = (above >> _NONCE_BITS) + 1
+        incarnation = starts << _NONCE_BITS | self._random.getrandbits(_NONCE_BITS)
+        self.roster.incarnations[self.roster.me] = incarnation
+        self._outbox.standing_changed = True
+        self.recovery = Recovery(self.roster, self.limits, vouched=vouched)
+        self.elections.resign()
+
+    def _merge_incarnations(self, incarnations: list[int]) -> None:
+        roster = self.roster
+        for node, incarnation in enumerate(incarnations):
+            if incarnation <= roster.incarnations[node]:
+                continue
+            if node == roster.me:
+                # An earlier start, lost with its disk, had chosen a higher number.
+                vouched = self.recovery is not None and self.recovery.vouched
+                self._reincarnate(incarnation, vouched=vouched)
+                continue
+            # What it said before it restarted may no longer be on its disk.
+            roster.incarnations[node] = incarnation
+            roster.forget(node)
+            self._catch_up.disconnected(node)
+            for ownership in self.elections.owned.values():
+                ownership.forget(node)
+            if self.recovery is not None:
+                self.recovery.forget(node)
+            self._outbox.standing_changed = True
+
+    def _receive_frame(self, now: float, node: int, frame: Frame) -> None:
+        roster, elections, standing = self.roster, self.elections, frame.standing
+        if standing.incarnations != roster.incarnations:
+            self._merge_incarnations(standing.incarnations)
+            if standing.incarnations[node] != roster.incarnations[node]:
+                return
+        before = roster.peers[node].frame
+        roster.record(node, frame)
+        if standing.terms != self._terms:
+            for shard, term in zip(self.shards, standing.terms, strict=True):
+                elections.observe_term(shard, term)
+        for append in frame.appends:
+            shard = self.shards[append.shard]
+            if append.term != shard.term or (self.congested and append.entries):
+                continue
+            if shard.follow(now, append):
+                if append.entries:
+                    self._outbox.tell_after_sync.add(node)
+            elif not self.congested:
+                self._catch_up.pull(shard, node)
+        if frame.wants_reply:
+            self._outbox.tell.add(node)
+        for number, ownership in elections.owned.items():
+            ownership.acknowledged(node, standing)
+            if (
+                frame.following[number] == ownership.shard.term
+                and not standing.recovering
+                and roster.hears_this_start(frame)
+                and ownership.echoed(node, frame.heard[roster.me], self._stamp)
+            ):
+                elections.confirmed(number)
+        if before is None or before.following != frame.following or elections.unsettled:
+            self._review(now)
+
+    def _review(self, now: float) -> None:
+        roster = self.roster
+        self.elections.watch_owners()
+        if self.saved is None:
+            return
+        if self.recovery is not None and self.recovery.finished(
+            self.shards, self._catch_up, self._serial
+        ):
+            self.recovery = None
+            self._serial = max(self._serial, highest_serials(roster)[roster.me]) + _SERIAL_STEP
+            self._outbox.standing_changed = True
+        self.has_majority = self.up and 1 + len(roster.voters()) >= roster.quorum
+        willing = not self.leaving and not self.congested
+        fit = self.has_majority and self.able and willing
+        if fit != self.fit:
+            self.fit, self._outbox.tell_all = fit, True
+        if self.up:
+            self.elections.review(now, self.saved, self.cells, self._lane, fit=fit, willing=willing)

@@ -1,0 +1,107 @@
+"""One node's copy of one shard: its log, its ledger and its clock.
+
+A log is always a prefix of the log of the owner of its last term, so comparing positions is enough
+to tell which of two logs may replace the other.
+"""
+
+import math
+
+from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.records import Entry
+from keelhaul.replication.log import Log
+from keelhaul.replication.messages import Append, Extend, Transfer
+from keelhaul.replication.outbox import Applied, Outbox, Replaced
+
+
+class Shard:
+    def __init__(self, number: int, archived: int, outbox: Outbox) -> None:
+        self.number = number
+        # The highest term seen. Term t belongs to node t % N, so no two candidates share one.
+        self.term = 0
+        self.log = Log()
+        self.ledger = Ledger()
+        # Entries through here are committed and applied to the ledger.
+        self.commit = 0
+        # The archive has every row through here. It runs ahead of `commit` during catch-up.
+        self.archived = archived
+        self.clock_offset_s = -math.inf
+        # On the shard's clock: the ledger holds all that was committed before this time.
+        self.current_at_s = -math.inf
+        self._outbox = outbox
+
+    def clock(self, now: float) -> float:
+        return now + self.clock_offset_s
+
+    def extend(self, index: int, entries: list[Entry]) -> None:
+        if index < self.commit:
+            raise RuntimeError(f"shard {self.number} would lose committed entry {self.commit}")
+        self._outbox.change_bytes += self.log.extend(index, entries)
+        self._outbox.changes.append(Extend(self.number, index, entries))
+
+    def commit_through(self, index: int) -> None:
+        if index <= self.commit:
+            return
+        entries = self.log.between(self.commit, index)
+        for entry in entries:
+            self.commit += 1
+            self.ledger.apply(self.commit, entry)
+        self._outbox.events.append(Applied(self.number, entries))
+
+    def follow(self, now: float, append: Append) -> bool:
+        """Take what the current owner sent. False if it does not chain on this log."""
+        log = self.log
+        if log.last.term == append.term:
+            known = log.last_index - append.previous_index
+            if known < 0:
+                return False
+            if known < len(append.entries):
+                self.extend(log.last_index, append.entries[known:])
+            self.clock_offset_s = max(self.clock_offset_s, append.clock_s - now)
+        elif append.entries and log.position == (append.previous_term, append.previous_index):
+            self.extend(log.last_index, append.entries)
+            self.clock_offset_s = append.clock_s - now
+        else:
+            return False
+        self.commit_through(min(append.commit, log.last_index))
+        if self.commit >= append.commit:
+            self.current_at_s = append.confirmed_s
+        return True
+
+    def transfer_after(self, index: int) -> Transfer:
+        entry = self.log.at(index)
+        return Transfer(self.number, index, entry.term, entry.time_s, self.log.after(index))
+
+    def checkpoint(self, archived: int) -> Transfer:
+        """The whole shard, for a reader whose archive is complete through `archived`."""
+        entry, image = self.log.at(self.commit), self.ledger.image(archived)
+        tail = self.log.after(self.commit)
+        return Transfer(self.number, self.commit, entry.term, entry.time_s, tail, image)
+
+    def adopt(self, now: float, transfer: Transfer) -> None:
+        """Replace this log with a peer's, if that is further on."""
+        entries, last_term = transfer.entries, self.log.last.term
+        theirs = entries[-1].term if entries else transfer.index_term, transfer.index + len(entries)
+        if theirs <= self.log.position:
+            return
+        if transfer.index <= self.commit:
+            self.extend(self.commit, entries[self.commit - transfer.index :])
+        elif transfer.ledger is not None and transfer.ledger.rows_after <= self.archived:
+            self.install(transfer)
+            self._outbox.changes.append(transfer)
+            self._outbox.events.append(Replaced(self.number))
+        else:
+            return
+        # A clock kept from an earlier term may be ahead of the one that stamped these entries.
+        kept_s = self.clock_offset_s if self.log.last.term == last_term else -math.inf
+        self.clock_offset_s = max(kept_s, self.log.last.time_s - now)
+
+    def install(self, checkpoint: Transfer) -> None:
+        self.ledger = Ledger(checkpoint.ledger)
+        self.log = Log(checkpoint.index, Entry(checkpoint.index_term, checkpoint.index_time_s))
+        self.log.extend(checkpoint.index, checkpoint.entries)
+        self.commit = checkpoint.index
+
+    def trim(self, older_than_s: float, keep_bytes: int) -> None:
+        self.log.trim(self.commit, older_than_s, keep_bytes)
+        # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
+        self.ledger.forget_rows(min(self.archived, self.log.base_index))
