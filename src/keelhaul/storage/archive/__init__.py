@@ -1,0 +1,5 @@
+"""Ended jobs on disk: an SQLite catalog that points into append-only files of rows."""
+
+from keelhaul.storage.archive.archive import Archive
+
+__all__ = ["Archive"]

@@ -1,0 +1,174 @@
+"""What a node asks of its archive."""
+
+import math
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+from itertools import accumulate, takewhile
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import JobSummary
+from keelhaul.storage import files
+from keelhaul.storage.archive import catalog
+from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX
+from keelhaul.storage.archive.database import Database
+from keelhaul.storage.archive.row_files import Address, read_rows
+from keelhaul.storage.archive.writer import Writer
+from keelhaul.storage.errors import Damaged
+
+ROWS_FOLDER = "rows"
+MAX_PAGE_ROWS = 2048
+MAX_EXPIRED_A_CALL = 4096
+
+_T = TypeVar("_T")
+
+
+class Archive:
+    """Any call may come from any thread, and reads never wait for a write.
+
+    A disk error raises OSError, and the call can be repeated. Corruption raises `Damaged`, from
+    the constructor or from whichever call meets it.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        self._rows_folder = folder / ROWS_FOLDER
+        files.make_private_folder(folder)
+        files.make_private_folder(self._rows_folder)
+        self._write_lock = threading.Lock()
+        self._database = Database(folder, catalog.SCHEMA)
+        try:
+            self._writer = Writer(self._database, self._rows_folder)
+            self._sizes = self._database.sizes()
+        except BaseException:
+            self._database.close()
+            raise
+        # Reads hide rows through these indexes at once. The next commit removes them.
+        self._expired = dict(self._writer.removed)
+
+    @property
+    def used_bytes(self) -> int:
+        """The size of its files at the last write."""
+        return self._sizes[0] + self._writer.used_bytes
+
+    @property
+    def reusable_bytes(self) -> int:
+        """The part of `used_bytes` that new rows can use. Most freed space is given back."""
+        return self._sizes[1]
+
+    def archived(self) -> dict[int, int]:
+        """For each shard, the index through which all its rows are durable."""
+        return dict(self._writer.archived)
+
+    def store(self, batches: Sequence[tuple[int, Sequence[Row], int]]) -> None:
+        """Adds each (shard, rows in order, index through which they are complete), all or none."""
+        with self._write_lock:
+            self._commit(batches)
+
+    def expire(self, shard: int, through_s: float) -> None:
+        """Drops up to `MAX_EXPIRED_A_CALL` rows that ended by `through_s`.
+
+        Their space is freed by the next `store`, or else the next `expire` of this shard, which
+        saves a commit for each shard. A crash before then brings them back.
+        """
+        with self._write_lock:
+            first = shard << INDEX_BITS
+            expired = self._expired.get(shard, 0)
+            is_overdue = expired > self._writer.removed.get(shard, 0)
+            ((last, oldest),) = self._database.query(
+                catalog.LAST_EXPIRED,
+                first + expired,
+                first + LAST_INDEX,
+                through_s,
+                MAX_EXPIRED_A_CALL,
+            )
+            if last is not None and last >= oldest:
+                self._expired[shard] = last - first
+            if is_overdue:
+                self._commit(())
+            else:
+                self._writer.remove_text()
+
+    def find(self, slot: bytes) -> Row | None:
+        """The slot's newest row, which may be a deletion."""
+
+        def read() -> Row | None:
+            # Memory first: an entry leaves it only once the table has it.
+            recent_id = self._writer.recent.get(slot)
+            ((row_id, file, start, length, checksum, _),) = self._database.query(
+                catalog.FIND, slot, recent_id
+            )
+            if row_id is None or row_id & LAST_INDEX <= self._expired.get(row_id >> INDEX_BITS, 0):
+                return None
+            return read_rows(self._rows_folder, [(file, start, length, checksum)])[0]
+
+        return _despite_removals(read)
+
+    def page(self, shard: int, after: int, max_bytes: int) -> tuple[list[Row], int]:
+        """Rows past index `after`, and the index through which none is left out.
+
+        A first row that is larger than `max_bytes` is returned all the same.
+        """
+
+        def read() -> tuple[list[Row], int]:
+            start = (shard << INDEX_BITS) + max(after, self._expired.get(shard, 0))
+            ((archived, found),) = self._database.query(catalog.PAGE, shard, start, MAX_PAGE_ROWS)
+            addresses = msgspec.json.decode(found, type=list[Address])
+            totals = accumulate(length for _, _, length, _ in addresses)
+            count = max(1, len(list(takewhile(lambda total: total <= max_bytes, totals))))
+            rows = read_rows(self._rows_folder, addresses[:count])
+            is_last = len(rows) == len(addresses) < MAX_PAGE_ROWS
+            return rows, archived if is_last else rows[-1].index
+
+        return _despite_removals(read)
+
+    def summaries(
+        self,
+        tenant: str | None,
+        failed: bool | None,
+        before: tuple[float, str] | None,
+        limit: int,
+        expired_through_s: Mapping[int, float],
+    ) -> list[JobSummary]:
+        """Kept jobs in falling order of (created_at, id). None leaves a filter out."""
+        shards = self.archived()
+        if not shards:
+            return []
+        floors: list[float] = []
+        for shard in shards:
+            last_expired = (shard << INDEX_BITS) + self._expired.get(shard, 0)
+            floors += (shard, expired_through_s.get(shard, -math.inf), last_expired)
+        outcomes = [False, True] if failed is None else [failed]
+        sql = catalog.summaries(len(shards), outcomes, of_tenant=tenant is not None)
+        found = self._database.query(sql, tenant, *(before or (math.inf, "")), limit, *floors)
+        return [
+            JobSummary(job_id, "failed" if has_failed else "completed", owner, created_at)
+            for job_id, has_failed, owner, created_at in found
+        ]
+
+    def close(self) -> None:
+        with self._write_lock:
+            if self._expired != self._writer.removed:
+                with suppress(OSError, Damaged):
+                    self._commit(())
+            self._expired = dict(self._writer.removed)
+            self._database.close()
+
+    def _commit(self, batches: Sequence[tuple[int, Sequence[Row], int]]) -> None:
+        self._writer.commit(batches, self._expired)
+        self._sizes = self._database.sizes()
+
+
+def _despite_removals(read: Callable[[], _T]) -> _T:
+    """A row that is removed in the middle of a read looks damaged, but is not found again."""
+    last_failure = None
+    while True:
+        try:
+            return read()
+        except Damaged as failure:
+            if failure.args == last_failure:
+                raise
+            last_failure = failure.args

@@ -1,0 +1,145 @@
+"""Numbered append-only files that hold the encoded rows. The catalog knows what is where."""
+
+import fcntl
+import os
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from itertools import groupby
+from operator import itemgetter
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from keelhaul.jobs.row import Row
+from keelhaul.storage import files
+from keelhaul.storage.errors import Damaged
+
+FILE_BYTES = 32 << 20
+# File number, offset and length.
+Extent = tuple[int, int, int]
+# An extent, and the checksum of the row in it.
+Address = tuple[int, int, int, int]
+
+encode_row = msgspec.msgpack.Encoder().encode
+_decode_row = msgspec.msgpack.Decoder(Row).decode
+
+
+def checksum(encoded: bytes | memoryview) -> int:
+    # SQLite's integers are signed.
+    return xxh3_64_intdigest(encoded) >> 1
+
+
+def file_path(folder: Path, number: int) -> Path:
+    return folder / f"{number:012}.rows"
+
+
+def file_sizes(folder: Path) -> dict[int, int]:
+    return {int(path.stem): path.stat().st_size for path in folder.glob("[0-9]" * 12 + ".rows")}
+
+
+def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
+    rows: list[Row] = []
+    for number, in_file in groupby(addresses, itemgetter(0)):
+        path = file_path(folder, number)
+        try:
+            with files.opened(path, os.O_RDONLY) as descriptor:
+                for run in _adjacent_runs(in_file):
+                    rows += _read_run(descriptor, path, run)
+        except FileNotFoundError:
+            raise Damaged(f"{path} is missing") from None
+    return rows
+
+
+def _adjacent_runs(addresses: Iterable[Address]) -> list[list[Address]]:
+    runs: list[list[Address]] = []
+    end = -1
+    for address in addresses:
+        _, offset, length, _ = address
+        if offset != end:
+            runs.append([])
+        runs[-1].append(address)
+        end = offset + length
+    return runs
+
+
+def _read_run(descriptor: int, path: Path, run: list[Address]) -> Iterator[Row]:
+    start = run[0][1]
+    content = memoryview(os.pread(descriptor, sum(address[2] for address in run), start))
+    for _, offset, length, expected in run:
+        encoded = content[offset - start : offset - start + length]
+        if checksum(encoded) != expected:
+            raise Damaged(f"{path} fails a checksum at byte {offset}")
+        yield _decode_row(encoded)
+
+
+@contextmanager
+def removal_paused(folder: Path) -> Iterator[None]:
+    """Meanwhile no process erases a row or removes a file in `folder`."""
+    with files.opened(folder, os.O_RDONLY) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        yield
+
+
+class RowFiles:
+    """The writing side. Opening drops what lies past the committed end."""
+
+    def __init__(self, folder: Path, oldest: int, newest: int, end: int) -> None:
+        self._folder = folder
+        self._sizes = file_sizes(folder)
+        self.used_bytes = sum(self._sizes.values())
+        for number in range(oldest, newest + 1):
+            if self._sizes.get(number, 0) < (end if number == newest else 1):
+                raise Damaged(f"{file_path(folder, number)} is missing or cut short")
+        for number in [number for number in self._sizes if number >= newest]:
+            self.cut(number, end if number == newest else 0)
+
+    def write(self, number: int, offset: int, content: bytes) -> None:
+        """Durable on return."""
+        flags = os.O_WRONLY | os.O_DSYNC | (0 if offset else os.O_CREAT)
+        self._note_size(number, offset + len(content))
+        try:
+            with files.opened(file_path(self._folder, number), flags) as descriptor:
+                _write_all(descriptor, content, offset)
+        except FileNotFoundError:
+            raise Damaged(f"{file_path(self._folder, number)} is missing") from None
+        if not offset:
+            files.sync(self._folder)
+
+    def cut(self, number: int, size: int) -> None:
+        if size:
+            os.truncate(file_path(self._folder, number), size)
+            self._note_size(number, size)
+        else:
+            file_path(self._folder, number).unlink(missing_ok=True)
+            self.used_bytes -= self._sizes.pop(number, 0)
+
+    def remove(self, before: int, extents: Sequence[Extent]) -> bool:
+        """Deletes older files and overwrites the extents. False if a backup has paused that."""
+        dead = [number for number in self._sizes if number < before]
+        if not dead and not extents:
+            return True
+        with files.opened(self._folder, os.O_RDONLY) as folder:
+            try:
+                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+            for number in dead:
+                self.cut(number, 0)
+            for number, in_file in groupby(sorted(extents), itemgetter(0)):
+                if number in self._sizes:
+                    with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:
+                        for _, offset, length in in_file:
+                            _write_all(descriptor, bytes(length), offset)
+                        os.fdatasync(descriptor)
+        return True
+
+    def _note_size(self, number: int, size: int) -> None:
+        self.used_bytes += size - self._sizes.get(number, 0)
+        self._sizes[number] = size
+
+
+def _write_all(descriptor: int, content: bytes, offset: int) -> None:
+    written = 0
+    while written < len(content):
+        written += os.pwrite(descriptor, memoryview(content)[written:], offset + written)

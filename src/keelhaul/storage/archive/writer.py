@@ -1,0 +1,202 @@
+"""Every change to the archive. Rows reach their file first, then one commit makes them count."""
+
+import errno
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import chain
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.jobs.row import Row
+from keelhaul.storage.archive import catalog
+from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, State
+from keelhaul.storage.archive.database import Database
+from keelhaul.storage.archive.recent_slots import CYCLE_ROWS, RecentSlots
+from keelhaul.storage.archive.row_files import FILE_BYTES, Extent, RowFiles, checksum, encode_row
+
+# Entries of `slots` looked at for each row that expires, so that about one in this many is stale.
+_SWEPT_A_ROW = 4
+_AFTER_EVERY_SLOT = b"\xff" * 17
+_RELOAD_ROWS = 4096
+
+
+class _Batch:
+    """Rows laid out for one commit."""
+
+    def __init__(self, state: State, recent: RecentSlots) -> None:
+        self.stored = state.stored
+        self.file, self.start = (
+            (state.file, state.end) if state.end < FILE_BYTES else (state.file + 1, 0)
+        )
+        self.end = self.start
+        self.encoded: list[bytes] = []
+        self.values: list[Any] = []
+        self.deletions: list[int] = []
+        # Entries of the slot index that can wait in memory, and those that this commit writes.
+        self.waiting: dict[bytes, int] = {}
+        self.urgent: list[tuple[bytes, int]] = []
+        self._recent = recent
+
+    def add(self, shard: int, row: Row) -> None:
+        row_id, slot, encoded = shard << INDEX_BITS | row.index, row.slot, encode_row(row)
+        self.stored += 1
+        self.encoded.append(encoded)
+        self.values += (row_id, slot, self.stored, row.ended_s)
+        self.values += (self.file, self.end, len(encoded), checksum(encoded))
+        self.end += len(encoded)
+        earlier = self.waiting.get(slot) or self._recent.get(slot)
+        self.waiting[slot] = row_id
+        if row.records:
+            self.values += (row.failed, row.job_id, row.tenant, row.created_at)
+        else:
+            self.values += (None, None, None, None)
+            self.deletions.append(row_id)
+        # Memory holds one row of a slot, and a deletion finds what it erases through the table.
+        if earlier:
+            self.urgent += ((slot, earlier), (slot, row_id))
+        elif not row.records:
+            self.urgent.append((slot, row_id))
+
+
+class Writer:
+    """For one thread at a time. Others may read `archived`, `recent` and `used_bytes`."""
+
+    def __init__(self, database: Database, folder: Path) -> None:
+        self._database = database
+        self._state = state = catalog.decode_state(database.query(catalog.READ_STATE)[0][0])
+        shards = database.query(catalog.READ_SHARDS)
+        self.archived: dict[int, int] = {shard: archived for shard, archived, _ in shards}
+        # The index through which each shard's rows have been removed.
+        self.removed: dict[int, int] = {shard: expired for shard, _, expired in shards}
+        # Rows written for commits that failed, to be erased once one succeeds.
+        self._strays: list[Extent] = []
+        self.recent = RecentSlots()
+        newest = sorted(chain.from_iterable(map(self._newest_rows, self.archived)))
+        self.recent.add((slot, row_id) for _, slot, row_id in newest)
+        self._files = RowFiles(folder, state.oldest_file, state.file, state.end)
+        with suppress(OSError):
+            self.remove_text()
+
+    @property
+    def used_bytes(self) -> int:
+        return self._files.used_bytes
+
+    def commit(
+        self, batches: Sequence[tuple[int, Sequence[Row], int]], expired: Mapping[int, int]
+    ) -> None:
+        """Stores the batches, and removes each shard's rows through its index in `expired`."""
+        archived = dict(self.archived)
+        batch = _Batch(self._state, self.recent)
+        for shard, rows, through in batches:
+            last = archived.get(shard, 0)
+            for row in rows:
+                if row.index > through:
+                    raise ValueError(f"row {row.index} of shard {shard} is past {through}")
+                if row.index > archived.get(shard, 0):
+                    if row.index <= last:
+                        raise ValueError(f"row {row.index} of shard {shard} is out of order")
+                    last = row.index
+                    batch.add(shard, row)
+            archived[shard] = max(through, last)
+        if archived != self.archived or expired != self.removed:
+            before = self._state.stored
+            self._write(batch, archived, expired)
+            self.recent.add(batch.waiting.items())
+            self.recent.forget_written(before, batch.stored)
+            self.archived, self.removed = archived, dict(expired)
+            try:
+                self._database.settle()
+            finally:
+                # On a full disk, this is what makes room.
+                self.remove_text()
+        else:
+            self.remove_text()
+
+    def remove_text(self) -> None:
+        """Takes out of the files what is no longer in the catalog."""
+        if self._files.remove(self._state.oldest_file, self._state.to_erase):
+            self._state = replace(self._state, to_erase=())
+
+    def _write(
+        self, batch: _Batch, archived: Mapping[int, int], expired: Mapping[int, int]
+    ) -> None:
+        rows_are_written = False
+        try:
+            if batch.encoded:
+                self._files.write(batch.file, batch.start, b"".join(batch.encoded))
+                rows_are_written = True
+            with self._database.transaction():
+                state = self._update_catalog(batch, archived, expired)
+            self._state = state
+        except OSError as error:
+            if rows_are_written and error.errno != errno.ENOSPC:
+                # The commit may be on the disk after all, so its rows stay until another is.
+                self._strays.append((batch.file, batch.start, batch.end - batch.start))
+                self._state = replace(self._state, file=batch.file, end=batch.end)
+            elif batch.encoded:
+                with suppress(OSError):
+                    self._files.cut(batch.file, batch.start)
+            raise
+        self._strays = []
+
+    def _update_catalog(
+        self, batch: _Batch, archived: Mapping[int, int], expired: Mapping[int, int]
+    ) -> State:
+        database = self._database
+        database.insert("rows", catalog.ROW_COLUMNS, batch.values)
+        entries = batch.urgent + self.recent.due(batch.waiting, self._state.stored, batch.stored)
+        live = (e for e in entries if e[1] & LAST_INDEX > expired.get(e[1] >> INDEX_BITS, 0))
+        database.insert("slots", 2, list(chain.from_iterable(sorted(live))))
+        shards = [(shard, index, expired.get(shard, 0)) for shard, index in archived.items()]
+        database.execute(catalog.WRITE_SHARDS, _json(shards))
+        state = replace(
+            self._state,
+            stored=batch.stored,
+            file=batch.file,
+            end=batch.end,
+            to_erase=(*self._state.to_erase, *self._strays, *self._delete(batch.deletions)),
+        )
+        if expired != self.removed:
+            state = self._remove_expired(state)
+        database.execute(catalog.WRITE_STATE, msgspec.msgpack.encode(state))
+        return state
+
+    def _delete(self, deletions: list[int]) -> set[Extent]:
+        if not deletions:
+            return set()
+        ((extents,),) = self._database.execute(catalog.DELETED_EXTENTS, _json(deletions))
+        self._database.execute(catalog.DELETE_EARLIER, _json(deletions))
+        return msgspec.json.decode(extents, type=set[Extent])
+
+    def _remove_expired(self, state: State) -> State:
+        database = self._database
+        # A file that fills slowly would otherwise keep expired text for a long time.
+        if database.execute(catalog.NEWEST_EXPIRED_FILE)[0][0] == state.file:
+            state = replace(state, file=state.file + 1, end=0)
+        database.execute(catalog.DELETE_EXPIRED)
+        end = database.execute(
+            catalog.SWEEP_END, state.sweep_from, database.changes() * _SWEPT_A_ROW
+        )
+        database.execute(catalog.SWEEP, state.sweep_from, end[0][0] if end else _AFTER_EVERY_SLOT)
+        ((oldest_file,),) = database.execute(catalog.OLDEST_FILE)
+        return replace(
+            state, oldest_file=oldest_file or state.file, sweep_from=end[0][0] if end else b""
+        )
+
+    def _newest_rows(self, shard: int) -> Iterator[tuple[int, bytes, int]]:
+        """The serial, slot and id of the shard's rows that may not be in `slots` yet."""
+        first = shard << INDEX_BITS
+        last = first + LAST_INDEX
+        while rows := self._database.query(catalog.NEWEST_FIRST, first, last, _RELOAD_ROWS):
+            for row in rows:
+                if row[0] <= self._state.stored - CYCLE_ROWS:
+                    return
+                yield row
+            last = rows[-1][2] - 1
+
+
+def _json(value: object) -> str:
+    return msgspec.json.encode(value).decode()

@@ -1,0 +1,17 @@
+"""What storage raises beside OSError, which means that the disk refused and may accept later."""
+
+
+class StorageError(Exception):
+    pass
+
+
+class Damaged(StorageError):
+    """The bytes on disk are not the bytes that were written."""
+
+
+class UnknownFormat(StorageError):
+    """An intact file in a format that this release cannot read. It must be left as it is."""
+
+
+class FolderInUse(StorageError):
+    """Another process holds the folder's lock."""

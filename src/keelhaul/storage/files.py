@@ -1,0 +1,136 @@
+"""Small checksummed files, and private folders, that survive a power loss."""
+
+import fcntl
+import os
+import shutil
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+from xxhash import xxh3_64_digest
+
+from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
+
+FORMAT_VERSION = 1
+LOCK_NAME = "lock"
+KEPT_DAMAGED_COPIES = 2
+
+# Every future format keeps this header and the checksum at the end. The checksum covers the
+# version, which is how a flipped bit is told from a newer release's file.
+_HEADER = struct.Struct("<8sI")
+_MAGIC = b"keelhaul"
+_CHECKSUM_BYTES = 8
+
+
+def seal(data: bytes) -> bytes:
+    body = _HEADER.pack(_MAGIC, FORMAT_VERSION) + data
+    return body + xxh3_64_digest(body)
+
+
+def write_atomically(path: Path, data: bytes) -> None:
+    """After a crash `path` holds its old content or `data`; after the return, `data`."""
+    draft = path.with_name(path.name + ".new")
+    try:
+        with open(draft, "wb", opener=open_private) as file:
+            file.write(seal(data))
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+    sync(path.parent)
+
+
+def read_checked(path: Path) -> bytes | None:
+    """What `write_atomically` wrote, or None if there is no such file."""
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return None
+    body, checksum = content[:-_CHECKSUM_BYTES], content[-_CHECKSUM_BYTES:]
+    if len(body) < _HEADER.size or xxh3_64_digest(body) != checksum:
+        raise Damaged(f"{path} fails its checksum")
+    _, version = _HEADER.unpack_from(body)
+    if version != FORMAT_VERSION:
+        raise UnknownFormat(
+            f"{path} has disk format {version}, but this release of keelhaul reads format "
+            f"{FORMAT_VERSION}; run the release that wrote it"
+        )
+    return body[_HEADER.size :]
+
+
+def make_private_folder(path: Path) -> None:
+    """Creates the folder and any missing parents, durably, and closes it to other users."""
+    if not path.parent.exists():
+        make_private_folder(path.parent)
+    path.mkdir(mode=0o700, exist_ok=True)
+    path.chmod(0o700)
+    # An existing folder may sit in one that we cannot read, and so cannot sync.
+    if os.access(path.parent, os.R_OK):
+        sync(path.parent)
+
+
+def lock_folder(path: Path) -> int:
+    """Keeps others out until this process and its forks end, or close the returned descriptor."""
+    descriptor = open_private(path / LOCK_NAME, os.O_RDWR | os.O_CREAT)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise FolderInUse(
+            f"{path} is in use by another keelhaul process; stop it or choose another folder"
+        ) from None
+    return descriptor
+
+
+def set_aside(path: Path) -> None:
+    """Renames a damaged file or folder to NAME.damaged-1. Older copies move up, or are deleted."""
+    if not path.exists():
+        return
+    copies = [path.with_name(f"{path.name}.damaged-{n + 1}") for n in range(KEPT_DAMAGED_COPIES)]
+    remove(copies[-1])
+    for newer, older in reversed(list(zip([path, *copies], copies, strict=False))):
+        if newer.exists():
+            newer.rename(older)
+    sync(path.parent)
+
+
+def remove(path: Path) -> None:
+    if path.is_dir():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def copy_private(source: BinaryIO, target: Path, size: int) -> None:
+    """Copies the first `size` bytes to a new file and syncs it. The caller syncs its folder."""
+    with opened(target, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
+        copied = 0
+        while copied < size:
+            sent = os.sendfile(descriptor, source.fileno(), copied, size - copied)
+            if not sent:
+                raise Damaged(f"{source.name} is cut short at byte {copied}")
+            copied += sent
+        os.fsync(descriptor)
+
+
+def open_private(path: str | Path, flags: int) -> int:
+    return os.open(path, flags, 0o600)
+
+
+@contextmanager
+def opened(path: Path, flags: int) -> Iterator[int]:
+    descriptor = open_private(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def sync(path: Path) -> None:
+    """Makes a file's content durable, or a folder's list of names."""
+    with opened(path, os.O_RDONLY) as descriptor:
+        os.fsync(descriptor)

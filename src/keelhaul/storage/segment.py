@@ -1,0 +1,141 @@
+"""One file of the write-ahead log.
+
+A record is a header (mark, length, checksum), the payload, padding and the mark again, and fills
+whole blocks, so no write touches a block that holds an earlier record. The mark is random for each
+segment, so no payload can pose as a record.
+"""
+
+import errno
+import mmap
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from xxhash import xxh3_64_intdigest
+
+from keelhaul.storage.files import open_private
+
+BLOCK_BYTES = 4096
+MARK_BYTES = 8
+
+_HEADER = struct.Struct(f"<{MARK_BYTES}sQQ")
+# Not zero, so that a sector of zeros shows a write that never arrived.
+_PADDING = b"\xff"
+_UNWRITTEN_SECTOR = bytes(512)
+_BUFFER_BYTES = 4 << 20
+# Overwriting zeros changes no file system metadata, which makes a small durable write cheaper.
+# For a large one, writing its blocks twice costs more than that saves.
+_ZEROS_AHEAD_BYTES = 256 << 10
+_SMALL_RECORD_BYTES = 32 << 10
+
+
+def record_bytes(payload_bytes: int) -> int:
+    return -(-(_HEADER.size + payload_bytes + MARK_BYTES) // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def read_record(file: BinaryIO, mark: bytes, offset: int) -> bytes | None:
+    """The payload at `offset`, if an intact record starts there."""
+    file.seek(offset)
+    header = file.read(_HEADER.size)
+    if len(header) < _HEADER.size:
+        return None
+    found_mark, length, checksum = _HEADER.unpack(header)
+    if found_mark != mark or offset + length > os.fstat(file.fileno()).st_size:
+        return None
+    payload = file.read(length)
+    return payload if xxh3_64_intdigest(payload, offset) == checksum else None
+
+
+def read_records(file: BinaryIO, mark: bytes) -> Iterator[bytes]:
+    offset = 0
+    while (payload := read_record(file, mark, offset)) is not None:
+        yield payload
+        offset += record_bytes(len(payload))
+
+
+def is_torn_tail(file: BinaryIO, mark: bytes, start: int) -> bool:
+    """Whether an interrupted append explains everything from `start`, where reading failed."""
+    all_written = True
+    for offset in range(start, os.fstat(file.fileno()).st_size, BLOCK_BYTES):
+        file.seek(offset)
+        block = file.read(BLOCK_BYTES)
+        all_written = all_written and _UNWRITTEN_SECTOR not in block
+        if all_written and block.endswith(mark):
+            return False
+        # Only a finished append is followed by another.
+        if offset > start and block.startswith(mark):
+            return False
+    return True
+
+
+class SegmentWriter:
+    """Appends to a segment, after dropping whatever follows its first `size` bytes."""
+
+    def __init__(self, path: Path, mark: bytes, size: int) -> None:
+        self.size = size
+        self._mark = mark
+        self._zeroed_until = size
+        # Direct writes need memory that is aligned, as a mapping is.
+        self._buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
+        self._zeros = memoryview(mmap.mmap(-1, _ZEROS_AHEAD_BYTES, flags=mmap.MAP_PRIVATE))
+        self._descriptor = _open_for_durable_writes(path)
+        self._has_stray_tail = os.fstat(self._descriptor).st_size != size
+
+    def drop_stray_tail(self) -> None:
+        if self._has_stray_tail:
+            os.ftruncate(self._descriptor, self.size)
+            os.fsync(self._descriptor)
+            self._zeroed_until = self.size
+            self._has_stray_tail = False
+
+    def append(self, payload: bytes) -> None:
+        total = record_bytes(len(payload))
+        end = self.size + total
+        ahead = 0
+        # After a failure the disk may have room for the record but not for the zeros.
+        if end > self._zeroed_until and total <= _SMALL_RECORD_BYTES and not self._has_stray_tail:
+            ahead = min(end, _ZEROS_AHEAD_BYTES)
+        self.drop_stray_tail()
+        self._has_stray_tail = True
+        header = _HEADER.pack(self._mark, len(payload), xxh3_64_intdigest(payload, self.size))
+        trailer = self._mark.rjust(total - len(header) - len(payload), _PADDING)
+        offset = self.size
+        for chunk in self._aligned(header, payload, trailer):
+            written = os.pwritev(self._descriptor, [chunk, self._zeros[:ahead]], offset)
+            if written < len(chunk):
+                raise OSError(errno.ENOSPC, "the disk took only part of a log record")
+            self._zeroed_until = max(self._zeroed_until, offset + written)
+            offset += len(chunk)
+        self.size = end
+        self._has_stray_tail = False
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def _aligned(self, *parts: bytes) -> Iterator[memoryview]:
+        filled = 0
+        for part in parts:
+            rest = memoryview(part)
+            while rest:
+                taken = min(len(rest), _BUFFER_BYTES - filled)
+                self._buffer[filled : filled + taken] = rest[:taken]
+                rest = rest[taken:]
+                filled += taken
+                if filled == _BUFFER_BYTES:
+                    yield self._buffer
+                    filled = 0
+        if filled:
+            yield self._buffer[:filled]
+
+
+def _open_for_durable_writes(path: Path) -> int:
+    flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+    try:
+        return open_private(path, flags | os.O_DIRECT)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        # This file system has no direct I/O. O_DSYNC alone is as safe, and slower.
+        return open_private(path, flags)

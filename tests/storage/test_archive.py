@@ -1,0 +1,158 @@
+import random
+import threading
+
+import pytest
+from support.archive_rows import ArchiveModel, all_rows, deletion_row, job_row, slot_of
+
+from keelhaul.storage.archive import Archive, recent_slots, writer
+from keelhaul.storage.archive.archive import MAX_EXPIRED_A_CALL, MAX_PAGE_ROWS
+
+
+@pytest.fixture
+def archive(tmp_path):
+    archive = Archive(tmp_path)
+    yield archive
+    archive.close()
+
+
+@pytest.fixture
+def small_limits(monkeypatch):
+    """Makes files roll, and the slot buckets come round, within a few hundred rows."""
+    monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 1)
+    monkeypatch.setattr(writer, "CYCLE_ROWS", 256)
+    monkeypatch.setattr(writer, "FILE_BYTES", 8000)
+
+
+def everything_in(folder):
+    return b"".join(path.read_bytes() for path in (folder / "rows").iterdir())
+
+
+def random_batches(rng, model):
+    batches = []
+    for shard in rng.sample(range(3), rng.randint(1, 3)):
+        rows, index = [], max(0, model.archived.get(shard, 0) - rng.choice([0, 0, 5]))
+        for _ in range(rng.choice([0, 1, 10, 60])):
+            index += rng.randint(1, 3)
+            key = (shard, rng.randrange(300))
+            is_deletion = rng.random() < 0.1
+            rows.append(deletion_row(index, key) if is_deletion else job_row(shard, index, key=key))
+        batches.append((shard, rows, index + rng.randint(0, 2)))
+    return batches
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
+    rng, model, archive = random.Random(seed), ArchiveModel(), Archive(tmp_path)
+    for _ in range(60):
+        action, shard = rng.random(), rng.randrange(3)
+        if action < 0.65:
+            batches = random_batches(rng, model)
+            archive.store(batches)
+            model.store(batches)
+        elif action < 0.85:
+            through_s = model.archived.get(shard, 0) / 10 * rng.choice([0.2, 0.5, 1])
+            archive.expire(shard, through_s)
+            model.expire(shard, through_s)
+        else:
+            archive.close()
+            archive = Archive(tmp_path)
+        assert archive.archived() == model.archived
+        assert all_rows(archive, shard, rng.choice([1, 2000, 10**6])) == model.of_shard(shard)
+        for key in rng.sample(range(300), 60):
+            assert archive.find(slot_of((shard, key))) == model.find(slot_of((shard, key)))
+        some = rng.choice(model.rows)[1] if model.rows and rng.random() < 0.5 else None
+        listing = (
+            rng.choice([None, "tenant-1", "nobody"]),
+            rng.choice([None, True, False]),
+            some and (some.created_at, some.job_id),
+            rng.choice([1, 7, 500]),
+            {shard: rng.uniform(0, 20)},
+        )
+        assert archive.summaries(*listing) == model.summaries(*listing)
+    archive.close()
+
+
+def test_a_deletion_erases_the_text_and_is_kept_for_peers(archive, tmp_path):
+    archive.store([(0, [job_row(0, 1, key="a"), job_row(0, 2, key="b")], 2)])
+    archive.store([(0, [job_row(0, 3, key="c"), deletion_row(4, "a"), deletion_row(5, "c")], 5)])
+    assert [row.index for row in all_rows(archive, 0)] == [2, 4, 5]
+    assert archive.find(slot_of("a")) == deletion_row(4, "a")
+    on_disk = everything_in(tmp_path)
+    assert [f"<text 0-{n}>".encode() in on_disk for n in (1, 2, 3)] == [False, True, False]
+
+
+def test_a_page_is_complete_only_through_its_last_row_while_more_are_left(archive):
+    count = MAX_PAGE_ROWS + 1
+    archive.store([(2, [job_row(2, n + 1) for n in range(count)], count + 9)])
+    assert archive.page(2, 0, 1) == ([job_row(2, 1)], 1)
+    assert archive.page(2, 0, 1 << 30)[1] == MAX_PAGE_ROWS
+    assert archive.page(2, count - 1, 1) == ([job_row(2, count)], count + 9)
+    assert archive.page(2, count, 1) == ([], count + 9)
+    assert archive.page(7, 0, 1) == ([], 0)
+
+
+@pytest.mark.parametrize("rows", [[job_row(0, 2), job_row(0, 1)], [job_row(0, 9)]])
+def test_rows_out_of_place_are_refused_whole(archive, rows):
+    with pytest.raises(ValueError, match="of shard 0"):
+        archive.store([(1, [job_row(1, 1)], 1), (0, rows, 5)])
+    assert archive.archived() == {}
+
+
+def test_one_call_expires_a_bounded_number_of_rows(archive):
+    count = MAX_EXPIRED_A_CALL + 10
+    archive.store([(0, [job_row(0, n + 1) for n in range(count)], count)])
+    archive.expire(0, 1e9)
+    assert len(all_rows(archive, 0)) == 10
+
+
+def test_disk_use_is_flat_when_rows_expire_as_fast_as_they_come(archive, small_limits):
+    sizes = []
+    for second in range(120):
+        rows = [job_row(0, second * 200 + n + 1, size=300) for n in range(200)]
+        archive.store([(0, rows, rows[-1].index)])
+        archive.expire(0, rows[-1].ended_s - 200)
+        sizes.append(archive.used_bytes)
+    assert max(sizes[80:]) < 1.1 * max(sizes[20:60])
+
+
+def test_expired_text_leaves_the_disk_without_further_stores(archive, tmp_path):
+    archive.store([(0, [job_row(0, 1)], 1)])
+    archive.expire(0, 5)
+    archive.expire(0, 6)
+    assert everything_in(tmp_path) == b""
+    assert archive.archived() == {0: 1}
+
+
+def test_readers_see_a_job_or_its_deletion_while_stores_run(archive, small_limits):
+    stored, wrong, stop = [0], [], threading.Event()
+
+    def read():
+        rng = random.Random(0)
+        while not stop.is_set():
+            key = max(1, stored[0] - rng.randrange(3))
+            try:
+                if stored[0] >= key and archive.find(slot_of(key)) is None:
+                    wrong.append(key)
+                archive.page(0, 2 * key - 2, 1000)
+            except Exception as error:
+                wrong.append(error)
+
+    readers = [threading.Thread(target=read) for _ in range(2)]
+    for reader in readers:
+        reader.start()
+    try:
+        for key in range(1, 200):
+            rows = [deletion_row(2 * key - 1, key - 1), job_row(0, 2 * key, key=key)]
+            archive.store([(0, rows, 2 * key)])
+            stored[0] = key
+    finally:
+        stop.set()
+        for reader in readers:
+            reader.join()
+    assert wrong == []
+
+
+def test_only_the_owner_can_read_its_files(archive, tmp_path):
+    archive.store([(0, [job_row(0, 1)], 1)])
+    modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in tmp_path.rglob("*")}
+    assert modes == {(True, 0o700), (False, 0o600)}

@@ -1,0 +1,74 @@
+"""Rows for archive tests, and a plain model of what an archive should hold."""
+
+import hashlib
+
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import JobSummary
+
+
+def slot_of(key):
+    return hashlib.blake2b(str(key).encode(), digest_size=16).digest()
+
+
+def job_row(shard, index, *, key=None, size=100):
+    name = f"{shard}-{index}"
+    return Row(
+        index=index,
+        slot=slot_of(name if key is None else key),
+        ended_s=index / 10,
+        records=f"<text {name}>".encode().ljust(size, b"."),
+        job_id=f"job_{name}",
+        tenant=f"tenant-{index % 3}",
+        failed=index % 5 == 0,
+        created_at=1.7e9 + index // 4 / 3,
+    )
+
+
+def deletion_row(index, key):
+    return Row(index=index, slot=slot_of(key), ended_s=index / 10)
+
+
+def all_rows(archive, shard, max_bytes=1 << 20):
+    rows, after = [], 0
+    while after < archive.archived().get(shard, 0):
+        page, after = archive.page(shard, after, max_bytes)
+        rows += page
+    return rows
+
+
+class ArchiveModel:
+    def __init__(self):
+        self.rows = []
+        self.archived = {}
+
+    def store(self, batches):
+        for shard, rows, through in batches:
+            for row in rows:
+                if row.index > self.archived.get(shard, 0):
+                    if not row.records:
+                        self.rows = [(s, r) for s, r in self.rows if r.slot != row.slot]
+                    self.rows.append((shard, row))
+            self.archived[shard] = max(through, self.archived.get(shard, 0))
+
+    def expire(self, shard, through_s):
+        self.rows = [(s, r) for s, r in self.rows if s != shard or r.ended_s > through_s]
+
+    def find(self, slot):
+        return next((row for _, row in reversed(self.rows) if row.slot == slot), None)
+
+    def of_shard(self, shard):
+        return [row for s, row in self.rows if s == shard]
+
+    def summaries(self, tenant, failed, before, limit, expired_through_s):
+        found = [
+            JobSummary(
+                row.job_id, "failed" if row.failed else "completed", row.tenant, row.created_at
+            )
+            for shard, row in self.rows
+            if row.records
+            and tenant in (None, row.tenant)
+            and failed in (None, row.failed)
+            and (before is None or (row.created_at, row.job_id) < before)
+            and row.ended_s > expired_through_s.get(shard, -1)
+        ]
+        return sorted(found, key=lambda job: (job.created_at, job.id), reverse=True)[:limit]
