@@ -1,0 +1,36 @@
+# Needs only make and Python 3.11 or later. Everything is installed under .venv.
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/.installed
+UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
+
+.PHONY: demo test lint format install
+.DEFAULT_GOAL := demo
+
+demo: install
+	$(BIN)/keelhaul demo $(ARGS)
+
+test: install
+	$(BIN)/pytest -n auto --maxprocesses 8 $(ARGS)
+
+lint: install
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+
+format: install
+	$(BIN)/ruff check --fix-only .
+	$(BIN)/ruff format .
+
+install: $(INSTALLED)
+
+$(INSTALLED): pyproject.toml uv.lock | $(UV)
+	$(UV) sync --frozen --inexact
+	touch $@
+
+# Without uv, fetch a private copy: it is what reads the lock file. Debian's Python has no
+# ensurepip, and there the system's pip does the fetching.
+.venv/tools/bin/uv:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "keelhaul needs Python 3.11 or later: try make PYTHON=python3.11")'
+	$(PYTHON) -m venv .venv || $(PYTHON) -m venv --without-pip .venv
+	$$(test -x $(BIN)/pip && echo $(BIN)/python || echo $(PYTHON)) -m pip install --quiet --target .venv/tools uv

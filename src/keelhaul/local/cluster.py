@@ -1,0 +1,122 @@
+"""The nodes of one config file, as processes on this machine."""
+
+import signal
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Self
+
+from keelhaul.config.load import load_config
+from keelhaul.config.schema import Config, Node, split_address
+from keelhaul.local.fetch import fetch
+from keelhaul.local.ports import join_address
+from keelhaul.local.processes import KEELHAUL, Child, kill_all, stop_all
+
+_WILDCARDS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+
+
+def api_url(config: Config, node: Node) -> str:
+    host, port = split_address(node.api)
+    return f"{'https' if config.tls else 'http'}://{join_address(_WILDCARDS.get(host, host), port)}"
+
+
+class LocalCluster:
+    """Methods that take names act on every node when given none. Leaving `with` kills the rest."""
+
+    def __init__(
+        self,
+        config_path: Path,
+        data: Path,
+        *,
+        command: Sequence[str] | None = None,
+        env: Mapping[str, str] | None = None,
+    ) -> None:
+        """`command` replaces `keelhaul`, for example with that of another checkout."""
+        self.config_path = config_path
+        self.config = load_config(config_path)
+        self.data = data
+        self.command = command or KEELHAUL
+        self.env = env
+        self._urls = {node.name: api_url(self.config, node) for node in self.config.nodes}
+        self.names = list(self._urls)
+        self.urls = list(self._urls.values())
+        # The latest process of each node that was ever started.
+        self.children: dict[str, Child] = {}
+        data.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def url(self, name: str) -> str:
+        return self._urls[name]
+
+    def folder(self, name: str) -> Path:
+        return self.data / name
+
+    def log(self, name: str) -> Path:
+        return self.data / f"{name}.log"
+
+    def running(self) -> list[str]:
+        return [name for name, child in self.children.items() if child.alive]
+
+    def start(self, *names: str, vouch: bool = False) -> None:
+        for name in names or self.names:
+            if earlier := self.children.get(name):
+                if earlier.alive:
+                    raise ValueError(f"Node {name} is already running.")
+                earlier.kill()
+            argv: list[str | Path] = [*self.command, "node", "--config", self.config_path]
+            argv += ["--name", name, "--data", self.folder(name), *["--vouch"] * vouch]
+            self.children[name] = Child(argv, log=self.log(name), env=self.env)
+
+    def is_ready(self, name: str) -> bool:
+        # This probe of our own child carries no key, so its certificate need not be checked.
+        tls = ssl._create_unverified_context() if self.config.tls else None
+        return fetch(f"{self.url(name)}/readyz", timeout_s=2.0, tls=tls)[0] == 200
+
+    def wait_ready(self, *names: str, timeout_s: float = 60.0) -> None:
+        """Raises `StartError`, with the end of the log, as soon as one of the nodes ends."""
+        deadline = time.monotonic() + timeout_s
+        awaited = names or self.names
+        for name in awaited:
+            self.children[name].wait_until(
+                partial(self._is_ready_beside, name, awaited), f"Node {name}", deadline
+            )
+
+    def kill(self, *names: str) -> None:
+        kill_all(self._started(names))
+
+    def stop(self, *names: str, timeout_s: float = 20.0) -> list[int]:
+        """SIGTERM. Returns the exit codes."""
+        return stop_all(self._started(names), timeout_s)
+
+    def restart(self, *names: str) -> None:
+        """Kill and start again. For a planned restart, `stop` first."""
+        self.kill(*names)
+        self.start(*names)
+
+    def pause(self, *names: str) -> None:
+        for child in self._started(names):
+            child.pause()
+
+    def resume(self, *names: str) -> None:
+        for child in self._started(names):
+            child.resume()
+
+    def reload(self, *names: str) -> None:
+        for child in self._started(names):
+            child.signal(signal.SIGHUP)
+
+    def _started(self, names: Sequence[str]) -> list[Child]:
+        return [self.children[name] for name in names or self.children]
+
+    def _is_ready_beside(self, name: str, others: Sequence[str]) -> bool:
+        # A cluster forms only with every node, so the one to blame may be another.
+        for other in others:
+            self.children[other].require_alive(f"Node {other}")
+        return self.is_ready(name)

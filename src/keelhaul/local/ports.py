@@ -1,0 +1,54 @@
+"""Finding runs of free ports."""
+
+import random
+import socket
+from collections import deque
+from contextlib import ExitStack
+
+_LOWEST = 10_240
+_BLOCK = 16
+_TRIES = 200
+_CLAIMS_KEPT = 8
+
+# A port looks free until its server starts, and again while that server is killed. So each block
+# is claimed by holding the UDP port at its start, which other runs on this machine respect.
+_claims: deque[ExitStack] = deque()
+
+
+def free_ports(count: int, host: str = "127.0.0.1", below: int = 32_768) -> range:
+    """Consecutive free TCP ports, by default below those that outgoing connections take."""
+    starts = range(_LOWEST, below - count + 1, _BLOCK)
+    cause = "that many do not fit"
+    for start in random.SystemRandom().sample(starts, min(_TRIES, len(starts))):
+        ports = range(start, start + count)
+        try:
+            _claims.append(_claim(host, ports))
+        except OSError as error:
+            cause = error.strerror or str(error)
+            continue
+        if len(_claims) > _CLAIMS_KEPT:
+            _claims.popleft().close()
+        return ports
+    raise OSError(f"Found no {count} consecutive free ports below {below} on {host}: {cause}.")
+
+
+def require_free(host: str, port: int) -> None:
+    """Raises `OSError` unless we could listen there."""
+    socket.create_server((host, port), family=_family(host)).close()
+
+
+def _family(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def _claim(host: str, ports: range) -> ExitStack:
+    with ExitStack() as held:
+        for port in ports[::_BLOCK]:
+            held.enter_context(socket.socket(_family(host), socket.SOCK_DGRAM)).bind((host, port))
+        for port in ports:
+            require_free(host, port)
+        return held.pop_all()
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -1,0 +1,156 @@
+"""One job from a client's side: submit it, wait for its end and grade it."""
+
+import asyncio
+import random
+import time
+import uuid
+
+import aiohttp
+import msgspec
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.load.ledger import Event, Ledger
+from keelhaul.sim.load.nodes import NodeLink, Nodes
+from keelhaul.sim.load.plan import LoadPlan
+from keelhaul.sim.load.verdict import SeenJob, decode_job, grade_job
+
+# A node answers within 10 s plus the request's own wait.
+_SUBMIT_TIMEOUT = aiohttp.ClientTimeout(total=12)
+_POLL_TIMEOUT = aiohttp.ClientTimeout(total=72)
+_POLL_QUERY = "?wait=60"
+_EVENTS_TIMEOUT = aiohttp.ClientTimeout(connect=12, sock_read=72)
+_SUBMIT_PATIENCE_S = 60.0
+
+
+class _Problem(msgspec.Struct):
+    code: str = ""
+
+
+class _Refused(Exception):
+    def __init__(self, status: int, body: bytes) -> None:
+        try:
+            self.code = msgspec.json.decode(body, type=_Problem).code
+        except msgspec.DecodeError:
+            self.code = ""
+        self.status = status
+        super().__init__(f"{status} {self.code}")
+
+
+_SETBACKS = (_Refused, aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
+
+
+class Customer:
+    def __init__(self, plan: LoadPlan, nodes: Nodes, ledger: Ledger, started_at: float) -> None:
+        self._world = plan.world()
+        self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
+        self._read = self._read_events if plan.follow == "events" else self._poll
+
+    async def offer(self, request: JobRequest, due_s: float) -> None:
+        """When cancelled, notes the job as unanswered or unfinished."""
+        self._note(Event.OFFERED, due_s)
+        event = Event.UNANSWERED
+        try:
+            event, job = await self._submit(request)
+        finally:
+            self._note(event, due_s)
+        if job is None:
+            return
+        try:
+            ended = job if job.ended else await self._await_end(job.id)
+        except asyncio.CancelledError:
+            self._note(Event.UNFINISHED, due_s)
+            raise
+        if ended is None:
+            self._ledger.notes.tell(f"{job.id} was acknowledged and then not found")
+            self._note(Event.LOST, due_s)
+        else:
+            self._grade(request, ended, due_s)
+
+    async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None]:
+        body = msgspec.json.encode(request)
+        headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
+        give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
+        tries = 0
+        while time.monotonic() < give_up_at:
+            node = self._nodes.next()
+            try:
+                async with node.session.post(
+                    f"{node.url}/v1/jobs", data=body, headers=headers, timeout=_SUBMIT_TIMEOUT
+                ) as reply:
+                    await _require_success(node, reply)
+                    return Event.ACKNOWLEDGED, decode_job(await reply.read())
+            except _SETBACKS as error:
+                if isinstance(error, _Refused) and error.code == "busy":
+                    return Event.BUSY, None
+                if isinstance(error, _Refused) and error.status < 500:
+                    self._ledger.notes.count(f"rejected: {error}")
+                    return Event.REJECTED, None
+                tries += 1
+                await self._back_off("submit", node, error, tries)
+        return Event.UNANSWERED, None
+
+    async def _await_end(self, job_id: str) -> SeenJob | None:
+        tries = 0
+        while True:
+            node = self._nodes.next()
+            try:
+                if (job := await self._read(node, job_id)).ended:
+                    return job
+            except _SETBACKS as error:
+                if isinstance(error, _Refused) and error.status == 404:
+                    return None
+                tries += 1
+                await self._back_off("read", node, error, tries)
+
+    async def _poll(self, node: NodeLink, job_id: str) -> SeenJob:
+        url = f"{node.url}/v1/jobs/{job_id}{_POLL_QUERY}"
+        async with node.session.get(url, timeout=_POLL_TIMEOUT) as reply:
+            await _require_success(node, reply)
+            return decode_job(await reply.read())
+
+    async def _read_events(self, node: NodeLink, job_id: str) -> SeenJob:
+        url = f"{node.url}/v1/jobs/{job_id}/events"
+        job, rest = None, b""
+        async with node.session.get(url, timeout=_EVENTS_TIMEOUT) as reply:
+            await _require_success(node, reply)
+            async for data in reply.content.iter_any():
+                *lines, rest = (rest + data).split(b"\n")
+                for line in lines:
+                    if line.startswith(b"data:"):
+                        job = decode_job(line[5:])
+        if job is None or not job.ended:
+            raise aiohttp.ClientPayloadError("The events stopped before the job's end.")
+        return job
+
+    async def _back_off(self, action: str, node: NodeLink, error: Exception, tries: int) -> None:
+        cause = str(error) if isinstance(error, _Refused) else type(error).__name__
+        if isinstance(error, aiohttp.ClientConnectorError):
+            cause = type(error.os_error).__name__
+            node.usable = False
+        self._ledger.notes.count(f"{action} repeated: {cause}")
+        await asyncio.sleep(random.uniform(0, min(1.0, 0.05 * 2 ** min(tries, 5))))
+
+    def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> None:
+        after_s = self._since(due_s)
+        grade = grade_job(self._world, request, job)
+        event = Event.COMPLETED
+        if grade.violation:
+            event = Event.BROKEN
+            self._ledger.notes.tell(f"{job.id}: {grade.violation}")
+        elif job.error:
+            event = Event.FAILED
+            self._ledger.notes.count(f"failed: {job.error.code}")
+        on_time = request.deadline_s is None or after_s <= request.deadline_s
+        self._ledger.add(event, due_s, after_s, len(job.committed), grade.right, on_time)
+
+    def _note(self, event: Event, due_s: float) -> None:
+        self._ledger.add(event, due_s, self._since(due_s))
+
+    def _since(self, due_s: float) -> float:
+        return max(0.0, time.monotonic() - self._started_at - due_s)
+
+
+async def _require_success(node: NodeLink, reply: aiohttp.ClientResponse) -> None:
+    node.heard()
+    if reply.status not in (200, 202):
+        raise _Refused(reply.status, await reply.read())

@@ -1,0 +1,101 @@
+"""The files in which a load process notes what became of each job, for its parent to read."""
+
+import enum
+from collections import Counter
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+_EXAMPLES_KEPT = 10
+
+
+class Event(enum.IntEnum):
+    # Every job gets this,
+    OFFERED = 0
+    # then one of these,
+    ACKNOWLEDGED = 1
+    BUSY = 2
+    REJECTED = 3
+    UNANSWERED = 4
+    # and, if it was acknowledged, one of these.
+    COMPLETED = 5
+    FAILED = 6
+    LOST = 7
+    BROKEN = 8
+    UNFINISHED = 9
+
+
+# `after_s` counts from `due_s`, when the job was meant to be offered.
+ROW = np.dtype(
+    [
+        ("event", "u1"),
+        ("due_s", "f4"),
+        ("after_s", "f4"),
+        ("steps", "u1"),
+        ("right", "?"),
+        ("on_time", "?"),
+    ]
+)
+Rows = NDArray[np.void]
+
+
+class Notes(msgspec.Struct):
+    # Why jobs failed or were rejected, and why requests had to be repeated.
+    causes: dict[str, int] = {}
+    # Jobs that were lost or broken.
+    examples: list[str] = []
+
+    def count(self, cause: str) -> None:
+        self.causes[cause] = self.causes.get(cause, 0) + 1
+
+    def tell(self, example: str) -> None:
+        if len(self.examples) < _EXAMPLES_KEPT:
+            self.examples.append(example)
+
+
+class Ledger:
+    def __init__(self, folder: Path, process: int) -> None:
+        self._path = folder / f"{process}.rows"
+        self._pending: list[tuple[int, float, float, int, bool, bool]] = []
+        self.notes = Notes()
+
+    def exists(self) -> bool:
+        return self._path.exists()
+
+    def add(
+        self,
+        event: Event,
+        due_s: float,
+        after_s: float,
+        steps: int = 0,
+        right: bool = False,
+        on_time: bool = False,
+    ) -> None:
+        self._pending.append((event, due_s, after_s, steps, right, on_time))
+
+    def flush(self) -> None:
+        with self._path.open("ab") as file:
+            file.write(np.array(self._pending, ROW).tobytes())
+        self._pending.clear()
+
+    def close(self) -> None:
+        self.flush()
+        self._path.with_suffix(".notes").write_bytes(msgspec.json.encode(self.notes))
+
+
+def read_rows(folder: Path) -> Rows:
+    return np.concatenate(
+        [
+            np.fromfile(path, ROW, count=path.stat().st_size // ROW.itemsize)
+            for path in folder.glob("*.rows")
+        ]
+    )
+
+
+def read_notes(folder: Path) -> Notes:
+    parts = [msgspec.json.decode(path.read_bytes(), type=Notes) for path in folder.glob("*.notes")]
+    causes = sum((Counter(part.causes) for part in parts), Counter[str]())
+    examples = [example for part in parts for example in part.examples]
+    return Notes(dict(causes.most_common()), examples[:_EXAMPLES_KEPT])

@@ -1,0 +1,76 @@
+"""What load to offer, and to whom."""
+
+import itertools
+import math
+import random
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.world import QUILLMARK, WORLDS, Traffic, World, steps_of
+
+_JOBS_PER_S_A_PROCESS = 400
+# Each job in flight holds a connection, for about `_USUAL_JOB_S`.
+_CONNECTIONS_A_PROCESS = 4000
+_USUAL_JOB_S = 20
+_MOST_PROCESSES = 64
+
+
+class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
+    urls: list[str]
+    jobs_per_s: float
+    duration_s: float
+    # Jobs are spread over tenants, so this is an operator's key.
+    token: str | None = None
+    # A file of certificates to trust in place of the system's.
+    authority: str | None = None
+    # These two must be those of the simulated servers.
+    world_name: str = QUILLMARK.name
+    speed: float = 1.0
+    seed: int = 1
+    # How long to wait for jobs after the last offer. By default, until every one has timed out.
+    drain_s: float = 920.0
+    # Jobs offered before this are left out of the report's `warm` figures.
+    warmup_s: float = 0.0
+    interval_s: float = 10.0
+    follow: Literal["poll", "events"] = "poll"
+    processes: int | None = None
+    # These replace the world's own variety.
+    steps: int | None = None
+    input_chars: int | None = None
+    one_tenant: bool = False
+    # A factor on the lengths of outputs.
+    stretch: float = 1.0
+
+    def world(self) -> World:
+        return WORLDS[self.world_name].faster(self.speed)
+
+    def process_count(self) -> int:
+        in_flight = self.jobs_per_s * _USUAL_JOB_S / self.speed
+        needed = max(self.jobs_per_s / _JOBS_PER_S_A_PROCESS, in_flight / _CONNECTIONS_A_PROCESS)
+        return self.processes or min(math.ceil(needed), _MOST_PROCESSES)
+
+    def arrivals(self, process: int) -> Iterator[float]:
+        """One process's share of a Poisson stream, in seconds from the start."""
+        rng = random.Random(f"arrivals {self.seed} {process}")
+        rate = self.jobs_per_s / self.process_count()
+        times = itertools.accumulate(rng.expovariate(rate) for _ in itertools.count())
+        return itertools.takewhile(lambda at: at < self.duration_s, times)
+
+    def requests(self, process: int) -> Iterator[JobRequest]:
+        world = self.world()
+        traffic = Traffic(world, self.seed * 1000 + process)
+        tenant = world.tenants[0] if self.one_tenant else None
+        while True:
+            job = traffic.next_job(
+                tenant=tenant, stretch=self.stretch, input_chars=self.input_chars
+            )
+            yield _with_steps(job.request, self.steps) if self.steps else job.request
+
+
+def _with_steps(request: JobRequest, count: int) -> JobRequest:
+    kinds = itertools.islice(itertools.cycle(step.kind for step in request.steps), count)
+    deadline_s = request.deadline_s and request.deadline_s * count / len(request.steps)
+    return msgspec.structs.replace(request, steps=steps_of(tuple(kinds)), deadline_s=deadline_s)

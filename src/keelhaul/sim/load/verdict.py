@@ -1,0 +1,48 @@
+"""Grading a job as the API returned it. Only the fields that the API promises are read."""
+
+import msgspec
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.world import Grade, World, grade
+
+
+class SeenStep(msgspec.Struct, gc=False):
+    status: str
+    output: str = ""
+    model: str = ""
+
+
+class SeenError(msgspec.Struct, gc=False):
+    code: str
+
+
+class SeenJob(msgspec.Struct, gc=False):
+    id: str
+    status: str
+    steps: list[SeenStep]
+    output: str | None = None
+    error: SeenError | None = None
+
+    @property
+    def ended(self) -> bool:
+        return self.status in ("completed", "failed")
+
+    @property
+    def committed(self) -> list[SeenStep]:
+        return [step for step in self.steps if step.status == "completed"]
+
+
+decode_job = msgspec.json.Decoder(SeenJob).decode
+
+
+def grade_job(world: World, request: JobRequest, job: SeenJob) -> Grade:
+    """A job may be right or wrong by the models' luck. A `violation` is the scheduler's fault."""
+    done = job.committed
+    if len(job.steps) != len(request.steps) or done != job.steps[: len(done)]:
+        return Grade(False, "its steps are not the submitted ones, committed in order")
+    if job.status == "completed" and (len(done) < len(job.steps) or job.output != done[-1].output):
+        return Grade(False, "it completed without its last step's output")
+    if job.status == "failed" and job.error is None:
+        return Grade(False, "it failed without a reason")
+    result = grade(world, request, [step.output for step in done], [step.model for step in done])
+    return Grade(result.right and job.status == "completed", result.violation)

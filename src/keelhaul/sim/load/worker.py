@@ -1,0 +1,56 @@
+"""One process of a load run: `python -m keelhaul.sim.load.worker FOLDER INDEX`."""
+
+import asyncio
+import gc
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from keelhaul.sim.load.customer import Customer
+from keelhaul.sim.load.ledger import Ledger
+from keelhaul.sim.load.nodes import Nodes
+from keelhaul.sim.load.plan import LoadPlan
+
+PLAN_FILE = "plan.json"
+# Holds the `time.monotonic()` at which every process begins.
+START_FILE = "start"
+_FLUSH_S = 0.25
+
+
+async def generate(folder: Path, process: int) -> None:
+    plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=LoadPlan)
+    ledger, nodes = Ledger(folder, process), Nodes(plan)
+    # With thousands of jobs in flight, the usual collections would show up as the nodes' latency.
+    gc.freeze()
+    gc.set_threshold(20_000, 1_000, 1_000)
+    flusher = asyncio.create_task(_keep_flushing(ledger))
+    while not (folder / START_FILE).exists():
+        await asyncio.sleep(0.01)
+    started_at = float((folder / START_FILE).read_text())
+    customer = Customer(plan, nodes, ledger, started_at)
+    try:
+        async with asyncio.timeout(None) as patience, asyncio.TaskGroup() as jobs:
+            for due_s, request in zip(plan.arrivals(process), plan.requests(process), strict=False):
+                # Even when late, let replies in between offers.
+                await asyncio.sleep(max(0.0, started_at + due_s - time.monotonic()))
+                jobs.create_task(customer.offer(request, due_s))
+            await asyncio.sleep(max(0.0, started_at + plan.duration_s - time.monotonic()))
+            patience.reschedule(asyncio.get_running_loop().time() + plan.drain_s)
+    except TimeoutError:
+        pass
+    flusher.cancel()
+    ledger.close()
+    await nodes.close()
+
+
+async def _keep_flushing(ledger: Ledger) -> None:
+    while True:
+        ledger.flush()
+        await asyncio.sleep(_FLUSH_S)
+
+
+if __name__ == "__main__":
+    uvloop.run(generate(Path(sys.argv[1]), int(sys.argv[2])))

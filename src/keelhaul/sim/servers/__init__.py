@@ -1,0 +1,1 @@
+"""Simulated model servers that speak OpenAI chat completions over real sockets."""

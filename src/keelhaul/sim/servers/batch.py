@@ -1,0 +1,118 @@
+"""The timing of one server: a slot limit, prefill, and a token rate shared by the batch."""
+
+import asyncio
+import heapq
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+# A chunk in mid-stream may wait for this grid, so that one wake-up serves many. A last one never.
+_GRID_S = 0.01
+# Timers are only this exact.
+_TIMER_S = 0.001
+
+
+class Generation(Protocol):
+    tokens: int
+    prefill_s: float
+
+    def reach(self, tokens: int) -> None:
+        """This many tokens exist by now."""
+
+
+class Batch:
+    """All streams decode at one rate, so one clock, counted in tokens, and one timer serve all."""
+
+    def __init__(self, slots: int, token_s: Callable[[int], float], chunk: int) -> None:
+        self._slots = slots
+        self._token_s = token_s
+        self._chunk = chunk
+        self._loop = asyncio.get_running_loop()
+        self._waiting: deque[Generation] = deque()
+        self._prefilling: dict[Generation, asyncio.TimerHandle] = {}
+        # The token clock's reading when each began to decode.
+        self._decoding: dict[Generation, float] = {}
+        self._chunks_due: list[tuple[float, int, int, Generation]] = []
+        self._order = itertools.count()
+        self._first_end = math.inf
+        self._clock = 0.0
+        self._clock_read_at = self._loop.time()
+        self._speed = 1.0
+        self._rate = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def running(self) -> int:
+        return len(self._prefilling) + len(self._decoding)
+
+    def add(self, generation: Generation) -> None:
+        self._waiting.append(generation)
+        self._recompose()
+
+    def remove(self, generation: Generation) -> None:
+        if timer := self._prefilling.pop(generation, None):
+            timer.cancel()
+        elif self._decoding.pop(generation, None) is None:
+            self._waiting.remove(generation)
+        self._recompose()
+
+    def set_speed(self, speed: float) -> None:
+        """A factor on the server's own speed. At 0 nothing is generated."""
+        self._speed = speed
+        self._recompose()
+
+    def _recompose(self) -> None:
+        self._read_clock()
+        while self._waiting and self._speed and self.running < self._slots:
+            generation = self._waiting.popleft()
+            delay = generation.prefill_s / self._speed
+            self._prefilling[generation] = self._loop.call_later(delay, self._decode, generation)
+        if self._decoding:
+            self._rate = self._speed / self._token_s(self.running)
+            self._first_end = min(start + each.tokens for each, start in self._decoding.items())
+        else:
+            self._rate = 0.0
+            self._chunks_due.clear()
+        self._set_timer()
+
+    def _decode(self, generation: Generation) -> None:
+        del self._prefilling[generation]
+        self._read_clock()
+        self._decoding[generation] = self._clock
+        self._plan_chunk(generation, 0)
+        self._recompose()
+
+    def _plan_chunk(self, generation: Generation, sent: int) -> None:
+        tokens = min(sent + self._chunk, generation.tokens)
+        due = self._decoding[generation] + tokens
+        heapq.heappush(self._chunks_due, (due, next(self._order), tokens, generation))
+
+    def _read_clock(self) -> None:
+        now = self._loop.time()
+        self._clock += (now - self._clock_read_at) * self._rate
+        self._clock_read_at = now
+
+    def _set_timer(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+        if self._rate and self._chunks_due:
+            now = self._clock_read_at
+            chunk_at = now + (self._chunks_due[0][0] - self._clock) / self._rate
+            end_at = now + (self._first_end - self._clock) / self._rate
+            at = min(end_at, math.ceil(chunk_at / _GRID_S) * _GRID_S)
+            self._timer = self._loop.call_later(max(at - now, _TIMER_S), self._send_due)
+
+    def _send_due(self) -> None:
+        self._timer = None
+        self._read_clock()
+        horizon = self._clock + self._rate * _TIMER_S / 2
+        while self._chunks_due and self._chunks_due[0][0] <= horizon:
+            _, _, tokens, generation = heapq.heappop(self._chunks_due)
+            if generation in self._decoding:
+                if tokens < generation.tokens:
+                    self._plan_chunk(generation, tokens)
+                generation.reach(tokens)
+        self._set_timer()

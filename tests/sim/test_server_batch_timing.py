@@ -1,0 +1,61 @@
+import asyncio
+
+import pytest
+
+from keelhaul.sim.servers.batch import Batch
+
+
+class VirtualLoop(asyncio.SelectorEventLoop):
+    """Skips its waits, so that times are exact on a busy machine."""
+
+    def __init__(self):
+        super().__init__()
+        self.now = 0.0
+        self._selector.select = self._skip
+
+    def time(self):
+        return self.now
+
+    def _skip(self, timeout):
+        self.now += timeout
+        return []
+
+
+class Generation:
+    def __init__(self, batch, tokens, prefill_s):
+        self.batch, self.tokens, self.prefill_s = batch, tokens, prefill_s
+        self.reached = {}
+        batch.add(self)
+
+    def reach(self, tokens):
+        self.reached[tokens] = asyncio.get_running_loop().time()
+        if tokens == self.tokens:
+            self.batch.remove(self)
+
+
+def times(slots, *requests, speed=1.0):
+    async def run():
+        batch = Batch(slots, lambda running: 0.01 * running, chunk=40)
+        batch.set_speed(speed)
+        generations = [Generation(batch, *request) for request in requests]
+        await asyncio.sleep(100)
+        return [pytest.approx(each.reached, abs=0.011) for each in generations]
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        return runner.run(run())
+
+
+def test_prefill_comes_first_and_then_a_chunk_at_a_time():
+    assert times(4, (100, 0.5)) == [{40: 0.9, 80: 1.3, 100: 1.5}]
+
+
+def test_a_fuller_batch_is_slower():
+    assert times(4, (40, 0), (80, 0)) == [{40: 0.8}, {40: 0.8, 80: 1.2}]
+
+
+def test_requests_past_the_slots_wait_their_turn():
+    assert times(1, (40, 0.1), (40, 0.1)) == [{40: 0.5}, {40: 1.0}]
+
+
+def test_a_slow_server_is_slow_at_both():
+    assert times(1, (40, 0.1), speed=0.5) == [{40: 1.0}]
