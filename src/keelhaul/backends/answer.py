@@ -28,12 +28,14 @@ class Answer:
         "_score",
         "_usage",
         "chars",
+        "chunk_count",
         "done",
         "finish_reason",
     )
 
     def __init__(self, model: Model) -> None:
         self.chars = 0  # reasoning included
+        self.chunk_count = 0
         self.finish_reason: str | None = None
         self.done = False
         self._model = model
@@ -51,6 +53,7 @@ class Answer:
             raise AttemptError(Fault.UNUSABLE, f"one event passed {MAX_EVENT_BYTES >> 20} MiB")
         if events and not self.done:
             chunks, self.done = decode_events(events)
+            self.chunk_count += len(chunks)
             self._add(chunks)
 
     def read_last(self, buffer: bytearray) -> None:
@@ -145,7 +148,8 @@ def _count(value: object) -> int | None:
 
 def _after_reasoning(text: str, tag: str) -> str:
     """The opening tag may be missing, because some chat templates put it in the prompt."""
-    _, closing, answer = text.partition(f"</{tag}>")
-    if closing:
+    reasoning, closing, answer = text.partition(f"</{tag}>")
+    opened = reasoning.lstrip().startswith(f"<{tag}>")
+    if opened or (closing and f"<{tag}>" not in reasoning):
         return answer.lstrip("\r\n")
-    return "" if text.lstrip().startswith(f"<{tag}>") else text
+    return text

@@ -9,6 +9,7 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, brief
+from keelhaul.backends.pacing import SWEEP_S, Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
@@ -16,8 +17,9 @@ from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Fault
 
 PROBE_TIMEOUT_S = 2.0
-# Streams are decoded this often, in a batch, and at their first token and their end.
-SWEEP_S = 0.2
+# A sweep goes in slices, so that it never holds the loop for long.
+SWEEP_SLICES = 20
+STREAMS_PER_SLICE = 50
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -35,7 +37,10 @@ class ModelClient:
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
         self._scoring: dict[Attempt, asyncio.Task[None]] = {}
+        self._pacing = Pacing()
         self._sweeper: asyncio.TimerHandle | None = None
+        self._unswept: list[list[Stream]] = []
+        self._slices = 1
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property
@@ -43,7 +48,7 @@ class ModelClient:
         return Pool()
 
     def send(self, attempt: Attempt, model: Model) -> None:
-        self._streams[attempt] = Stream(self._pool, attempt, model, self._on_outcome)
+        self._streams[attempt] = Stream(self._pool, self._pacing, attempt, model, self._on_outcome)
         if self._sweeper is None:
             self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
 
@@ -72,9 +77,17 @@ class ModelClient:
 
     def _sweep(self) -> None:
         loop = self._pool.loop
-        self._sweeper = loop.call_later(SWEEP_S, self._sweep) if self._streams else None
+        if not self._unswept:
+            streams = list(self._streams.values())
+            self._slices = min(SWEEP_SLICES, 1 + len(streams) // STREAMS_PER_SLICE)
+            size = len(streams) // self._slices + 1
+            self._unswept = [streams[i * size : (i + 1) * size] for i in range(self._slices)]
+        if not self._streams:
+            self._unswept, self._sweeper = [], None
+            return
+        self._sweeper = loop.call_later(SWEEP_S / self._slices, self._sweep)
         now = loop.time()
-        for stream in list(self._streams.values()):
+        for stream in self._unswept.pop():
             stream.sweep(now)
 
     def _on_outcome(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:

@@ -1,12 +1,17 @@
 """One HTTP/1.1 connection, which carries one request at a time."""
 
 import asyncio
+import contextlib
+import os
+import socket
 from typing import Protocol, cast
 
 import httptools
 
 # A reader hears at once when this much of a body is waiting, so that a fast sender is bounded.
 HIGH_WATER_BYTES = 64 << 10
+# How much the kernel holds back for a batched connection before it wakes the loop.
+LOW_WATER_BYTES = 32 << 10
 
 
 class Reader(Protocol):
@@ -31,6 +36,7 @@ class Connection(asyncio.Protocol):
         self._reader: Reader | None = None
         self._complete = False
         self._keep_alive = False
+        self._batched_descriptor: int | None = None
         self._parser = httptools.HttpResponseParser(self)
 
     def send(self, request: bytes, reader: Reader) -> None:
@@ -48,6 +54,27 @@ class Connection(asyncio.Protocol):
         if self.is_open:
             self.is_open = False
             self._transport.abort()
+
+    def batch(self) -> None:
+        """Stop waking for each chunk, if the server will close at the end. Not for TLS."""
+        if self._keep_alive or self._transport.is_closing():
+            return
+        with contextlib.suppress(OSError):
+            sock = self._transport.get_extra_info("socket")
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)
+            self._batched_descriptor = sock.fileno()
+
+    def collect(self) -> None:
+        """Read what the kernel has held back. Ends and errors still come through the loop."""
+        # Once the transport closes, the number may already belong to another file.
+        if self._batched_descriptor is None or self._transport.is_closing():
+            return
+        try:
+            data = os.read(self._batched_descriptor, LOW_WATER_BYTES)
+        except OSError:
+            return
+        if data:
+            self.data_received(data)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

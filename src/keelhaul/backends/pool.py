@@ -24,10 +24,11 @@ class Route(NamedTuple):
     origin: Origin
     head: bytes
 
-    def request(self, body: bytes | None) -> bytes:
+    def request(self, body: bytes | None, *, closing: bool = False) -> bytes:
         if body is None:
             return self.head + b"\r\n"
-        return b"%bContent-Length: %d\r\n\r\n%b" % (self.head, len(body), body)
+        close = b"Connection: close\r\n" if closing else b""
+        return b"%b%bContent-Length: %d\r\n\r\n%b" % (self.head, close, len(body), body)
 
 
 @functools.lru_cache(maxsize=16_384)

@@ -6,6 +6,7 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.pacing import Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.config.schema import Model
@@ -19,24 +20,30 @@ Outcome = Completion | AttemptError
 
 
 class Stream(Exchange):
-    __slots__ = ("_answer", "_attempt", "_model", "_on_outcome")
+    __slots__ = ("_answer", "_attempt", "_batched", "_model", "_on_outcome", "_pacing")
 
     def __init__(
         self,
         pool: Pool,
+        pacing: Pacing,
         attempt: Attempt,
         model: Model,
         on_outcome: Callable[[Attempt, Model, Outcome], None],
     ) -> None:
         self._attempt = attempt
         self._model = model
+        self._pacing = pacing
         self._answer = Answer(model)
         self._on_outcome = on_outcome
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
-        super().__init__(pool, chat.origin, chat.request(chat_body(attempt, model)))
+        self._batched = not chat.origin.secure and pacing.worth_batching(attempt.server)
+        request = chat.request(chat_body(attempt, model), closing=self._batched)
+        super().__init__(pool, chat.origin, request)
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a reply that is over in all but its framing."""
+        if self._batched and self.connection is not None:
+            self.connection.collect()
         connection = self.connection
         if connection is None or not connection.status:
             return
@@ -80,6 +87,7 @@ class Stream(Exchange):
                 if cause is not None and self._answer.finish_reason is None:
                     raise AttemptError(Fault.BROKEN, f"{cause} before a finish_reason")
                 outcome = self._answer.completion()
+                self._observe_pace()
             except AttemptError as error:
                 outcome = error.with_traceback(None)
         self._end(outcome)
@@ -92,6 +100,13 @@ class Stream(Exchange):
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
                 connection.eager = False  # only the first token needs an exact time
+                if self._batched and self.connection is not None:
+                    connection.batch()
+
+    def _observe_pace(self) -> None:
+        attempt = self._attempt
+        duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
+        self._pacing.observe(attempt.server, self._answer.chunk_count, duration_s)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()

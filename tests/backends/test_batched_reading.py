@@ -1,0 +1,76 @@
+"""A server that sends a chunk for every token is read in batches, with the same results."""
+
+import asyncio
+
+import pytest
+from support.scripted_server import (
+    CLOSE, DONE, END, HANG, HEAD, RESET, ScriptedServer, answering, delta, finish, framed, until,
+)
+
+from keelhaul.backends import client, pacing
+from keelhaul.backends.pacing import Pacing
+from keelhaul.routing.interface import Fault
+
+CLOSING_HEAD = HEAD.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+ENDING = framed(finish() + DONE) + END
+
+
+def tokens(count):
+    return [item for n in range(count) for item in (framed(delta(f"{n} ")), 0.002)]
+
+
+def text(count):
+    return "".join(f"{n} " for n in range(count))
+
+
+@pytest.fixture
+def batched(monkeypatch):
+    monkeypatch.setattr(pacing, "CONNECTION_COST_READS", -1000)
+
+
+@pytest.mark.parametrize(
+    ("chunks", "duration_s", "worth"),
+    [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 60.0, False)],
+)
+def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
+    learned = Pacing()
+    learned.observe("a", chunks, duration_s)
+    assert (learned.worth_batching("a"), learned.worth_batching("b")) == (worth, False)
+
+
+async def test_the_client_learns_to_batch(harness):
+    async with ScriptedServer([HEAD, *tokens(150), ENDING], answering("Hi")) as server:
+        await harness.run(server.url)
+        await harness.run(server.url)
+    assert [request.headers.get("connection") for request in server.requests] == [None, "close"]
+
+
+@pytest.mark.parametrize(("head", "last"), [(CLOSING_HEAD, CLOSE), (HEAD, HANG)])
+async def test_the_end_is_seen_without_a_sweep(harness, batched, monkeypatch, head, last):
+    """The second server ignores `Connection: close`, so it must not be batched."""
+    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    assert (await harness.play([head, *tokens(20), ENDING, last])).text == text(20)
+
+
+async def test_sweeps_see_progress_and_an_end_with_no_close(harness, batched):
+    more, end = asyncio.Event(), asyncio.Event()
+    script = [CLOSING_HEAD, *tokens(1), more, *tokens(3), end, ENDING, HANG]
+    async with ScriptedServer(script) as server:
+        attempts = [harness.send(server.url) for _ in range(120)]
+        await until(lambda: all(attempt.streamed_chars == 2 for attempt in attempts))
+        more.set()
+        await until(lambda: all(attempt.streamed_chars == 8 for attempt in attempts))
+        end.set()
+        assert {(await harness.outcome(attempt)).text for attempt in attempts} == {"0 0 1 2 "}
+
+
+async def test_a_burst_past_the_low_water_mark_is_whole(harness, batched):
+    burst = framed(delta("x" * 500) * 1000)
+    outcome = await harness.play([CLOSING_HEAD, *tokens(3), burst, 0.3, burst, ENDING, CLOSE])
+    assert outcome.text == text(3) + "x" * 1_000_000
+
+
+@pytest.mark.parametrize("death", [CLOSE, RESET])
+async def test_a_death_is_seen_without_a_sweep(harness, batched, monkeypatch, death):
+    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    assert (await harness.play([CLOSING_HEAD, *tokens(20), death]))[0] is Fault.BROKEN
