@@ -4,7 +4,18 @@ import asyncio
 
 import pytest
 from support.scripted_server import (
-    CLOSE, DONE, END, HANG, HEAD, RESET, ScriptedServer, answering, delta, finish, framed, until,
+    CLOSE,
+    DONE,
+    END,
+    HANG,
+    HEAD,
+    RESET,
+    ScriptedServer,
+    answering,
+    delta,
+    finish,
+    framed,
+    until,
 )
 
 from keelhaul.backends import client, pacing

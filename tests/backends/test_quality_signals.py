@@ -4,7 +4,17 @@ import math
 
 import pytest
 from support.scripted_server import (
-    CLOSE, DONE, HANG, ScriptedServer, answering, delta, event, finish, reply, streamed, until,
+    CLOSE,
+    DONE,
+    HANG,
+    ScriptedServer,
+    answering,
+    delta,
+    event,
+    finish,
+    reply,
+    streamed,
+    until,
 )
 
 from keelhaul.backends import scoring

@@ -9,8 +9,9 @@ MAX_MESSAGE_CHARS = 240
 
 # Each server words it differently, and llama.cpp sometimes sends it with a 500.
 _CONTEXT_OVERFLOW = re.compile(
-    r"context[ _-](length|size|window)|max_model_len|maximum model length"
-    r"|maximum allowed length|(prompt|input) is too long|max_(completion_)?tokens'? is too large",
+    r"context[ _-](length|size|window|limit)|max_model_len|maximum (model|prompt) length"
+    r"|maximum allowed (input )?length|(prompt|input) is too long"
+    r"|max_(completion_)?tokens'? is too large",
     re.IGNORECASE,
 )
 

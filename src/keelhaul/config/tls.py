@@ -1,10 +1,11 @@
 """TLS for the API and between nodes. Each function returns None if `[tls]` is left out."""
 
+import contextlib
 import ssl
 from pathlib import Path
 
 from keelhaul.config.error import ConfigError
-from keelhaul.config.schema import Config, Tls
+from keelhaul.config.schema import Config, Tls, split_address
 
 
 def api_context(config: Config) -> ssl.SSLContext | None:
@@ -36,6 +37,34 @@ def peer_client_context(config: Config) -> ssl.SSLContext | None:
     else:
         _trust(context, "authority", config.tls.authority)
     return context
+
+
+def rehearse_peer_handshake(config: Config) -> None:
+    """Raise ConfigError unless other nodes would accept this machine's certificate.
+
+    Each machine may have its own, so it need only be valid for one of the peer addresses.
+    """
+    server, client = peer_server_context(config), peer_client_context(config)
+    if server is None or client is None:
+        return
+    causes = []
+    for node in config.nodes:
+        try:
+            _shake_hands(server, client, split_address(node.peer)[0])
+        except ssl.SSLError as error:
+            causes.append(getattr(error, "verify_message", None) or error.reason)
+        else:
+            return
+    raise ConfigError(f"tls.certificate: the other nodes would refuse it: {causes[0]}")
+
+
+def _shake_hands(server: ssl.SSLContext, client: ssl.SSLContext, host: str) -> None:
+    outward, inward = ssl.MemoryBIO(), ssl.MemoryBIO()
+    caller = client.wrap_bio(inward, outward, server_hostname=host)
+    callee = server.wrap_bio(outward, inward, server_side=True)
+    for end in (caller, callee) * 4:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            end.do_handshake()
 
 
 def _identified(context: ssl.SSLContext, tls: Tls) -> ssl.SSLContext:

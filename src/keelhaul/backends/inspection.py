@@ -1,0 +1,131 @@
+"""Try every configured server as a node would use it, and say what is wrong."""
+
+import asyncio
+import json
+import re
+from typing import Any
+
+import msgspec
+
+from keelhaul.backends.client import ModelClient
+from keelhaul.backends.exchange import FetchError, fetch
+from keelhaul.backends.faults import brief, status_error
+from keelhaul.backends.pool import Pool, route
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Attempt, Completion, Fault, Task
+
+AT_ONCE = 64
+LISTING_TIMEOUT_S = 5.0
+TRIAL_TOKENS = 16
+
+_TRIAL = Task("job_check", JobRequest("Hello.", (StepRequest("Reply with one word."),)), 0.0)
+_OPENING_TAG = re.compile(r"\s*<(think|thinking|reasoning)>")
+_NO_SIGNAL = {
+    "field": 'sends no quality_score; set quality to "logprobs", "url" or "none"',
+    "logprobs": 'sends no logprobs; set quality to "url" or "none"',
+}
+
+
+class Finding(msgspec.Struct):
+    """An error means that the server cannot run steps as configured."""
+
+    model: str
+    url: str
+    errors: list[str] = []
+    warnings: list[str] = []
+
+
+async def inspect_servers(models: tuple[Model, ...], timeout_s: float) -> list[Finding]:
+    inspector = _Inspector(timeout_s)
+    try:
+        return await asyncio.gather(
+            *[inspector.inspect(model, url) for model in models for url in model.servers]
+        )
+    finally:
+        await inspector.aclose()
+
+
+class _Inspector:
+    def __init__(self, timeout_s: float) -> None:
+        self._timeout_s = timeout_s
+        self._turns = asyncio.Semaphore(AT_ONCE)
+        self._pool = Pool()
+        self._trials: dict[Attempt, asyncio.Future[Completion | tuple[Fault, str]]] = {}
+        self._client = ModelClient(
+            self._settle, lambda attempt, fault, message: self._settle(attempt, (fault, message))
+        )
+
+    async def aclose(self) -> None:
+        self._pool.close()
+        await self._client.aclose()
+
+    async def inspect(self, model: Model, url: str) -> Finding:
+        finding = Finding(model.name, url)
+        async with self._turns:
+            if await self._check_listing(model, finding):
+                await self._check_trial(model, finding)
+        if url in model.draining:  # it may well be switched off already
+            finding.warnings += [f"is draining, and {error}" for error in finding.errors]
+            finding.errors = []
+        return finding
+
+    async def _check_listing(self, model: Model, finding: Finding) -> bool:
+        listing = route("GET", finding.url, "/models", model.api_key)
+        try:
+            status, body = await fetch(self._pool, listing, None, LISTING_TIMEOUT_S)
+        except FetchError as error:
+            finding.errors.append(str(error))
+            return False
+        if status != 200:
+            cause = brief(str(status_error(status, body)), model.api_key)
+            hint = status == 404 and not finding.url.rstrip("/").endswith("/v1")
+            finding.errors.append(f"GET /models: {cause}{'; most URLs end in /v1' * hint}")
+            return False
+        wanted, cards = model.model or model.name, _model_cards(body)
+        if cards and wanted not in cards:
+            # Only a warning: llama.cpp and SGLang run their one model whatever is asked for.
+            listed = brief(", ".join(cards), model.api_key)
+            finding.warnings.append(f'does not list the model "{wanted}", only: {listed}')
+        window = cards.get(wanted, {}).get("max_model_len")
+        if isinstance(window, int) and window < model.context_tokens:
+            finding.warnings.append(
+                f"has room for {window} tokens, but context_tokens is {model.context_tokens}"
+            )
+        return True
+
+    async def _check_trial(self, model: Model, finding: Finding) -> None:
+        """A real request, because a wrong key can pass every health check."""
+        attempt = Attempt(_TRIAL, model.name, finding.url, TRIAL_TOKENS)
+        trial = self._trials[attempt] = asyncio.get_running_loop().create_future()
+        self._client.send(attempt, model)
+        await asyncio.wait([trial], timeout=self._timeout_s)
+        self._client.close(attempt)
+        if not trial.done():
+            finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
+        elif isinstance(outcome := trial.result(), Completion):
+            _check_completion(model, outcome, finding)
+        elif outcome[0] is Fault.OVERLOADED:
+            finding.warnings.append(f"is too busy to be tried: {outcome[1]}")
+        elif outcome[0] is not Fault.UNUSABLE:  # a few tokens are all reasoning, and that is fine
+            finding.errors.append(f"POST /chat/completions: {outcome[1]}")
+
+    def _settle(self, attempt: Attempt, outcome: Completion | tuple[Fault, str]) -> None:
+        self._trials.pop(attempt).set_result(outcome)
+
+
+def _check_completion(model: Model, completion: Completion, finding: Finding) -> None:
+    if completion.quality_score is None and model.quality == "url":
+        finding.warnings.append("got no score from quality_url")
+    elif completion.quality_score is None and model.quality in _NO_SIGNAL:
+        finding.warnings.append(_NO_SIGNAL[model.quality])
+    if tag := _OPENING_TAG.match(completion.text):
+        finding.warnings.append(f'puts reasoning in its answers; set reasoning_tag = "{tag[1]}"')
+
+
+def _model_cards(body: bytes) -> dict[str, dict[str, Any]]:
+    """Empty if the list is not in OpenAI's shape, which a node does not need."""
+    try:
+        return {str(card["id"]): card for card in json.loads(body)["data"]}
+    except (ValueError, LookupError, TypeError, RecursionError):
+        return {}

@@ -1,0 +1,118 @@
+"""`keelhaul check`: validate a configuration and try its model servers."""
+
+from collections import defaultdict
+from pathlib import Path
+
+import click
+import msgspec
+import uvloop
+
+from keelhaul.backends.inspection import Finding, inspect_servers
+from keelhaul.config.load import ConfigError, load_config
+from keelhaul.config.rules import is_loopback
+from keelhaul.config.schema import Config, split_address
+from keelhaul.config.tls import rehearse_peer_handshake
+
+URLS_SHOWN = 3
+
+
+class Report(msgspec.Struct, kw_only=True):
+    ok: bool = False
+    summary: str | None = None
+    errors: list[str] = []
+    warnings: list[str] = []
+    servers: list[Finding] = []
+
+
+@click.command()
+@click.option(
+    "--config", "path", required=True, type=click.Path(path_type=Path), help="The TOML file."
+)
+@click.option("--offline", is_flag=True, help="Check the file alone, and contact no server.")
+@click.option(
+    "--timeout",
+    "timeout_s",
+    type=click.FloatRange(min=0, min_open=True),
+    default=30,
+    show_default=True,
+    help="Seconds that each server has for its trial request.",
+)
+@click.option("--json", "as_json", is_flag=True, help="Print the findings as JSON.")
+def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
+    """Validate a config file and try its model servers.
+
+    Each server is asked for its models and for an answer of a few tokens. Exits 1 on any error.
+    """
+    report = Report()
+    try:
+        config = load_config(path)
+        rehearse_peer_handshake(config)
+    except ConfigError as error:
+        report.errors.append(str(error))
+    else:
+        report.summary = f"{path} is valid: {_contents(config)}"
+        report.warnings = _warnings(config)
+        if not offline:
+            report.servers = uvloop.run(inspect_servers(config.models, timeout_s))
+    report.ok = not report.errors and not any(finding.errors for finding in report.servers)
+    if as_json:
+        click.echo(msgspec.json.format(msgspec.json.encode(report)))
+    else:
+        _show(report)
+    raise SystemExit(0 if report.ok else 1)
+
+
+def _contents(config: Config) -> str:
+    counts = {
+        "node": len(config.nodes),
+        "model": len(config.models),
+        "server": sum(len(model.servers) for model in config.models),
+        "key": len(config.keys),
+        "workflow": len(config.workflows),
+    }
+    return ", ".join(f"{count} {noun}{'s' * (count != 1)}" for noun, count in counts.items())
+
+
+def _warnings(config: Config) -> list[str]:
+    warnings = []
+    addresses = [address for node in config.nodes for address in (node.api, node.peer)]
+    if config.tls is None and not all(is_loopback(split_address(a)[0]) for a in addresses):
+        warnings.append("without [tls], keys and job text cross the network unencrypted")
+    if config.keys and all(key.tenant is not None for key in config.keys):
+        warnings.append("every key has a tenant, so nobody can see the cluster or its metrics")
+    if len(config.nodes) == 2:
+        warnings.append("2 nodes stop working if either fails; 3 survive the loss of one")
+    warnings += [
+        f"every server of the model {model.name} is draining"
+        for model in config.models
+        if set(model.servers) <= set(model.draining)
+    ]
+    return warnings
+
+
+def _show(report: Report) -> None:
+    if report.summary:
+        click.echo(report.summary)
+    for error in report.errors:
+        click.echo(f"error: {error}", err=True)
+    for warning in report.warnings:
+        click.echo(f"warning: {warning}")
+    by_model = defaultdict(list)
+    for finding in report.servers:
+        by_model[finding.model].append(finding)
+    for model, findings in by_model.items():
+        working = sum(not finding.errors for finding in findings)
+        click.echo(f"{model}: {working} of {len(findings)} servers passed")
+        _show_grouped(findings)
+
+
+def _show_grouped(findings: list[Finding]) -> None:
+    """One mistake in the file shows at every server, so say it once."""
+    urls_by_problem = defaultdict(list)
+    for finding in findings:
+        for level, problems in (("error", finding.errors), ("warning", finding.warnings)):
+            for problem in problems:
+                urls_by_problem[level, problem].append(finding.url)
+    for (level, problem), urls in sorted(urls_by_problem.items()):
+        more = f" and {len(urls) - URLS_SHOWN} more" if len(urls) > URLS_SHOWN else ""
+        click.echo(f"  {level}: {', '.join(urls[:URLS_SHOWN])}{more}: {problem}")
