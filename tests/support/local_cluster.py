@@ -3,10 +3,8 @@
 import time
 from contextlib import contextmanager
 
-from keelhaul.local.cluster import LocalCluster
-from keelhaul.local.layout import lay_out, write_config
-from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
+from keelhaul.sim.stage import staged
 
 
 @contextmanager
@@ -16,15 +14,12 @@ def running_cluster(
     """Yields a ready (cluster, pool). `settings` go to `Config`, and the rest to `PoolSpec`."""
     pool_fields.setdefault("servers_per_process", 16)
     spec = PoolSpec.sized(servers, speed=speed, **pool_fields)
-    config = write_config(folder / "keelhaul.toml", lay_out(nodes, spec.models(), **settings or {}))
-    with LocalPool(spec) as pool, LocalCluster(config, folder / "data", env=env) as cluster:
-        cluster.start()
-        cluster.wait_ready()
+    with staged(folder, spec, nodes, env=env, **settings or {}) as stage:
         try:
-            yield cluster, pool
+            yield stage.cluster, stage.pool
         finally:
             # Shown by pytest if the test fails.
-            for name, child in cluster.children.items():
+            for name, child in stage.cluster.children.items():
                 print(f"--- {name}{child.last_output()}")
 
 

@@ -37,10 +37,11 @@ def lay_out(
     return Config(nodes=laid_out, models=tuple(models), **settings)
 
 
-def write_config(path: Path, config: Config) -> Path:
+def write_config(path: Path, config: Config, *, heading: str = "") -> Path:
     """Replace the file in one step, since running nodes may reread it. It may hold secrets."""
     draft = path.with_name(f".{path.name}.draft")
     with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(heading.encode())
         tomli_w.dump(_without_defaults(config), file)
     draft.replace(path)
     return path

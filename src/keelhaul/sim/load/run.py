@@ -1,5 +1,6 @@
 """Running a plan in processes of its own."""
 
+import math
 import sys
 import tempfile
 import time
@@ -64,10 +65,10 @@ class LoadRun:
         while (left := elapsed_s - self.elapsed_s) > 0 and self.running():
             time.sleep(min(left, 0.1))
 
-    def ticks(self, every_s: float) -> Iterator[float]:
-        """The time elapsed, at intervals, until the run has ended."""
-        while self.running():
-            self.wait_until((self.elapsed_s // every_s + 1) * every_s)
+    def ticks(self, every_s: float, until_s: float = math.inf) -> Iterator[float]:
+        """The time elapsed, at intervals, until then or until the run has ended."""
+        while self.running() and self.elapsed_s < until_s:
+            self.wait_until(min(until_s, (self.elapsed_s // every_s + 1) * every_s))
             yield self.elapsed_s
 
     def so_far(self) -> Summary:
@@ -75,7 +76,7 @@ class LoadRun:
 
     def report(self) -> Report:
         """Waits for the end."""
-        self.wait_until(float("inf"))
+        self.wait_until(math.inf)
         return build_report(self.plan, read_rows(self._folder), read_notes(self._folder))
 
 

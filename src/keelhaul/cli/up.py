@@ -1,0 +1,50 @@
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import click
+
+from keelhaul.cli._simulation import supervising
+from keelhaul.local.cluster import LocalCluster
+
+
+@click.command()
+@click.option(
+    "--config",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The cluster's TOML file.",
+)
+@click.option(
+    "--data",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Each node gets a folder and a log file in here.",
+)
+def command(config: Path, data: Path) -> None:
+    """Run every node of a config file on this machine, until Ctrl-C.
+
+    SIGHUP makes them reread the file. A node that ends is reported, and not restarted.
+    """
+    with supervising(), LocalCluster(config, data) as cluster:
+        cluster.start()
+        signal.signal(signal.SIGHUP, lambda *_: cluster.reload())
+        with suppress(KeyboardInterrupt):
+            for name, child in cluster.children.items():
+                click.echo(f"{name}: {cluster.url(name)}  pid {child.pid}  log {child.log}")
+            cluster.wait_ready(timeout_s=float("inf"))
+            click.echo("The cluster is ready. Ctrl-C stops it.")
+            _report_endings(cluster)
+        click.echo("Stopping.")
+        cluster.stop()
+
+
+def _report_endings(cluster: LocalCluster) -> None:
+    running = dict(cluster.children)
+    while running:
+        time.sleep(0.2)
+        for name in [name for name, child in running.items() if not child.alive]:
+            child = running.pop(name)
+            click.echo(f"Node {name} ended with code {child.wait(0)}; see {child.log}.", err=True)
+    raise click.ClickException("Every node has ended.")

@@ -1,0 +1,144 @@
+"""The generator against a stand-in scheduler, with one planted fault at a time."""
+
+import asyncio
+import itertools
+from contextlib import asynccontextmanager
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.local.ports import free_ports
+from keelhaul.sim.load.plan import LoadPlan
+from keelhaul.sim.load.run import run_load
+from keelhaul.sim.load.verdict import SeenJob, grade_job
+from keelhaul.sim.world import QUILLMARK, Traffic, answer
+
+
+def finished_job(request, job_id="job_1", *, forget=False):
+    outputs = []
+    for nonce, step in enumerate(request.steps):
+        prompt = "\n\n".join([request.input, *outputs[forget:], step.instruction])
+        outputs.append(answer(QUILLMARK, "large", prompt, nonce=nonce).text)
+    steps = [{"status": "completed", "output": text, "model": "large"} for text in outputs]
+    return {"id": job_id, "status": "completed", "steps": steps, "output": outputs[-1]}
+
+
+class StandIn:
+    def __init__(self, fates):
+        self.fates = itertools.cycle(fates)
+        self.jobs = {}
+
+    async def submit(self, http):
+        request = msgspec.json.decode(await http.read(), type=JobRequest)
+        key = http.headers["Idempotency-Key"]
+        repeat = key in self.jobs
+        if not repeat:
+            self.jobs[key] = request, next(self.fates)
+        fate = self.jobs[key][1]
+        status = {"busy": 429, "rejected": 403, "unknown": 202 if repeat else 504}.get(fate, 202)
+        job = {"id": key, "status": "accepted", "steps": []}
+        return web.json_response(job if status == 202 else {"code": fate}, status=status)
+
+    async def read(self, http):
+        request, fate = self.jobs[http.match_info["id"]]
+        if fate == "lost":
+            return web.json_response({"code": "not_found"}, status=404)
+        if fate == "unfinished":
+            await asyncio.Event().wait()
+        job = finished_job(request, http.match_info["id"], forget=fate == "broken")
+        if fate == "failed":
+            job |= {"status": "failed", "error": {"code": "timed_out"}}
+        if http.path.endswith("/events"):
+            return web.Response(body=b": hello\n\nid: 9\ndata: %b\n\n" % msgspec.json.encode(job))
+        return web.json_response(job)
+
+    async def ready(self, _):
+        return web.Response()
+
+    def count(self, *fates):
+        return sum(fate in fates for _, fate in self.jobs.values())
+
+
+@asynccontextmanager
+async def serving(scheduler):
+    """Yields the address of a dead node and of a live one."""
+    app = web.Application()
+    app.router.add_post("/v1/jobs", scheduler.submit)
+    app.router.add_get("/v1/jobs/{id}{events:(/events)?}", scheduler.read)
+    app.router.add_get("/readyz", scheduler.ready)
+    runner = web.AppRunner(app, handler_cancellation=True)
+    await runner.setup()
+    ports = free_ports(2)
+    await web.TCPSite(runner, "127.0.0.1", ports[1]).start()
+    yield [f"http://127.0.0.1:{port}" for port in ports]
+    await runner.cleanup()
+
+
+@pytest.mark.parametrize("follow", ["poll", "events"])
+async def test_every_fate_is_counted_as_what_it_was(follow):
+    fates = "fine", "unknown", "busy", "rejected", "lost", "broken", "failed", "unfinished"
+    scheduler = StandIn(fates)
+    async with serving(scheduler) as urls:
+        plan = LoadPlan(
+            urls=urls,
+            jobs_per_s=60,
+            duration_s=0.6,
+            drain_s=3,
+            interval_s=0.25,
+            processes=2,
+            follow=follow,
+        )
+        report = await asyncio.to_thread(run_load, plan)
+    total = report.total
+    assert total.offered == len(scheduler.jobs) == sum(span.offered for span in report.timeline)
+    assert total.offered == sum(len(list(plan.arrivals(process))) for process in range(2)) > 16
+    for fate in fates[2:]:
+        assert getattr(total, fate) == scheduler.count(fate), fate
+    assert total.completed == scheduler.count("fine", "unknown")
+    right = sum(
+        grade_job(QUILLMARK, request, msgspec.convert(finished_job(request), SeenJob)).right
+        for request, fate in scheduler.jobs.values()
+        if fate in ("fine", "unknown")
+    )
+    assert total.miss_rate == pytest.approx(1 - right / total.offered, abs=1e-4)
+    assert report.causes["failed: timed_out"] == total.failed
+    assert not report.kept_promises and "not found" in " ".join(report.examples)
+
+
+async def test_a_late_job_is_a_miss():
+    async with serving(StandIn(["fine"])) as urls:
+        plan = LoadPlan(urls=urls[1:], jobs_per_s=50, duration_s=0.3, speed=1e7, processes=1)
+        total = (await asyncio.to_thread(run_load, plan)).total
+    assert (total.completed, total.share_on_time, total.miss_rate) == (total.offered, 0, 1)
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda job: job.update(output="another"),
+        lambda job: job["steps"].pop(),
+        lambda job: job["steps"][0].update(status="pending"),
+        lambda job: job["steps"][-1].update(status="pending"),
+        lambda job: job["steps"][1].update(output=job["steps"][1]["output"][:-1]),
+        lambda job: job.update(status="failed"),
+    ],
+)
+def test_a_spoiled_job_is_a_violation(spoil):
+    request = Traffic(QUILLMARK, 3).next_job().request
+    job = finished_job(request)
+    assert grade_job(QUILLMARK, request, msgspec.convert(job, SeenJob)).violation is None
+    spoil(job)
+    assert grade_job(QUILLMARK, request, msgspec.convert(job, SeenJob)).violation
+
+
+def test_a_plan_shapes_its_jobs():
+    plan = LoadPlan(
+        urls=[], jobs_per_s=500, duration_s=20, steps=32, input_chars=100_000, one_tenant=True
+    )
+    requests = list(itertools.islice(plan.requests(0), 5))
+    assert {(len(each.steps), each.tenant) for each in requests} == {(32, "campus")}
+    assert len(requests[0].input) == pytest.approx(100_000, rel=0.3)
+    offers = sum(len(list(plan.arrivals(process))) for process in range(plan.process_count()))
+    assert offers == pytest.approx(10_000, rel=0.03)
