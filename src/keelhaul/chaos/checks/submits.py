@@ -1,0 +1,89 @@
+"""Promises about acknowledgements, refusals and idempotency keys."""
+
+from collections.abc import Iterator
+
+from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Violation, describe
+from keelhaul.chaos.record import UNSENT
+
+
+def never_lost(history: History) -> Iterator[Violation]:
+    """An acknowledged job reaches completed, or failed with a reason, and stays readable."""
+    for job in history.jobs:
+        if not job.acknowledgement:
+            continue
+        at = job.acknowledgement.answered
+        audits = job.made("audit")
+        if not job.ending:
+            yield job.violation(at, f"never seen to end; last: {describe(job.calls[-1])}")
+        elif job.ending[1].status == "failed" and not job.ending[1].has_reason:
+            yield job.violation(at, "failed without a code and a message")
+        elif not audits:
+            yield job.violation(at, "was not read again after the last fault")
+        elif not any(call.view and call.view.ended for call in audits) and not (
+            job.may_be_erased(audits[-1].answered, history.run.retention_s)
+        ):
+            yield job.violation(at, f"gone after the last fault: {describe(audits[-1])}")
+
+
+def needs_majority(history: History) -> Iterator[Violation]:
+    """No new job is acknowledged by a node that cannot get it onto a majority's disks."""
+    for job in history.jobs:
+        if call := job.acknowledgement:
+            first_sent = min(submit.sent for submit in job.submits)
+            for fault in history.timeline.throughout(first_sent, call.answered):
+                if call.node in fault.isolated or fault.no_durable_majority:
+                    yield job.violation(call.sent, f"{describe(call)} during {fault.kind}")
+
+
+def refusal_creates_nothing(history: History) -> Iterator[Violation]:
+    """A busy or unavailable reply created nothing and never will."""
+    for job in history.jobs:
+        earliest = min((call.sent for call in job.possible_creators), default=float("inf"))
+        if job.attempts and job.attempts[0].start < earliest - CLOCK_SKEW_S:
+            replies = ", ".join(describe(c) for c in job.submits if c.sent < earliest)
+            yield job.violation(job.attempts[0].start, f"ran on a server after only: {replies}")
+
+
+def one_job_a_key(history: History) -> Iterator[Violation]:
+    """A repeat returns the same job, also under overload. Another body gets key_reused."""
+    owners: dict[str, str] = {}
+    for job in history.jobs:
+        first = job.acknowledgement
+        for call in job.submits:
+            if call.code == "key_reused":
+                yield job.violation(call.sent, f"{describe(call)} for the same body")
+        if not first or not first.view:
+            continue
+        if (owner := owners.setdefault(first.view.id, job.offer.marker)) != job.offer.marker:
+            yield job.violation(first.sent, f"has the id {first.view.id} of job {owner}")
+        for call in job.calls:
+            if call.view and call.view.id != first.view.id:
+                wrong = f"gave {call.view.id} after {first.view.id}"
+            elif call.operation == "submit_other_body" and call.view:
+                wrong = "accepted another body"
+            elif call.code == "busy" and call.sent > first.answered:
+                wrong = "said that no job had this key"
+            else:
+                continue
+            if not job.may_be_erased(call.answered, history.run.retention_s):
+                yield job.violation(call.sent, f"{describe(call)} {wrong}")
+
+
+def cancelling_ends(history: History) -> Iterator[Violation]:
+    """Cancel returns an ended job and closes its request. Nothing else cancels a job."""
+    for job in history.jobs:
+        cancels = [call for call in job.made("cancel") if call.status not in (UNSENT, 503)]
+        for call in cancels:
+            if not call.view:
+                continue
+            if not call.view.ended:
+                yield job.violation(call.sent, f"{describe(call)} left it {call.view.status}")
+            for attempt in job.attempts:
+                late_s = attempt.end - call.answered
+                # A frozen node cannot close a connection, nor a frozen server notice.
+                if late_s > 5 and not history.timeline.touching(attempt.start, attempt.end):
+                    yield job.violation(call.sent, f"its request ran {late_s:.1f} s past cancel")
+        if job.ending and job.ending[1].error_code == "cancelled":
+            seen = job.ending[0].answered
+            if not any(call.sent <= seen for call in cancels):
+                yield job.violation(seen, "was cancelled, but no cancel can have taken effect")

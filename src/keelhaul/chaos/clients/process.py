@@ -1,0 +1,176 @@
+"""One process's share of the load: offer jobs until told to stop, drain, then read them again."""
+
+import asyncio
+import math
+import multiprocessing
+import random
+import time
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import cycle
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from keelhaul.chaos.clients.caller import Caller, Request
+from keelhaul.chaos.clients.fleet import Fleet
+from keelhaul.chaos.clients.user import User, is_definite
+from keelhaul.chaos.record import Grade, Lag, Offer, Role, Writer
+from keelhaul.config.schema import Config
+from keelhaul.jobs.request import MAX_STEPS, JobRequest
+from keelhaul.local.cluster import api_url
+from keelhaul.sim import world as worlds
+from keelhaul.sim.servers.record import digest
+
+_JOBS_PER_S_A_PROCESS = 125
+_SAMPLE_EVERY_S = 0.4
+_AUDITORS = 16
+# Up to half the jobs, and this many a second, have a role other than waiting.
+_SPECIAL_PER_S = 25.0
+_SPECIAL_ROLES: dict[Role, int] = {
+    "poll": 3,
+    "stream": 3,
+    "repeat": 4,
+    "reuse": 2,
+    "snoop": 1,
+    "cancel": 3,
+    "delete": 2,
+    "time_out": 1,
+    "once": 3,
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Plan:
+    config: Config
+    world: worlds.World
+    jobs_per_s: float
+    seed: int
+    folder: Path
+    drain_s: float = 180.0
+
+    @property
+    def processes(self) -> int:
+        return math.ceil(self.jobs_per_s / _JOBS_PER_S_A_PROCESS)
+
+    @cached_property
+    def urls(self) -> dict[str, str]:
+        return {node.name: api_url(self.config, node) for node in self.config.nodes}
+
+    @cached_property
+    def operator_token(self) -> str:
+        return next((key.token for key in self.config.keys if not key.tenant), "none")
+
+    @cached_property
+    def tenant_tokens(self) -> dict[str, str]:
+        return {key.tenant: key.token for key in self.config.keys if key.tenant}
+
+    @property
+    def operator_headers(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.operator_token}"}
+
+    def record_of(self, process: int) -> Path:
+        return self.folder / f"clients-{process}.jsonl"
+
+
+def main(plan: Plan, index: int, stop: Event) -> None:
+    uvloop.run(_Load(plan, index, stop).run())
+
+
+class _Load:
+    def __init__(self, plan: Plan, index: int, stop: Event) -> None:
+        self._plan = plan
+        self._index = index
+        self._stop = stop
+        self._rng = random.Random(f"{plan.seed} {index}")
+        self._traffic = worlds.Traffic(plan.world, self._rng.getrandbits(64))
+        self._writer = Writer(plan.record_of(index))
+        # Every tenant counts from 1, so that the same key is in use by several tenants.
+        self._keys_used: Counter[str] = Counter()
+        self._audits: list[Request] = []
+        self._worst_lag_s = 0.0
+
+    async def run(self) -> None:
+        caller = Caller(self._plan.urls, self._writer)
+        fleet = Fleet(caller, list(self._plan.urls), random.Random(self._rng.random()))
+        try:
+            async with asyncio.TaskGroup() as group:
+                watchers = [fleet.watch_readiness(node) for node in fleet.nodes]
+                watchers.append(self._watch_self())
+                if self._index == 0:
+                    watchers.append(self._sample_pool(fleet))
+                watching = [group.create_task(watcher) for watcher in watchers]
+                await self._offer_jobs(fleet)
+                await fleet.finish_calls()
+                fleet.give_up_at = time.time() + self._plan.drain_s
+                audits = iter(self._audits)
+                await asyncio.gather(*(self._audit(fleet, audits) for _ in range(_AUDITORS)))
+                for task in watching:
+                    task.cancel()
+            await fleet.finish_calls()
+        finally:
+            self._writer.write(Lag(self._worst_lag_s))
+            self._writer.close()
+            await caller.close()
+
+    async def _offer_jobs(self, fleet: Fleet) -> None:
+        rate = self._plan.jobs_per_s / self._plan.processes
+        due = time.time()
+        async with asyncio.TaskGroup() as users:
+            while not self._stop.is_set():
+                due += self._rng.expovariate(rate)
+                await asyncio.sleep(due - time.time())
+                users.create_task(self._use(fleet, *self._next_job()))
+            fleet.give_up_at = time.time() + self._plan.drain_s
+
+    def _next_job(self) -> tuple[Offer, JobRequest]:
+        request = self._traffic.next_job().request
+        role: Role = "wait"
+        if self._rng.random() < min(0.5, _SPECIAL_PER_S / self._plan.jobs_per_s):
+            [role] = self._rng.choices(list(_SPECIAL_ROLES), list(_SPECIAL_ROLES.values()))
+        deadline_s, timeout_s = request.deadline_s or 0.0, request.timeout_s
+        if role == "time_out":
+            # Long enough to be still running if its time-out were late.
+            steps = (request.steps * MAX_STEPS)[:MAX_STEPS]
+            timeout_s = round(self._rng.uniform(1, 5), 2)
+            request = msgspec.structs.replace(request, steps=steps, timeout_s=timeout_s)
+        marker, tenant = digest(request.input), request.tenant or ""
+        steps_asked = len(request.steps)
+        return Offer(marker, role, tenant, time.time(), steps_asked, deadline_s, timeout_s), request
+
+    async def _use(self, fleet: Fleet, offer: Offer, request: JobRequest) -> None:
+        plan = self._plan
+        self._writer.write(offer)
+        self._keys_used[offer.tenant] += 1
+        key = f"{plan.seed}-{self._index}-{self._keys_used[offer.tenant]}"
+        own = plan.tenant_tokens.get(offer.tenant, plan.operator_token)
+        foreign = next((token for token in plan.tenant_tokens.values() if token != own), None)
+        user = User(fleet, offer, request, key, (own, foreign))
+        job = await user.run()
+        if job and job["status"] == "completed":
+            outputs, models = ([step.get(f) for step in job["steps"]] for f in ("output", "model"))
+            grade = worlds.grade(plan.world, request, outputs, models)
+            self._writer.write(Grade(offer.marker, grade.right, grade.violation or ""))
+        if audit := user.audit_request():
+            self._audits.append(audit)
+
+    async def _audit(self, fleet: Fleet, audits: Iterator[Request]) -> None:
+        for request in audits:
+            await fleet.insist(request, is_definite)
+
+    async def _sample_pool(self, fleet: Fleet) -> None:
+        for node in cycle(fleet.nodes):
+            fleet.begin(fleet.caller.sample_pool(node, self._plan.operator_headers))
+            await asyncio.sleep(_SAMPLE_EVERY_S)
+
+    async def _watch_self(self) -> None:
+        parent = multiprocessing.parent_process()
+        while parent is None or parent.is_alive():
+            before = time.monotonic()
+            await asyncio.sleep(0.1)
+            self._worst_lag_s = max(self._worst_lag_s, time.monotonic() - before - 0.1)
+        raise SystemExit(1)

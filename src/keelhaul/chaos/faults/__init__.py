@@ -1,0 +1,1 @@
+"""Breaking a cluster that runs on this machine, without root."""

@@ -1,0 +1,52 @@
+"""Puts a node's wall clock and file writes under the control of a fault test.
+
+It wraps calls of `time` and `os`, so it does not reach what native libraries do on their own.
+"""
+
+import errno
+import mmap
+import os
+import struct
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+VARIABLE = "KEELHAUL_CHAOS_RIG"
+# Seconds added to the wall clock, whether syncs hang, and the error that writes get.
+CONTROLS = struct.Struct("<d?H")
+# An inode with an offset and a length written, or with length 0 when it was synced.
+JOURNAL_ENTRY = struct.Struct("<QQQ")
+
+
+def install(folder: Path) -> None:
+    with (folder / "controls").open("rb") as file:
+        controls = mmap.mmap(file.fileno(), CONTROLS.size, access=mmap.ACCESS_READ)
+    journal = os.open(folder / "journal", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+    real_time_ns, real_fsync, real_pwritev = time.time_ns, os.fsync, os.pwritev
+
+    def time_ns() -> int:
+        return real_time_ns() + round(1e9 * float(CONTROLS.unpack(controls)[0]))
+
+    def fsync(descriptor: Any) -> None:
+        while CONTROLS.unpack(controls)[1]:
+            time.sleep(0.02)
+        if error := CONTROLS.unpack(controls)[2]:
+            raise OSError(error, os.strerror(error))
+        real_fsync(descriptor)
+        os.write(journal, JOURNAL_ENTRY.pack(os.fstat(descriptor).st_ino, 0, 0))
+
+    def pwritev(descriptor: int, buffers: Sequence[Any], offset: int, flags: int = 0) -> int:
+        if size := sum(map(len, buffers)):
+            os.write(journal, JOURNAL_ENTRY.pack(os.fstat(descriptor).st_ino, offset, size))
+        if CONTROLS.unpack(controls)[2] == errno.ENOSPC:
+            real_pwritev(descriptor, [buffers[0][: len(buffers[0]) // 2]], offset)
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return real_pwritev(descriptor, buffers, offset, flags)
+
+    vars(time).update(time_ns=time_ns, time=lambda: time_ns() / 1e9)
+    vars(os).update(fsync=fsync, fdatasync=fsync, pwritev=pwritev)
+
+
+if __name__ == "sitecustomize" and VARIABLE in os.environ:
+    install(Path(os.environ[VARIABLE]))

@@ -1,0 +1,77 @@
+"""One whole run on this machine: servers, nodes, clients and faults, leaving a record."""
+
+import asyncio
+import random
+import secrets
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from keelhaul.chaos.clients.process import Plan
+from keelhaul.chaos.clients.recording import Recording
+from keelhaul.chaos.faults import schedule
+from keelhaul.chaos.faults.network import Network
+from keelhaul.chaos.faults.stage import RiggedCluster, Stage
+from keelhaul.chaos.record import Writer
+from keelhaul.chaos.scenarios import Scenario
+from keelhaul.config.schema import Cluster, Config, Key
+from keelhaul.local.layout import lay_out
+from keelhaul.sim.servers.pool import LocalPool
+from keelhaul.sim.servers.spec import PoolSpec
+
+_SERVERS_PER_PROCESS = 25
+
+
+async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], None]) -> None:
+    """Leaves the record in `folder`/record, and the nodes' logs and data in `folder`/nodes."""
+    record = folder / "record"
+    record.mkdir(parents=True)
+    spec = PoolSpec.sized(
+        scenario.servers,
+        speed=scenario.speed,
+        servers_per_process=_SERVERS_PER_PROCESS,
+        record_dir=record,
+    )
+    config = _config(scenario, spec)
+    faults = [name for name in scenario.faults if schedule.possible(name, scenario.nodes)]
+    plan = Plan(
+        config=config,
+        world=spec.world(),
+        jobs_per_s=spec.jobs_per_s(scenario.load),
+        seed=seed,
+        folder=record,
+    )
+    with (
+        LocalPool(spec, log=folder / "servers.log") as pool,
+        closing(Network(config)) as network,
+        closing(Writer(record / "faults.jsonl")) as writer,
+    ):
+        if schedule.NEED_PEER_PROXIES.intersection(faults):
+            await network.intercept_peers()
+        if schedule.NEED_SERVER_PROXIES.intersection(faults):
+            await network.intercept_servers()
+        with RiggedCluster(config, network, folder) as cluster:
+            stage = Stage(cluster, network, pool.control, writer, random.Random(seed), say)
+            cluster.start()
+            await asyncio.to_thread(cluster.wait_ready)
+            say(f"{len(stage.nodes)} nodes are ready for {plan.jobs_per_s:.0f} jobs a second")
+            async with Recording(plan):
+                await asyncio.sleep(scenario.warm_s)
+                if scenario.script:
+                    await scenario.script(stage)
+                elif faults:
+                    await schedule.play(stage, faults, scenario.duration_s)
+                await asyncio.sleep(1)
+                say("waiting for the last jobs, then reading every job again")
+
+
+def _config(scenario: Scenario, spec: PoolSpec) -> Config:
+    tenants = [None, *(tenant.name for tenant in spec.world().tenants)]
+    return lay_out(
+        scenario.nodes,
+        spec.models(),
+        cluster=Cluster(
+            secret=secrets.token_hex(16), retention_s=scenario.retention_s, workers=scenario.workers
+        ),
+        keys=tuple(Key(token=secrets.token_hex(16), tenant=tenant) for tenant in tenants),
+    )

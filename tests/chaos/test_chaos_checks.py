@@ -1,0 +1,264 @@
+"""A sound record passes every check, and each check fails on a record that breaks its promise."""
+
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.chaos import report
+from keelhaul.chaos.checks import PROMISES, check, targets
+from keelhaul.chaos.checks.history import History
+from keelhaul.chaos.record import (
+    FORMAT,
+    UNANSWERED,
+    UNSENT,
+    Alias,
+    Attempt,
+    Call,
+    Fault,
+    Footprint,
+    Grade,
+    Offer,
+    PoolSample,
+    Probe,
+    Run,
+    View,
+    Writer,
+)
+
+NODES = ["a", "b", "c"]
+
+
+def view(*outputs, status=None, error=None, **changes):
+    status = status or (
+        "failed" if error else ["accepted", "in_progress", "completed"][len(outputs)]
+    )
+    version = 1 + len(outputs) + bool(error)
+    shown = View(
+        id="job_1",
+        tenant="acme",
+        status=status,
+        version=version,
+        outputs=list(outputs),
+        step_checksums=[0] * len(outputs),
+        in_order=True,
+        output=outputs[-1] if status == "completed" else None,
+        error_code=error,
+        has_reason=bool(error),
+        checksum=version,
+    )
+    return replace(shown, **changes)
+
+
+def call(operation, sent, shown=None, *, status=200, node="a", took=0.01, job="j", **more):
+    return Call(job, operation, node, sent, sent + took, status, view=shown, **more)
+
+
+def sound():
+    """A job of two steps, whose first step was tried twice. Keyed, so that cases can edit it."""
+    return {
+        "run": Run(FORMAT, NODES, retention_s=1000, start=0, load_s=200),
+        "offer": Offer("j", "poll", "acme", 100, steps=2, deadline_s=30, timeout_s=900),
+        "submit": call("submit", 100, view(), status=202),
+        "loser": Attempt("j", "s2", 100.1, 101.2, [], "x'"),
+        "first": Attempt("j", "s1", 100.1, 101, [], "x"),
+        "poll": call("read", 101.5, view("x")),
+        "second": Attempt("j", "s1", 101.1, 103, ["x"], "y"),
+        "end": call("read", 104, view("x", "y"), node="b"),
+        "audit": call("audit", 300, view("x", "y")),
+        "grade": Grade("j", right=True),
+        "sample": PoolSample("a", 102, 102.1, 200, busy={"s1": (1, 80)}),
+        **{f"final {n}": PoolSample(n, 310, 310.1, 200, final=True) for n in NODES},
+        **{f"ready {n}": Probe(n, 161, 161.1, 200) for n in NODES},
+    }
+
+
+def other_job(*calls, timeout_s=900):
+    """A second job, with whatever else is given."""
+    return [Offer("k", "wait", "acme", 100, 2, 30, timeout_s), *calls]
+
+
+def failing_job(error, at, *more, timeout_s=900):
+    ended = view(error=error, id="job_2")
+    return other_job(
+        call("submit", 100, view(id="job_2"), job="k", status=202),
+        call("read", at, ended, job="k"),
+        call("audit", 300, ended, job="k"),
+        *more,
+        timeout_s=timeout_s,
+    )
+
+
+def broken(changes, extra=()):
+    edits, added = (changes, []) if isinstance(changes, dict) else ({}, changes)
+    entries = [entry for entry in (sound() | edits).values() if entry] + added
+    return {name for name, violations in check(History(entries), extra).items() if violations}
+
+
+CUT_OFF = Fault("partition", 90, 160, isolated=["a"])
+BUSY = {"status": 503, "code": "busy"}
+UNAVAILABLE = {"status": 503, "code": "unavailable"}
+LATE = call("read", 113, view(id="job_2"), job="k")
+
+BREACHES = [
+    ("did_work", dict.fromkeys(("end", "audit", "grade"))),
+    ("never_lost", other_job(call("submit", 100, view(id="job_2"), job="k", status=202))),
+    ("never_lost", {"audit": call("audit", 300, **UNAVAILABLE)}),
+    ("never_lost", {"audit": None}),
+    ("never_lost", {"end": call("read", 104, view("x", error="oops", has_reason=False))}),
+    ("needs_majority", [CUT_OFF]),
+    ("needs_majority", [Fault("full-disk", 90, 160, no_durable_majority=True)]),
+    (
+        "refusal_creates_nothing",
+        other_job(call("submit", 100, job="k", **BUSY), Attempt("k", "s1", 130, 131, [])),
+    ),
+    (
+        "refusal_creates_nothing",
+        [call("submit", 98, **UNAVAILABLE), Attempt("j", "s1", 98.5, 99, [])],
+    ),
+    ("one_job_a_key", [call("submit", 100, view(id="job_9"), node="b", status=202)]),
+    ("one_job_a_key", [call("submit", 102, **BUSY)]),
+    ("one_job_a_key", [call("submit", 102, status=422, code="key_reused")]),
+    ("one_job_a_key", [call("submit_other_body", 102, view("x"))]),
+    ("one_job_a_key", other_job(call("submit", 100, view(), job="k"))),
+    ("cancelling_ends", [call("cancel", 102, view("x"))]),
+    ("cancelling_ends", failing_job("cancelled", 105)),
+    ("cancelling_ends", failing_job("cancelled", 105, call("cancel", 101, job="k", **UNAVAILABLE))),
+    (
+        "cancelling_ends",
+        failing_job(
+            "cancelled",
+            105,
+            call("cancel", 101, view(error="cancelled", id="job_2"), job="k"),
+            Attempt("k", "s1", 100.1, 120, []),
+        ),
+    ),
+    ("committed_once", {"poll": call("read", 101.5, view("x'"))}),
+    ("committed_once", {"poll": call("read", 101.5, view("x", step_checksums=[7]))}),
+    ("committed_once", {"second": Attempt("j", "s1", 101.1, 103, ["x"], None)}),
+    ("sees_only_committed", [Attempt("j", "s2", 101.3, 102, ["x'"])]),
+    ("sees_only_committed", failing_job("oops", 105, Attempt("k", "s1", 101, 102, ["z"]))),
+    ("sees_only_committed", {"grade": Grade("j", False, "step 1 saw another instruction")}),
+    ("never_backward", [call("read", 101.52, view(), node="c")]),
+    ("never_backward", [call("submit", 105, view("x"), node="c")]),
+    ("coherent", [call("read", 102, view("x", status="accepted"))]),
+    ("coherent", [call("read", 102, view("x", checksum=99))]),
+    ("coherent", [call("read", 105, view("x", "y", version=9))]),
+    ("no_false_404", [call("read", 100.02, status=404, node="b")]),
+    ("no_false_404", {"audit": call("audit", 1090, status=404)}),
+    ("deletion_holds", [call("delete", 110, status=204)]),
+    ("deletion_holds", [call("delete", 110, status=409, code="not_ended")]),
+    (
+        "deletion_holds",
+        {"audit": call("audit", 300, status=404), "": call("delete", 101, status=204)},
+    ),
+    ("tenants_apart", [call("foreign_read", 102, view("x"))]),
+    ("tenants_apart", [call("foreign_cancel", 102, status=403)]),
+    ("events_rise", [call("event", 101, view("x"), took=0.3, last_event_id=2)]),
+    ("events_rise", [call("event", 101, view("x", "y"), took=3), call("stream_end", 100.5)]),
+    ("events_rise", [call("stream_end", 101, code="TimeoutError", took=1)]),
+    ("always_answered", [call("read", 120, view("x", "y"), took=10.2)]),
+    ("always_answered", [call("read", 120, status=UNANSWERED), replace(CUT_OFF, start=110)]),
+    ("always_answered", [call("read", 120, status=UNSENT)]),
+    ("always_answered", [call("read", 101.2, view("x"), wait_s=5)]),
+    ("always_answered", [PoolSample("a", 120, 132, UNANSWERED)]),
+    ("documented_replies", [call("read", 120, status=500, code="internal")]),
+    ("documented_replies", [call("submit", 99, flaw="has no Retry-After", **BUSY)]),
+    ("time_outs_on_time", failing_job("timed_out", 101.9, timeout_s=2)),
+    ("time_outs_on_time", failing_job("timed_out", 115, LATE, timeout_s=2)),
+    ("majority_serves", [call("read", 120, **UNAVAILABLE)]),
+    ("majority_serves", [call("read", 130, node="b", **UNAVAILABLE), replace(CUT_OFF, start=110)]),
+    ("recovers_unaided", [Fault("kill", 110, 120, stopped=["c"])]),
+    ("recovers_unaided", [Fault("kill", 170, 180, stopped=["c"])]),
+    ("recovers_unaided", [replace(CUT_OFF, start=110), Probe("a", 120, 120.1, 200)]),
+    ("exits_cleanly", [Fault("restart", 150, 160, stopped=["c"], exit_codes=[-9])]),
+    ("released_in_time", [PoolSample("a", 110, 110.1, 200, busy={"s1": (1, 80)})]),
+    ("released_in_time", [PoolSample("a", 102, 102.1, 200, busy={"s1": (1, -3)})]),
+    ("released_in_time", [Fault("dead", 96, 110, silent_servers=["s1"])]),
+    ("pool_is_honest", [CUT_OFF]),
+    ("pool_is_honest", [replace(CUT_OFF, isolated=["c"])]),
+    ("nothing_left", {"final a": PoolSample("a", 310, 311, 200, {"s1": (1, 0)}, final=True)}),
+    ("nothing_left", {"final a": None}),
+]
+
+ALLOWED = {
+    "nothing": [],
+    "a slow read that began before a newer one ended": [call("read", 101, view(), took=2)],
+    "a refused job that never ran": other_job(call("submit", 100, job="k", **BUSY)),
+    "a job that an unanswered submit created": [
+        call("submit", 98, status=UNANSWERED, node="c"),
+        call("submit", 99, **BUSY),
+        Attempt("j", "s1", 98.5, 99, []),
+        Fault("kill", 98, 160, stopped=["c"]),
+    ],
+    "404 after retention": {"audit": call("audit", 1110, status=404)},
+    "404 after deletion": {
+        "audit": call("audit", 300, status=404),
+        "": call("delete", 110, status=204),
+    },
+    "a time-out on time": failing_job("timed_out", 102.1, timeout_s=2),
+    "a time-out held up by an outage": failing_job(
+        "timed_out", 170, LATE, Fault("kill", 105, 160, stopped=["b", "c"]), timeout_s=2
+    ),
+    "a refusal during fail-over": [
+        call("read", 112, **UNAVAILABLE),
+        Fault("kill", 110, 160, stopped=["c"]),
+    ],
+    "a reservation 4 s after a death": [Fault("dead", 98, 110, silent_servers=["s1"])],
+    "a server behind a proxy": [Alias("s1", "p1"), PoolSample("a", 102, 103, 200, {"p1": (1, 9)})],
+}
+
+
+def footprints(growth):
+    return [Footprint(n, t, 100 + growth * t, 9, 9, 9) for n in NODES for t in range(12)]
+
+
+SLOW_SUBMIT = {"submit": call("submit", 100, view(), status=202, took=1.6)}
+KILL = Fault("kill", 100, 160, stopped=["c"])
+STORM = Fault("503", 105, 110, faulty_servers=["s1"])
+MISSED_TARGETS = [
+    (targets.quick_fail_over, {"": KILL}, SLOW_SUBMIT | {"": KILL}),
+    (targets.few_extra_misses, {"": KILL}, {"": KILL, "grade": Grade("j", right=False)}),
+    (targets.none_failed, [], failing_job("oops", 105)),
+    (targets.none_refused, [], other_job(call("submit", 100, job="k", **BUSY))),
+    (targets.no_retry_storm, [STORM], [STORM, *[Attempt("j", "s1", 106, 107, [])] * 10]),
+    (targets.healthy_servers_stay_up, [], [PoolSample("a", 110, 111, 200, down=["s1"])]),
+    (targets.levels_off, footprints(0), footprints(10)),
+]
+
+
+@pytest.mark.parametrize(("promise", "changes"), BREACHES)
+def test_a_breach_is_caught(promise, changes):
+    assert promise in broken(changes)
+
+
+def test_every_promise_has_a_breach():
+    assert {promise for promise, _ in BREACHES} == {promise.__name__ for promise in PROMISES}
+
+
+@pytest.mark.parametrize("case", ALLOWED)
+def test_what_the_contract_allows_passes(case):
+    assert broken(ALLOWED[case]) == set()
+
+
+@pytest.mark.parametrize(("target", "met", "missed"), MISSED_TARGETS)
+def test_a_target_tells_met_from_missed(target, met, missed):
+    assert target.__name__ not in broken(met, (target,))
+    assert target.__name__ in broken(missed, (target,))
+
+
+def test_a_record_is_judged_from_several_folders(tmp_path):
+    parts = {"clients": (sound() | SLOW_SUBMIT).values(), "faults": [KILL, CUT_OFF]}
+    for name, entries in parts.items():
+        writer = Writer(tmp_path / name / "part.jsonl")
+        for entry in entries:
+            writer.write(entry)
+        writer.close()
+    verdict = report.judge(tmp_path.iterdir())
+    assert verdict.faults[1].stall_s == pytest.approx(1.6)
+    assert [minute.offered for minute in verdict.minutes] == [0, 1, 0, 0]
+    assert "BROKEN needs_majority, 1 times" in report.lines(verdict)
+
+
+def test_a_damaged_record_is_named(tmp_path):
+    (tmp_path / "faults.jsonl").write_text('\n{"type": "Fault", "start": 1}\n')
+    with pytest.raises(ValueError, match=r"faults.jsonl, line 2.*kind"):
+        report.judge([tmp_path])
