@@ -1,6 +1,7 @@
 """A discrete-event driver for routers: it plays the node, the clients and the model servers."""
 
 import heapq
+import math
 import random
 from collections.abc import Callable, Sequence
 from itertools import count
@@ -79,14 +80,14 @@ class Engine:
                         held[url] = model.slots if shared else overlap
             router.hold(self.now, models, held)
 
-    def run(self) -> None:
+    def run(self, until: float = math.inf) -> None:
         """Until every job has ended, been refused or timed out."""
         for arrival in self.arrivals.values():
             arrival.cell = self._rng.randrange(len(self.routers))
             self.at(arrival.task.accepted_at, self._arrive, arrival)
         self.at(TICK_S, self._tick, 1)
         self.at(self.case.lead_in_s + cases.TROUBLE_AT_S, self._make_trouble)
-        while self._unsettled:
+        while self._unsettled and self.now < until:
             self.now, _, handle, arguments = heapq.heappop(self._events)
             handle(*arguments)
 
@@ -178,9 +179,9 @@ class Engine:
         request = Request(arrival, attempt, outcome, prompt_chars // CHARS_PER_TOKEN)
         self._open[attempt] = request
         if server.dead:
-            self.at(self.now + NETWORK_S, self._fail, request, Fault.UNREACHABLE)
+            self.at(self.now + NETWORK_S, self.fail, request, Fault.UNREACHABLE)
         elif request.prompt_tokens + attempt.max_tokens > server.tier.context_tokens:
-            self.at(self.now + NETWORK_S, self._fail, request, Fault.CONTEXT)
+            self.at(self.now + NETWORK_S, self.fail, request, Fault.CONTEXT)
         else:
             server.advance(self.now)
             server.waiting.append(request)
@@ -220,7 +221,7 @@ class Engine:
         router.finished(self.now, attempt, completion)
         self._perform(router)
 
-    def _fail(self, request: Request, fault: Fault) -> None:
+    def fail(self, request: Request, fault: Fault) -> None:
         if request.attempt in self._open:
             self._remove(request.attempt)
             router = self.routers[request.arrival.cell]
@@ -270,4 +271,4 @@ class Engine:
     def kill(self, server: Server) -> None:
         server.dead = True
         for request in [*server.waiting, *server.running]:
-            self._fail(request, Fault.BROKEN)
+            self.fail(request, Fault.BROKEN)

@@ -126,3 +126,13 @@ def score(
     )
     model = world.tiers[tier]
     return round(1 / (1 + math.exp(-model.score_bias - model.score_scale * evidence)), 4)
+
+
+def read_score(world: World, job: JobTruth, tier: int, value: float) -> tuple[float, bool]:
+    """Undo `score`, for an oracle: its likelihood ratio, and whether it judges the whole chain."""
+    job_noise, sees_chain, *_ = normals(job.seed)
+    model, value = world.tiers[tier], min(0.9999, max(0.0001, value))
+    evidence = (math.log(value / (1 - value)) - model.score_bias) / model.score_scale
+    evidence -= math.sqrt(_JOB_NOISE) * job_noise
+    odds = math.exp((world.score_separation or 0) * evidence / (1 - _JOB_NOISE))
+    return odds, normal_cdf(sees_chain) < world.score_sees_chain

@@ -1,0 +1,201 @@
+"""`keelhaul bench routing` and `keelhaul bench tune`."""
+
+import importlib.util
+import os
+import pkgutil
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+from rich.console import Console
+from rich.progress import MofNCompleteColumn, Progress, SpinnerColumn, TimeElapsedColumn
+
+from keelhaul.bench.routing import report, stored, tables, tuning
+from keelhaul.bench.routing.cases import CASES, STANDARD
+from keelhaul.bench.routing.rivals import RIVALS
+from keelhaul.bench.routing.runner import Runner, open_runner
+from keelhaul.bench.routing.trial import OURS, TUNABLE, Place, ground_of
+from keelhaul.sim.world import HELD_OUT, TUNING, WORLDS
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_FOLDER = click.Path(file_okay=False, path_type=Path)
+
+
+class _Names(click.ParamType[list[str]]):
+    """A comma-separated list of names, and of groups that stand for several."""
+
+    name = "names"
+
+    def __init__(self, names: Sequence[str], groups: Mapping[str, Sequence[str]]) -> None:
+        self._known = {name: [name] for name in names} | {**groups}
+
+    def convert(self, value: str, param: Any, ctx: Any) -> list[str]:
+        names: list[str] = []
+        for name in filter(None, map(str.strip, value.split(","))):
+            if name not in self._known and not (OURS in self._known and _is_factory(name)):
+                self.fail(f"{name!r} is not one of {', '.join(self._known)}.", param, ctx)
+            names += self._known.get(name, [name])
+        return list(dict.fromkeys(names))
+
+
+def _is_factory(name: str) -> bool:
+    try:
+        return ":" in name and callable(pkgutil.resolve_name(name))
+    except (ImportError, AttributeError, ValueError) as error:
+        raise click.BadParameter(f"{name}: {error}") from error
+
+
+_WORLDS = _Names(
+    [*WORLDS],
+    {"tuning": [w.name for w in TUNING], "held-out": [w.name for w in HELD_OUT], "all": [*WORLDS]},
+)
+_CASES = _Names(
+    [*CASES],
+    {
+        "steady": [name for name in CASES if name.startswith("steady")],
+        "standard": [case.name for case in STANDARD],
+        "all": [*CASES],
+    },
+)
+
+
+def _shared_options(command: Callable[..., None]) -> Callable[..., None]:
+    for option in (
+        click.option("--processes", type=click.IntRange(1), default=os.cpu_count() or 1),
+        click.option(
+            "--tuned",
+            type=_FOLDER,
+            default="keelhaul-tuned",
+            show_default=True,
+            help="Where capacities, settings and misses are stored. Overrides the packaged ones.",
+        ),
+        click.option("--arrivals", type=_FILE, help="Replay this CSV's arrival_s column."),
+        click.option("--outcomes", type=_FILE, help="Add a world that replays these JSON Lines."),
+        click.option("--worlds", type=_WORLDS, help="Names, tuning, held-out or all [quillmark]."),
+    ):
+        command = option(command)
+    return command
+
+
+@contextmanager
+def _working(processes: int) -> Iterator[tuple[Runner, Callable[[int], None]]]:
+    """A runner with a progress line, and a way to say how many runs remain."""
+    columns = SpinnerColumn(), "runs", MofNCompleteColumn(), TimeElapsedColumn()
+    console = Console(stderr=True)
+    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    with open_runner(processes) as runner, progress:
+        line = progress.add_task("", total=None)
+        runner.on_run = lambda: progress.advance(line)
+        yield runner, lambda total: progress.reset(line, total=total)
+
+
+def _prepare(
+    runner: Runner,
+    worlds: list[str] | None,
+    outcomes: Path | None,
+    arrivals: Path | None,
+    folder: Path,
+) -> dict[Place, stored.Stored]:
+    if arrivals and not outcomes:
+        raise click.UsageError("--arrivals needs --outcomes.")
+    places: list[Place] = [*(worlds or ([] if outcomes else ["quillmark"]))]
+    if outcomes:
+        places.append((outcomes, arrivals))
+    try:
+        kept = {place: stored.load(folder, ground_of(place).world.name) for place in places}
+    except ValueError as error:
+        raise click.ClickException(str(error)) from error
+
+    def complete(place: Place) -> stored.Stored:
+        if found := kept[place]:
+            return found
+        name = ground_of(place).world.name
+        click.echo(f"Finding the capacity of {name}. Its rivals are not tuned yet.", err=True)
+        found = stored.Stored(tuning.calibrate(runner, place))
+        stored.save(folder, name, found)
+        return found
+
+    return dict(zip(places, runner.map(complete, places), strict=True))
+
+
+@click.command()
+@_shared_options
+@click.option("--cases", type=_CASES, default="steady-70", help="Names, steady, standard or all.")
+@click.option(
+    "--routers",
+    type=_Names([OURS, report.LEADERS, *TUNABLE], {"rivals": [*RIVALS], "all": [OURS, *TUNABLE]}),
+    default=OURS,
+    help="ours, bound, rivals or their names, leaders (each case's best rivals), all, "
+    "or module:function that makes a router from a seed.",
+)
+@click.option("--seeds", type=click.IntRange(1, 100), default=1, help="Run seeds 1 to this.")
+@click.option("--cells", type=click.IntRange(1, 48), default=1, help="Routers that share the pool.")
+@click.option("--scale", type=click.FloatRange(0.01, 10), help="Of 600 servers [cells / 12].")
+@click.option("--store", is_flag=True, help="Keep the rivals' and the bound's misses in --tuned.")
+@click.option("--json", "json_file", type=click.File("wb", lazy=False), help="Write every figure.")
+@click.option("--plots", type=_FOLDER, help="Draw into this folder. Needs keelhaul[plots].")
+def routing(**options: Any) -> None:
+    """Hold the router against its rivals on a virtual clock."""
+    if options["plots"] and not importlib.util.find_spec("matplotlib"):
+        raise click.UsageError("--plots needs matplotlib: install keelhaul[plots].")
+    if options["store"] and (options["cells"] > 1 or options["scale"]):
+        raise click.UsageError("--store keeps only runs of one cell at the usual scale.")
+    with _working(options["processes"]) as (runner, expect):
+        kept = _prepare(runner, *map(options.get, ("worlds", "outcomes", "arrivals", "tuned")))  # type: ignore[arg-type]
+        trials = report.plan(
+            kept,
+            options["cases"],
+            options["routers"],
+            range(1, options["seeds"] + 1),
+            cells=options["cells"],
+            scale=options["scale"],
+        )
+        expect(len(trials))
+        results = report.measure(runner, trials, kept)
+    if options["store"]:
+        for run in (run for run in results.runs if run.router in TUNABLE):
+            misses = results.stored[run.world].misses.setdefault(run.case, {})
+            misses.setdefault(run.router, {})[run.seed] = run.summary.miss
+        for world, found in results.stored.items():
+            stored.save(options["tuned"], world, found)
+    if options["json_file"]:
+        options["json_file"].write(msgspec.json.encode(results))
+    console = Console(width=200, markup=False)
+    for table in (*tables.details(results), tables.standings(results)):
+        console.print(table)
+    if options["plots"]:
+        from keelhaul.bench.routing.plots import draw
+
+        for path in draw(results, options["plots"]):
+            click.echo(f"Drew {path}")
+
+
+@click.command()
+@_shared_options
+@click.option("--cases", type=_CASES, default="standard", help="Names, steady or standard.")
+@click.option("--routers", type=_Names([*TUNABLE], {"rivals": [*RIVALS]}), default="rivals")
+def tune(
+    worlds: list[str] | None,
+    outcomes: Path | None,
+    arrivals: Path | None,
+    tuned: Path,
+    processes: int,
+    cases: list[str],
+    routers: list[str],
+) -> None:
+    """Tune the rival routers for their lowest miss rates. Running it again tunes further."""
+    with _working(processes) as (runner, _):
+        kept = _prepare(runner, worlds, outcomes, arrivals, tuned)
+
+        def tune_world(place: Place) -> None:
+            name = ground_of(place).world.name
+            for case in tuning.PARENTS:
+                if case in cases and case not in tuning.UNTUNED:
+                    tuning.tune(runner, place, kept[place], case, routers)
+                    stored.save(tuned, name, kept[place])
+                    click.echo(f"Tuned {name}, {case}")
+
+        runner.map(tune_world, kept)

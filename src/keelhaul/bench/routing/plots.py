@@ -1,0 +1,71 @@
+"""A report as pictures. Needs matplotlib."""
+
+from pathlib import Path
+
+from matplotlib.figure import Figure
+
+from keelhaul.bench.routing.cases import CASES, MEASURED_S
+from keelhaul.bench.routing.report import Report
+from keelhaul.bench.routing.trial import BOUND, OURS, TUNABLE
+
+_PERIOD_S = 10
+
+
+def draw(report: Report, folder: Path) -> list[Path]:
+    folder.mkdir(parents=True, exist_ok=True)
+    figures = {"load.png": _by_load(report), "trouble.png": _over_time(report)}
+    for name, figure in figures.items():
+        if figure:
+            figure.savefig(folder / name, dpi=90)
+    return [folder / name for name, figure in figures.items() if figure]
+
+
+def _style(router: str) -> dict[str, object]:
+    if router == BOUND:
+        return {"color": "grey", "linestyle": "--"}
+    if router in TUNABLE:
+        return {"color": f"C{[*TUNABLE].index(router)}", "linewidth": 1}
+    return {"linewidth": 2.2, "color": "black" if router == OURS else None}
+
+
+def _by_load(report: Report) -> Figure | None:
+    steady = [(world, case) for world, case in report.cases() if case.startswith("steady")]
+    worlds = list(dict.fromkeys(world for world, _ in steady))
+    if not worlds:
+        return None
+    figure = Figure(figsize=(1.5 + 3 * len(worlds), 3.6), layout="constrained")
+    for world, axes in zip(worlds, figure.subplots(1, len(worlds), squeeze=False)[0], strict=True):
+        cases = sorted(case for name, case in steady if name == world)
+        for router in dict.fromkeys([*TUNABLE, *report.routers(world, cases[0])]):
+            misses = {100 * CASES[case].load: report.miss(world, case, router) for case in cases}
+            if known := {load: 100 * miss for load, miss in misses.items() if miss is not None}:
+                axes.plot([*known], [*known.values()], marker=".", label=router, **_style(router))
+        axes.set(title=world, xlabel="load, % of capacity", ylim=(0, None))
+    figure.supylabel("jobs missed, %")
+    figure.legend(*figure.axes[0].get_legend_handles_labels(), loc="outside right upper")
+    return figure
+
+
+def _over_time(report: Report) -> Figure | None:
+    troubled = [(world, case) for world, case in report.cases() if not case.startswith("steady")]
+    if not troubled:
+        return None
+    worlds, cases = (list(dict.fromkeys(names)) for names in zip(*troubled, strict=True))
+    figure = Figure(figsize=(1.5 + 2.3 * len(cases), 1 + 1.9 * len(worlds)), layout="constrained")
+    grid = figure.subplots(len(worlds), len(cases), squeeze=False, sharex=True)
+    starts, lines = range(0, int(MEASURED_S), _PERIOD_S), {}
+    for world, case in troubled:
+        axes = grid[worlds.index(world)][cases.index(case)]
+        for router in report.routers(world, case):
+            misses = [
+                100 * report.mean(world, case, router, lambda s: s.miss_between(t, t + _PERIOD_S))  # noqa: B023
+                for t in starts
+            ]
+            middles = [start + _PERIOD_S / 2 for start in starts]
+            [lines[router]] = axes.plot(middles, misses, **_style(router))
+        axes.set_title(f"{world}, {case}", fontsize=9)
+        axes.set_ylim(0, None)
+    figure.supxlabel("arrival, s")
+    figure.supylabel("jobs missed, %")
+    figure.legend([*lines.values()], [*lines], loc="outside right upper")
+    return figure

@@ -1,0 +1,93 @@
+"""Runs a grid of worlds, cases, routers and seeds, and holds the results."""
+
+from collections.abc import Callable, Mapping, Sequence
+from itertools import product
+from statistics import fmean
+
+import msgspec
+
+from keelhaul.bench.routing.cases import CASES
+from keelhaul.bench.routing.rivals import RIVALS
+from keelhaul.bench.routing.runner import Runner
+from keelhaul.bench.routing.stored import Stored
+from keelhaul.bench.routing.summary import Summary
+from keelhaul.bench.routing.trial import CELLS_AT_FULL_SCALE, Place, Trial, ground_of
+from keelhaul.bench.routing.tuning import settings_for
+
+# Stands for the rivals that missed least in each case when last stored.
+LEADERS = "leaders"
+_LEADING_BY = 0.01
+
+
+class Run(msgspec.Struct):
+    world: str
+    case: str
+    router: str
+    seed: int
+    summary: Summary
+
+
+class Report(msgspec.Struct):
+    runs: list[Run]
+    stored: dict[str, Stored]
+
+    def cases(self) -> list[tuple[str, str]]:
+        return list(dict.fromkeys((run.world, run.case) for run in self.runs))
+
+    def routers(self, world: str, case: str) -> list[str]:
+        return list(
+            dict.fromkeys(r.router for r in self.runs if (r.world, r.case) == (world, case))
+        )
+
+    def mean(self, world: str, case: str, router: str, of: Callable[[Summary], float]) -> float:
+        key = world, case, router
+        return fmean(of(r.summary) for r in self.runs if (r.world, r.case, r.router) == key)
+
+    def miss(self, world: str, case: str, router: str) -> float | None:
+        """As just run, or else as stored for the same seeds, or else for whichever were stored."""
+        if router in self.routers(world, case):
+            return self.mean(world, case, router, lambda summary: summary.miss)
+        kept = self.stored[world].misses.get(case, {}).get(router, {})
+        same = [kept[run.seed] for run in self.runs if run.seed in kept]
+        return fmean(same or kept.values()) if kept else None
+
+    def best_rival(self, world: str, case: str) -> tuple[str, float] | None:
+        fresh = [router for router in self.routers(world, case) if router in RIVALS]
+        known = ((name, self.miss(world, case, name)) for name in fresh or RIVALS)
+        return min(((n, m) for n, m in known if m is not None), key=lambda x: x[1], default=None)
+
+
+def plan(
+    stored: Mapping[Place, Stored],
+    cases: Sequence[str],
+    routers: Sequence[str],
+    seeds: Sequence[int],
+    *,
+    cells: int,
+    scale: float | None,
+) -> list[Trial]:
+    trials = []
+    for (place, kept), case in product(stored.items(), cases):
+        named = [name for r in routers for name in (_leaders(kept, case) if r == LEADERS else [r])]
+        for router, seed in product(dict.fromkeys(named), seeds):
+            share = scale or cells / CELLS_AT_FULL_SCALE
+            settings = settings_for(kept, case, router)
+            trials.append(
+                Trial(place, CASES[case], router, seed, kept.capacity, cells, share, settings)
+            )
+    return trials
+
+
+def measure(runner: Runner, trials: list[Trial], stored: Mapping[Place, Stored]) -> Report:
+    runs = [
+        Run(ground_of(trial.place).world.name, trial.case.name, trial.router, trial.seed, summary)
+        for trial, summary in zip(trials, runner.run_all(trials), strict=True)
+    ]
+    return Report(runs, {ground_of(place).world.name: kept for place, kept in stored.items()})
+
+
+def _leaders(stored: Stored, case: str) -> list[str]:
+    kept = stored.misses.get(case, {})
+    misses = {name: fmean(kept[name].values()) for name in RIVALS if name in kept}
+    ranked = sorted(misses, key=misses.__getitem__)
+    return [n for n in ranked[:2] if misses[n] <= misses[ranked[0]] + _LEADING_BY] or [*RIVALS]

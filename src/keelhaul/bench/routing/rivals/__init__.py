@@ -1,0 +1,15 @@
+"""The routers that ours is held against."""
+
+from keelhaul.bench.routing.rivals.base import Rival
+from keelhaul.bench.routing.rivals.chimera import ChimeraJob, ChimeraStep, FirstVersion
+from keelhaul.bench.routing.rivals.simple import Cascade, FixedSplit, ShortestQueue, Threshold
+
+RIVALS: dict[str, type[Rival]] = {
+    "shortest-queue": ShortestQueue,
+    "fixed-split": FixedSplit,
+    "threshold": Threshold,
+    "cascade": Cascade,
+    "chimera-job": ChimeraJob,
+    "chimera-step": ChimeraStep,
+    "first-version": FirstVersion,
+}

@@ -1,0 +1,107 @@
+"""Rivals that take the most confident model whose load is within a slack of the lowest."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.work import Choice, Step
+
+_SLACKS = (0, 0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 16, 32, 1e6)
+_MARGINS = (0, 0.02, 0.05, 0.1, 0.2, 0.3)
+# Seconds of queue that a predicted token costs. The more, the weaker the ageing.
+_AGEINGS = (0, 0.001, 0.005, 0.05)
+
+
+def _most_confident(
+    choices: Sequence[Choice], loads: Sequence[float], lightest: int, slack: float, margin: float
+) -> Choice:
+    limit = (1 + slack) * loads[lightest]
+    near = (choice for choice, load in zip(choices, loads, strict=True) if load <= limit)
+    best = max(near, key=lambda choice: choice.confidence)
+    return best if best.confidence - choices[lightest].confidence >= margin else choices[lightest]
+
+
+class ChimeraStep(Rival):
+    """Chimera (arXiv 2603.22206), choosing again at every step."""
+
+    knobs: ClassVar = {
+        "slack": Knob(2, _SLACKS),
+        "margin": Knob(0.02, _MARGINS),
+        "own_time": Knob(0, (0, 1)),
+        "reserve_whole_job": Knob(0, (0, 1)),
+        "seconds_per_token": Knob(0.005, _AGEINGS),
+        **Rival.knobs,
+    }
+
+    def __init__(self, cell: Cell, brief: Brief) -> None:
+        super().__init__(cell, brief)
+        self._job_tokens = [0.0] * len(brief.could_carry)
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        choice = self._choose(step, choices)
+        self._job_tokens[choice.tier.rank] += step.job.remaining_tokens
+        return choice
+
+    def _choose(self, step: Step, choices: Sequence[Choice]) -> Choice:
+        loads = [self.price(c.tier) + self.settings["own_time"] * c.seconds for c in choices]
+        lightest = min(range(len(choices)), key=lambda n: (loads[n], -choices[n].confidence))
+        return _most_confident(
+            choices, loads, lightest, self.settings["slack"], self.settings["margin"]
+        )
+
+    def price(self, tier: Tier) -> float:
+        whole_job = self.settings["reserve_whole_job"]
+        tokens = self._job_tokens[tier.rank] if whole_job else tier.tokens_in_flight
+        return tokens * tier.speed.token_s / max(tier.slots, 1)
+
+    def priority(self, now: float, step: Step) -> float:
+        return now + self.settings["seconds_per_token"] * step.job.remaining_tokens
+
+    def tick(self, now: float) -> None:
+        if self.settings["reserve_whole_job"]:
+            for tier in self.cell.tiers:
+                running = (run.step for server in tier.servers for run in server.runs)
+                steps = (*running, *tier.waiting)
+                self._job_tokens[tier.rank] = sum([step.job.remaining_tokens for step in steps])
+
+
+class ChimeraJob(ChimeraStep):
+    """Chimera as published: later steps keep the first step's model."""
+
+    def _choose(self, step: Step, choices: Sequence[Choice]) -> Choice:
+        if step.index:
+            for choice in choices:
+                if choice.tier.name == step.job.task.results[-1].model:
+                    return choice
+        return super()._choose(step, choices)
+
+
+class FirstVersion(Rival):
+    """The rule that keelhaul first shipped with."""
+
+    knobs: ClassVar = {
+        "slack": Knob(3, _SLACKS),
+        "margin": Knob(0.02, _MARGINS),
+        "seconds_per_token": Knob(0.005, _AGEINGS),
+        **Rival.knobs,
+    }
+    exploration = 0.01
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        free = [n for n, choice in enumerate(choices) if choice.tier.open]
+        if free and self.cell.rng.random() < self.exploration:
+            return choices[self.cell.rng.choice(free)]
+        loads = [self.price(choice.tier) + choice.seconds for choice in choices]
+        lightest = min(free or range(len(choices)), key=loads.__getitem__)
+        return _most_confident(
+            choices, loads, lightest, self.settings["slack"], self.settings["margin"]
+        )
+
+    def priority(self, now: float, step: Step) -> float:
+        delay_s = self.settings["seconds_per_token"] * step.job.remaining_tokens
+        return step.job.task.accepted_at + delay_s
+
+    def price(self, tier: Tier) -> float:
+        return tier.tokens_in_flight * tier.speed.token_s / max(tier.slots, 1)

@@ -1,0 +1,110 @@
+"""Rivals that do not weigh quality against load."""
+
+from bisect import bisect
+from collections import deque
+from collections.abc import Sequence
+from itertools import accumulate
+from typing import ClassVar
+from zlib import crc32
+
+from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, occupancy
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.work import Choice, Draft, Step
+
+_FILLS = (0, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25)
+
+
+class Ranking:
+    """Where a value stands among recent ones, from 0 to 1, by weight."""
+
+    def __init__(self) -> None:
+        self._recent: deque[tuple[float, float]] = deque(maxlen=2000)
+        self._values: list[float] = []
+        self._below = [0.0]
+        self._until_sort = 1
+
+    def place(self, value: float, weight: float = 1.0) -> float:
+        self._recent.append((value, weight))
+        self._until_sort -= 1
+        if not self._until_sort:
+            self._until_sort = 1 + len(self._recent) // 4
+            ranked = sorted(self._recent)
+            self._values = [value for value, _ in ranked]
+            self._below = [0.0, *accumulate(weight for _, weight in ranked)]
+        return self._below[bisect(self._values, value)] / self._below[-1]
+
+
+class ShortestQueue(Rival):
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        return min(reversed(choices), key=occupancy)
+
+
+class FixedSplit(Rival):
+    """Fills the stronger models to set shares of their capacity. The first takes the rest."""
+
+    knobs: ClassVar = {
+        "fill_middle": Knob(0.8, _FILLS),
+        "fill_top": Knob(0.8, _FILLS),
+        "whole_jobs": Knob(0, (0, 1)),
+        **Rival.knobs,
+    }
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        if self.settings["whole_jobs"]:
+            return self.at(crc32(step.job.task.id.encode()) / 2**32, choices)
+        return self.at(self.cell.rng.random(), choices)
+
+    def at(self, place: float, choices: Sequence[Choice]) -> Choice:
+        """The model that serves this place in the split, where 0 is the strongest end."""
+        for choice in choices[:0:-1]:
+            fill = self.settings["fill_top" if choice is choices[-1] else "fill_middle"]
+            place -= fill * self.brief.could_carry[choice.tier.rank]
+            if place < 0:
+                return choice
+        return choices[0]
+
+
+class Threshold(FixedSplit):
+    """The same split, with the steps that look hardest going to the strongest models."""
+
+    knobs: ClassVar = {k: knob for k, knob in FixedSplit.knobs.items() if k != "whole_jobs"}
+
+    def __init__(self, cell: Cell, brief: Brief) -> None:
+        super().__init__(cell, brief)
+        self._ease = Ranking()
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        ease = choices[0].confidence + 1e-6 * self.cell.rng.random()
+        return self.at(self._ease.place(ease, choices[0].tokens), choices)
+
+
+class Cascade(FixedSplit):
+    """Starts cheap, and asks a stronger model when the score is among that model's lowest.
+
+    It is kinder than the textbook's: a share of steps may start higher, a full model is passed
+    over, and the draft more likely to be right is kept.
+    """
+
+    knobs: ClassVar = {
+        "escalated": Knob(0.1, (0, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6)),
+        "fill_middle": Knob(0.35, _FILLS),
+        "fill_top": Knob(0, _FILLS),
+        "to_strongest": Knob(1, (0, 1)),
+        **Rival.knobs,
+    }
+
+    def __init__(self, cell: Cell, brief: Brief) -> None:
+        super().__init__(cell, brief)
+        self._scores = [Ranking() for _ in brief.could_carry]
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        first = self.at(self.cell.rng.random(), choices)
+        return next((choice for choice in (first, *choices) if choice.tier.open), first)
+
+    def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
+        draft: Draft = step.drafts[-1]
+        rank, score = draft.run.choice.tier.rank, draft.completion.quality_score
+        if score is None or self._scores[rank].place(score) >= self.settings["escalated"]:
+            return None
+        free = [choice for choice in choices if choice.tier.rank > rank and choice.tier.open]
+        return free[-1 if self.settings["to_strongest"] else 0] if free else None

@@ -1,0 +1,118 @@
+"""One run: a router, in a world, through a case."""
+
+import gc
+import pkgutil
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cache, partial
+from pathlib import Path
+
+from keelhaul.bench.routing.arrivals import schedule
+from keelhaul.bench.routing.bound import Bound, BoundRouter
+from keelhaul.bench.routing.cases import Case
+from keelhaul.bench.routing.engine import Engine
+from keelhaul.bench.routing.ground import Ground
+from keelhaul.bench.routing.replay import Replay
+from keelhaul.bench.routing.rivals import RIVALS
+from keelhaul.bench.routing.rivals.base import Brief, Rival
+from keelhaul.bench.routing.summary import Summary, run_and_summarise
+from keelhaul.routing import create_router
+from keelhaul.routing.interface import Router
+from keelhaul.routing.router import CellRouter
+from keelhaul.sim.world import CHARS_PER_TOKEN, WORLDS
+
+OURS, BOUND = "ours", "bound"
+TUNABLE: dict[str, type[Rival]] = {**RIVALS, BOUND: Bound}
+CELLS_AT_FULL_SCALE = 12
+
+# A world's name, or the files of a replay.
+Place = str | tuple[Path, Path | None]
+
+
+@dataclass(frozen=True)
+class Trial:
+    place: Place
+    case: Case
+    # Ours, the bound, a rival, or "module:function" that makes a router from a seed.
+    router: str
+    seed: int
+    # Of the whole pool, in jobs a minute.
+    capacity: float
+    cells: int = 1
+    scale: float = 1 / CELLS_AT_FULL_SCALE
+    settings: Mapping[str, float] = field(default_factory=dict, hash=False)
+
+    def warm_up(self) -> "Trial | None":
+        """Rivals share one warm-up, in which every model sees every sort of step."""
+        if self.case.cold:
+            return None
+        router = "shortest-queue" if self.router in TUNABLE else self.router
+        return Trial(self.place, self.case.warm_up(), router, self.seed, self.capacity)
+
+
+@cache
+def ground_of(place: Place) -> Ground:
+    return Ground(WORLDS[place]) if isinstance(place, str) else Replay(*place)
+
+
+@cache
+def throughputs(place: Place) -> list[float]:
+    """The jobs a minute that each model of the whole pool could run alone, with no slot idle."""
+    ground, sample = ground_of(place), 3000
+    source, tiers = ground.jobs(0, training=True), ground.world.tiers
+    slot_s = [0.0] * len(tiers)
+    for job in (source.next_job() for _ in range(sample)):
+        for index, tier in enumerate(tiers):
+            prompt_tokens = len(job.request.input) // CHARS_PER_TOKEN
+            for step in range(len(job.request.steps)):
+                tokens = ground.attempt(
+                    job, step, index, sound=True, nonce=0, max_tokens=8192, skill_drop=0
+                ).tokens
+                slot_s[index] += tier.prefill_s(prompt_tokens) + tokens * tier.token_s(tier.slots)
+                prompt_tokens += tokens
+    return [60 * sample * t.servers * t.slots / s for t, s in zip(tiers, slot_s, strict=True)]
+
+
+def set_up(trial: Trial, learned: bytes | None) -> Engine:
+    ground = ground_of(trial.place)
+    arrivals = schedule(ground, trial.case, trial.capacity * trial.scale / 60, trial.seed)
+    counts = [tier.servers_at(trial.scale) for tier in ground.world.tiers]
+    engine = Engine(ground, trial.case, arrivals, counts)
+    engine.deal([_router(trial, engine, 1000 * trial.seed + cell) for cell in range(trial.cells)])
+    if learned is not None:
+        for router in engine.routers:
+            router.restore(learned)
+    return engine
+
+
+def run(trial: Trial, learned: bytes | None) -> Summary:
+    # Nearly everything lives until the run ends, so collecting sooner only costs time.
+    gc.collect()
+    gc.disable()
+    try:
+        return run_and_summarise(set_up(trial, learned))
+    finally:
+        gc.enable()
+
+
+def learn(warm_up: Trial) -> bytes:
+    engine = set_up(warm_up, None)
+    # Saved while the pool is still busy, as a node would be at a restart.
+    engine.run(until=warm_up.case.measured_s)
+    return engine.routers[0].save()
+
+
+def _router(trial: Trial, engine: Engine, seed: int) -> Router:
+    if trial.router == OURS:
+        return create_router(seed)
+    if trial.router not in TUNABLE:
+        router: Router = pkgutil.resolve_name(trial.router)(seed)
+        return router
+    offered = trial.case.load * trial.case.stretch * trial.capacity * trial.scale
+    could_carry = [
+        rate * len(servers) / servers[0].tier.servers / offered
+        for rate, servers in zip(throughputs(trial.place), engine.tiers, strict=True)
+    ]
+    brief = Brief(trial.settings, could_carry, engine)
+    make = BoundRouter if trial.router == BOUND else CellRouter
+    return make(seed, partial(TUNABLE[trial.router], brief=brief))

@@ -1,0 +1,132 @@
+"""Finds a world's capacity and each rival's best settings, on a seed that no report uses."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+
+from keelhaul.bench.routing.cases import CASES, Case
+from keelhaul.bench.routing.rivals.base import Knob, Settings
+from keelhaul.bench.routing.runner import Runner
+from keelhaul.bench.routing.stored import Stored
+from keelhaul.bench.routing.trial import BOUND, TUNABLE, Place, Trial, throughputs
+
+TUNING_SEED = 0
+ON_TIME_AT_CAPACITY = 0.95
+# A smaller pool and a shorter run make each try less than half as dear.
+_TUNING_SCALE = 1 / 20
+_WORTH_A_MOVE = 0.001
+# Outside these cases, a rival this far behind the best keeps the settings of the case before.
+_ALWAYS_TUNED = ("steady-70", "overload")
+_HOPELESS = 0.04
+# The case whose settings each case starts from.
+PARENTS = {
+    "steady-70": "steady-70",
+    "overload": "steady-70",
+    "steady-85": "steady-70",
+    "steady-50": "steady-70",
+    "steady-95": "steady-85",
+    "steady-30": "steady-50",
+    "burst": "overload",
+    "worse": "steady-70",
+    "slow": "steady-70",
+    "drift": "steady-85",
+    "lost": "steady-95",
+    "cold": "steady-70",
+    "labelled": "steady-70",
+    "drift-known": "steady-85",
+}
+UNTUNED = ("cold", "labelled", "drift-known")
+
+
+def settings_for(stored: Stored, case: str, router: str) -> Settings:
+    """The case's own, or else those of the nearest case that was tuned."""
+    while router not in stored.settings.get(case, {}):
+        if PARENTS[case] == case:
+            return {}
+        case = PARENTS[case]
+    return stored.settings[case][router]
+
+
+def calibrate(runner: Runner, place: Place) -> float:
+    """The highest rate, to about 2%, at which some fixed split finishes 95% of jobs on time."""
+    rates = throughputs(place)
+    case = Case("calibration", "", load=1.0, cold=True, lead_in_s=90)
+
+    def holds(share: float, middle: float, top: float) -> bool:
+        rate = share * sum(rates)
+        if rate - share * (middle * sum(rates[1:-1]) + top * rates[-1]) > rates[0]:
+            return False
+        settings = {"fill_middle": share * middle, "fill_top": share * top, "patience": 1e6}
+        trial = Trial(place, case, "fixed-split", TUNING_SEED, rate, settings=settings)
+        summary = runner.run(trial)
+        return 1 - summary.late - summary.refused - summary.failed >= ON_TIME_AT_CAPACITY
+
+    splits = ((1, 1), (1, 0.6), (0.9, 0.9), (0.75, 0.4), (0.4, 0))
+    low, high = 0.4, 1.0
+    for _ in range(5):
+        share = (low + high) / 2
+        if any(holds(share, *split) for split in splits):
+            low = share
+        else:
+            high = share
+    return round(low * sum(rates), -2)
+
+
+def descend(
+    knobs: Mapping[str, Knob], start: Settings, miss: Callable[[Settings], float], least: float
+) -> tuple[Settings, float]:
+    """Walk each knob along its values while misses fall. `least` is the miss at `start`."""
+    best = start
+    for name, knob in knobs.items():
+        origin = min(range(len(knob.values)), key=lambda n: abs(knob.values[n] - best[name]))
+        for direction in (knob.values[origin + 1 :], knob.values[:origin][::-1]):
+            moved = False
+            for value in direction:
+                found = miss(best | {name: value})
+                if found > least - _WORTH_A_MOVE:
+                    break
+                best, least, moved = best | {name: value}, found, True
+            if moved:
+                break
+    return best, least
+
+
+def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Sequence[str]) -> None:
+    """Improve `stored` in place, starting from what it holds."""
+    short = replace(CASES[case], lead_in_s=25, measured_s=100, lead_out_s=10)
+
+    def miss(router: str, settings: Settings) -> float:
+        trial = Trial(
+            place, short, router, TUNING_SEED, stored.capacity, 1, _TUNING_SCALE, settings
+        )
+        return runner.run(trial).miss
+
+    def begin(router: str) -> tuple[Settings, float]:
+        start = {name: knob.start for name, knob in TUNABLE[router].knobs.items()}
+        start |= settings_for(stored, case, router)
+        return start, miss(router, start)
+
+    starts = dict(zip(routers, runner.map(begin, routers), strict=True))
+    leader = min((found for name, (_, found) in starts.items() if name != BOUND), default=1.0)
+
+    def improve(router: str) -> Settings:
+        start, least = starts[router]
+        if least > leader + _HOPELESS and case not in _ALWAYS_TUNED:
+            return start
+        knobs = _knobs_that_matter(place, router, case)
+        return descend(knobs, start, lambda settings: miss(router, settings), least)[0]
+
+    tuned = dict(zip(routers, runner.map(improve, routers), strict=True))
+    stored.settings[case] = stored.settings.get(case, {}) | tuned
+
+
+def _knobs_that_matter(place: Place, router: str, case: str) -> dict[str, Knob]:
+    knobs = dict(TUNABLE[router].knobs)
+    if len(throughputs(place)) < 3:
+        knobs.pop("fill_middle", None)
+        knobs.pop("to_strongest", None)
+    if CASES[case].load <= 0.7 and case.startswith("steady"):
+        # Nothing queues here.
+        knobs.pop("patience", None)
+    elif "patience" in knobs:
+        knobs = {"patience": knobs.pop("patience"), **knobs}
+    return knobs

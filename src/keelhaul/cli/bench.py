@@ -1,0 +1,14 @@
+"""`keelhaul bench`: the benchmarks."""
+
+import click
+
+from keelhaul.bench.routing.command import routing, tune
+
+
+@click.group()
+def command() -> None:
+    """Measure keelhaul against its rivals."""
+
+
+command.add_command(routing)
+command.add_command(tune)
