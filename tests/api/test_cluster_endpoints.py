@@ -1,5 +1,9 @@
+import re
+from pathlib import Path
+
+import yaml
 from prometheus_client.parser import text_string_to_metric_families
-from support.scripted_api import SERVERS, assert_problem, report
+from support.scripted_api import JOB, SERVERS, assert_problem, report
 
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.tally import Tally
@@ -52,18 +56,44 @@ async def test_status_warns_of_a_missing_signal_and_a_filling_disk(api):
     assert "large" not in warnings
 
 
-async def test_metrics_sum_the_workers_of_this_node_only(api):
-    tallies = [Tally(jobs_accepted=n, jobs_failed={"timed_out": n}) for n in (1, 2, 40)]
-    tallies[0].job_duration.observe(0.3)
-    tallies[1].job_duration.observe(5000)
-    api.service.worker_reports = [
-        report(node, [small(0, "up")], tally=tally)
-        for node, tally in zip("aab", tallies, strict=True)
-    ]
+async def scrape(api):
     families = text_string_to_metric_families((await api.ask("GET", "/metrics")).data.decode())
-    values = {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
-    assert values["keelhaul_jobs_accepted_total",] == 3
-    assert values["keelhaul_jobs_failed_total", "timed_out"] == 3
-    assert values["keelhaul_job_duration_seconds_bucket", "0.5"] == 1
-    assert values["keelhaul_job_duration_seconds_bucket", "+Inf"] == 2
+    return {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
+
+
+async def test_metrics_cover_the_workers_of_this_node_only(api):
+    tally = Tally(jobs_accepted=2, jobs_failed={"timed_out": 3})
+    tally.job_duration.observe(0.3)
+    tally.job_duration.observe(5000)
+    api.service.worker_reports = [
+        report("a", [small(0, "up")], jobs_in_flight=1),
+        report("a", [small(0, "up")], jobs_in_flight=2, tally=tally, worker=1),
+        report("b", [small(1, "up")], jobs_in_flight=40),
+    ]
+    values = await scrape(api)
+    assert values["keelhaul_jobs_in_flight",] == 3
+    assert values["keelhaul_jobs_accepted_total", "1"] == 2
+    assert values["keelhaul_jobs_failed_total", "timed_out", "1"] == 3
+    assert values["keelhaul_job_duration_seconds_bucket", "0.5", "1"] == 1
+    assert values["keelhaul_job_duration_seconds_bucket", "+Inf", "1"] == 2
     assert values["keelhaul_servers", "small", "up"] == 1
+
+
+async def test_no_label_comes_from_a_client(api):
+    api.service.worker_reports = [report("a", tally=api.service.tally)]
+    series = []
+    for word in ("one", "two"):
+        await api.ask("POST", "/v1/jobs", json=JOB | {"tenant": word, "workflow": word})
+        await api.ask("GET", f"/{word}")
+        series.append(set(await scrape(api)))
+    assert series[0] == series[1]
+
+
+async def test_the_example_alerts_use_only_metrics_that_exist(api):
+    api.service.worker_reports[0].tally = Tally(
+        jobs_failed={"x": 1}, attempts_failed={"x": 1}, steps_committed={"small": 1}
+    )
+    groups = yaml.safe_load((Path(__file__).parents[2] / "deploy/alerts.yml").read_text())["groups"]
+    expressions = " ".join(rule["expr"] for group in groups for rule in group["rules"])
+    used = set(re.findall(r"keelhaul_\w+", expressions))
+    assert used and used <= {name for name, *_ in await scrape(api)}

@@ -122,3 +122,9 @@ async def test_stopping_lets_a_submission_finish(api):
     asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
     await api.server.stop()
     assert await submission in api.service.jobs
+
+
+async def test_a_key_may_hold_any_bytes(api):
+    for key in (b"\xe9", b"\xe8", "é".encode(), b"\xe9"):
+        await reply_to(api, post(len(BODY), b"Idempotency-Key: %b\r\n" % key) + BODY)
+    assert len({key.encode() for _, key in api.service.keys}) == len(api.service.jobs) == 3

@@ -105,5 +105,6 @@ async def test_pages_list_every_job_once(api):
         listed += [job["id"] for job in page["jobs"]]
         query["cursor"] = page["next_cursor"]
     assert (listed, query["cursor"]) == (submitted[::-1], None)
+    assert (await api.ask("GET", "/v1/jobs?tenant=null")).data["jobs"] == []
     assert_problem(await api.ask("GET", "/v1/jobs?cursor=x"), 400, "invalid_request", "`cursor`")
     assert_problem(await api.ask("GET", "/v1/jobs?staus=x"), 400, "invalid_request", "`status`")

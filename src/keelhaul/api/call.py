@@ -51,10 +51,13 @@ class Call:
 
     def idempotency_key(self) -> str | None:
         key = self.http.headers.get("Idempotency-Key")
-        if key is not None and not (0 < len(key) <= limits.KEY_CHARS and key.isprintable()):
-            detail = f"Idempotency-Key must be 1 to {limits.KEY_CHARS} printable characters."
+        if key is None:
+            return None
+        if not 0 < len(key) <= limits.KEY_CHARS:
+            detail = f"Idempotency-Key must be 1 to {limits.KEY_CHARS} characters."
             raise Problem(400, "invalid_request", detail)
-        return key
+        # A header is bytes in no set encoding. This keeps them distinct, and always valid text.
+        return key.encode(errors="surrogateescape").decode("latin-1")
 
     async def body(self) -> bytes:
         http = self.http

@@ -83,12 +83,12 @@ async def feedback(call: Call) -> web.Response:
 async def list_recent(call: Call) -> web.Response:
     query = decode_query(call.http.query, ListQuery)
     before = None
-    if query.cursor is not None:
+    if query.cursor:
         created_at, _, job_id = query.cursor.partition("~")
         before = (float(created_at), job_id)
-    tenant = acting_for(call.tenant, query.tenant)
+    tenant = acting_for(call.tenant, query.tenant or None)
     # One more than a page tells whether another page follows.
-    jobs = await call.service.list_jobs(tenant, query.status, before, query.limit + 1)
+    jobs = await call.service.list_jobs(tenant, query.status or None, before, query.limit + 1)
     page, cursor = jobs[: query.limit], None
     if len(jobs) > len(page):
         cursor = f"{float(page[-1].created_at)!r}~{page[-1].id}"

@@ -16,11 +16,11 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from keelhaul.api.call import Call
-from keelhaul.api.service import NodeState
+from keelhaul.api.service import NodeState, WorkerReport
 from keelhaul.api.shapes import NodeLoad
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.routing.interface import ModelLoad, ServerLoad
-from keelhaul.telemetry.tally import BUCKETS_S, Tally
+from keelhaul.telemetry.tally import BUCKETS_S
 
 _COUNTERS = {
     "jobs_accepted": "Jobs saved on a majority.",
@@ -49,7 +49,7 @@ _MODEL_GAUGES = {
     "scored": "1 if outputs arrive with a quality signal.",
 }
 # Present from the start, so that an alert on their rate sees the first one.
-_EXPECTED_REFUSALS = {"busy": 0, "unavailable": 0, "outcome_unknown": 0, "internal": 0}
+_FROM_ZERO = {"requests_refused": ("busy", "unavailable", "outcome_unknown", "internal")}
 
 
 async def scrape(call: Call) -> web.Response:
@@ -61,6 +61,8 @@ async def scrape(call: Call) -> web.Response:
         _servers(server_totals(service.config, reports)),
         *_models(model_totals(service.config, reports)),
         *(_node(node_total(reports)) if reports else ()),
+        *_counters(reports),
+        *_histograms(reports),
     ]
     return web.Response(
         body=generate_latest(_Snapshot(families)),
@@ -112,21 +114,34 @@ def _node(load: NodeLoad) -> Iterator[Metric]:
     yield _gauge("disk_free_bytes", "Free space under the data folder.", load.disk_free_bytes)
     full_in_s = float("inf") if load.disk_full_in_s is None else load.disk_full_in_s
     yield _gauge("disk_full_in_seconds", "When the disk fills at this rate.", full_in_s)
-    yield CounterMetricFamily("keelhaul_cpu_seconds", "CPU time of the workers.", load.cpu_s)
-    load.tally.requests_refused = _EXPECTED_REFUSALS | load.tally.requests_refused
-    yield from _tally(load.tally)
 
 
-def _tally(tally: Tally) -> Iterator[Metric]:
+def _counters(reports: list[WorkerReport]) -> Iterator[Metric]:
+    """Kept by worker: a sum would dip when one reports late, and a dip reads as a restart."""
+    cpu = CounterMetricFamily("keelhaul_cpu_seconds", "CPU time used.", labels=["worker"])
+    for report in reports:
+        cpu.add_metric([str(report.worker)], report.cpu_s)
+    yield cpu
     for name, meaning in _COUNTERS.items():
-        yield CounterMetricFamily(f"keelhaul_{name}", meaning, getattr(tally, name))
-    for name, (label, meaning) in _LABELLED_COUNTERS.items():
-        family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=[label])
-        for key, count in getattr(tally, name).items():
-            family.add_metric([key], count)
+        family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=["worker"])
+        for report in reports:
+            family.add_metric([str(report.worker)], getattr(report.tally, name))
         yield family
+    for name, (label, meaning) in _LABELLED_COUNTERS.items():
+        family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=[label, "worker"])
+        for report in reports:
+            counts = dict.fromkeys(_FROM_ZERO.get(name, ()), 0) | getattr(report.tally, name)
+            for key, count in counts.items():
+                family.add_metric([key, str(report.worker)], count)
+        yield family
+
+
+def _histograms(reports: list[WorkerReport]) -> Iterator[Metric]:
     bounds = [*map(str, BUCKETS_S), "+Inf"]
     for name, meaning in _HISTOGRAMS.items():
-        histogram = getattr(tally, name)
-        buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
-        yield HistogramMetricFamily(f"keelhaul_{name}_seconds", meaning, buckets, histogram.total_s)
+        family = HistogramMetricFamily(f"keelhaul_{name}_seconds", meaning, labels=["worker"])
+        for report in reports:
+            histogram = getattr(report.tally, name)
+            buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
+            family.add_metric([str(report.worker)], buckets, histogram.total_s)
+        yield family

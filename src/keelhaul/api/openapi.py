@@ -44,6 +44,7 @@ def describe(routes: Sequence[Route]) -> _Json:
     schemas = dict(zip(types, references, strict=True))
     job = components["JobRequest"]
     job["description"] = "A job. `steps` may be left out if `workflow` names a configured one."
+    job["examples"] = [{"input": "Why?", "steps": [{"kind": "solve", "instruction": "Answer."}]}]
     job["required"] = ["input"]
     job["anyOf"] = [{"required": ["steps"]}, {"required": ["workflow"]}]
     paths: _Json = {}
@@ -84,8 +85,6 @@ def _parameters(route: Route) -> list[_Json]:
         found.append({"name": "id", "in": "path", "required": True, "schema": text})
     for field in msgspec.structs.fields(route.query) if route.query else ():
         schema = msgspec.json.schema(field.type)
-        # A query has no null: an optional parameter is simply left out.
-        schema = next(one for one in schema.get("anyOf", [schema]) if one.get("type") != "null")
         found.append({"name": field.name, "in": "query", "schema": schema})
     return found
 

@@ -38,8 +38,11 @@ def decode_body(body: bytes, shape: type[T]) -> T:
 
 
 def decode_query(query: Mapping[str, str], shape: type[T]) -> T:
+    fields = dict(query)
+    if len(fields) < len(query):
+        raise Problem(400, "invalid_request", "The query gives a parameter twice.")
     try:
-        return msgspec.convert(dict(query), shape, strict=False)
+        return msgspec.convert(fields, shape, strict=False)
     except msgspec.ValidationError as error:
         raise Problem(400, "invalid_request", explain(error, shape)) from None
 

@@ -26,8 +26,8 @@ def json(value: object) -> web.Response:
 
 
 def refusal(problem: Problem) -> web.Response:
-    status = problem.status
-    details = ProblemDetails("about:blank", _TITLES[status], status, problem.code, problem.detail)
+    status, detail = problem.status, problem.detail
+    details = ProblemDetails("about:blank", _TITLES[status], status, problem.code, detail, detail)
     response = web.Response(body=msgspec.json.encode(details), status=status, headers=_PROBLEM)
     if status in (429, 503):
         # Clients refused together must not all come back in the same second.

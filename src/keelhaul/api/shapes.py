@@ -3,7 +3,7 @@
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from keelhaul.api import limits
 from keelhaul.api.service import NodeState
@@ -11,6 +11,11 @@ from keelhaul.jobs.request import Label
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.tally import Tally
+
+_CURSOR = Meta(
+    pattern=r"^[0-9]{1,12}\.[0-9]{1,20}~[0-9A-Za-z_-]{1,128}$",
+    description="The `next_cursor` of the page before.",
+)
 
 
 class ProblemDetails(msgspec.Struct):
@@ -21,6 +26,8 @@ class ProblemDetails(msgspec.Struct):
     status: int
     code: str
     detail: str
+    # `detail` again, under the only name that OpenAI's clients show.
+    message: str
 
 
 class Feedback(msgspec.Struct, forbid_unknown_fields=True):
@@ -34,19 +41,11 @@ class JobQuery(msgspec.Struct):
 
 
 class ListQuery(msgspec.Struct, forbid_unknown_fields=True):
-    tenant: Label | None = None
-    status: Status | None = None
+    # Not None, which the word "null" in a query would also stand for.
+    tenant: Label | UnsetType = UNSET
+    status: Status | UnsetType = UNSET
     limit: Annotated[int, Meta(ge=1, le=limits.PAGE_JOBS)] = 50
-    cursor: (
-        Annotated[
-            str,
-            Meta(
-                pattern=r"^[0-9]{1,12}\.[0-9]{1,20}~[0-9A-Za-z_-]{1,128}$",
-                description="The `next_cursor` of the page before.",
-            ),
-        ]
-        | None
-    ) = None
+    cursor: Annotated[str, _CURSOR] | UnsetType = UNSET
 
 
 class JobPage(msgspec.Struct):
@@ -71,6 +70,7 @@ class Health(msgspec.Struct):
 class NodeLoad(msgspec.Struct):
     """One node's workers, summed. The counters start again when the node does."""
 
+    workers: int
     shards_owned: int
     jobs_in_flight: int
     cpu_s: float

@@ -66,6 +66,7 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
 def node_total(workers: Sequence[WorkerReport]) -> NodeLoad:
     forecasts = [w.disk_full_in_s for w in workers if w.disk_full_in_s is not None]
     return NodeLoad(
+        workers=len(workers),
         shards_owned=sum(worker.shards_owned for worker in workers),
         jobs_in_flight=sum(worker.jobs_in_flight for worker in workers),
         cpu_s=sum(worker.cpu_s for worker in workers),

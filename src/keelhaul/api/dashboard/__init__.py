@@ -9,6 +9,12 @@ from keelhaul.api.call import Call
 
 FILES = {
     "/": ("index.html", "text/html"),
+    "/assets/style.css": ("style.css", "text/css"),
+    "/assets/icon.svg": ("icon.svg", "image/svg+xml"),
+    **{
+        f"/assets/{script}.js": (f"{script}.js", "text/javascript")
+        for script in ("main", "elements", "history", "chart", "cluster", "jobs")
+    },
 }
 _HEADERS = {
     "Content-Security-Policy": (

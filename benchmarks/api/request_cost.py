@@ -1,0 +1,122 @@
+"""Server CPU for one request: our API, beside aiohttp doing nothing in each of its two styles.
+
+Run: python benchmarks/api/request_cost.py
+The service behind the API answers at once from canned bytes, so only the HTTP layer is timed.
+"""
+
+import asyncio
+import multiprocessing
+import socket
+import statistics
+import time
+
+import aiohttp
+import msgspec
+import uvloop
+from aiohttp import web
+
+from keelhaul.api.server import start_api
+from keelhaul.config.schema import Config, Key, Node
+from keelhaul.jobs.problem import busy
+from keelhaul.jobs.view import Rendered
+from keelhaul.telemetry.tally import Tally
+
+CANNED = Rendered("job_1", 1, False, b'{"output": "%b"}' % (b"x" * 2000))
+STEPS = [{"kind": "solve", "instruction": "Review the code, and say what is wrong."}] * 5
+CODE = 'if (a[i] == "x") { return f(b, c); }\n'
+ROUNDS, CONNECTIONS = 5, 16
+
+
+def job(characters):
+    return msgspec.json.encode({"input": CODE * (characters // len(CODE)), "steps": STEPS})
+
+
+CASES = {
+    "submit 500 B": ("POST", "/v1/jobs", job(500), "k", 4000),
+    "submit 2 KB": ("POST", "/v1/jobs", job(2000), "k", 4000),
+    "busy 2 KB": ("POST", "/v1/jobs", job(2000), "busy", 4000),
+    "wait": ("GET", "/v1/jobs/job_1?wait=60", None, "k", 4000),
+    "submit 100 KB": ("POST", "/v1/jobs", job(100_000), "k", 400),
+    "submit 4 MB": ("POST", "/v1/jobs", job(4_000_000), "k", 16),
+}
+
+
+class CannedService:
+    name = "a"
+
+    def __init__(self, port):
+        self.config = Config((Node("a", f"127.0.0.1:{port}", ""),), (), keys=(Key("token"),))
+        self.tally = Tally()
+
+    async def submit(self, request, key):
+        if key == "busy":
+            raise busy("Full.", 1)
+        return CANNED, True
+
+    async def read(self, *arguments):
+        return CANNED
+
+
+async def echo(request):
+    await request.content.read()
+    return web.Response(body=CANNED.json, content_type="application/json")
+
+
+async def serve(style, port, pipe):
+    if style == "keelhaul":
+        await start_api(CannedService(port), reuse_port=False, tls=None)
+    else:
+        application = web.Application()
+        application.add_routes([web.post("/v1/jobs", echo), web.get("/v1/jobs/{id}", echo)])
+        runner = (
+            web.AppRunner(application, access_log=None)
+            if style == "empty Application"
+            else web.ServerRunner(web.Server(echo, access_log=None))
+        )
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", port).start()
+    while await asyncio.to_thread(pipe.recv):
+        pipe.send(time.process_time())
+
+
+def run_server(*arguments):
+    uvloop.run(serve(*arguments))
+
+
+async def cost_us(port, pipe, case):
+    method, path, body, key, count = case
+    headers = {"Authorization": "Bearer token", "Idempotency-Key": key}
+
+    async def connection(http):
+        for _ in range(count // CONNECTIONS):
+            async with http.request(method, path, data=body, headers=headers) as response:
+                await response.read()
+                assert response.status < 300 or key == "busy"
+
+    pipe.send(True)
+    before = pipe.recv()
+    async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as http:
+        await asyncio.gather(*(connection(http) for _ in range(CONNECTIONS)))
+    pipe.send(True)
+    return (pipe.recv() - before) / count * 1e6
+
+
+def main():
+    servers = {}
+    for style in ("empty Server", "empty Application", "keelhaul"):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = probe.getsockname()[1]
+        ours, theirs = multiprocessing.Pipe()
+        multiprocessing.Process(target=run_server, args=(style, port, theirs), daemon=True).start()
+        servers[style] = (port, ours)
+    print(f"{'µs of CPU, median (worst)':26}", *(f"{style:>20}" for style in servers))
+    for name, case in CASES.items():
+        rounds = [[uvloop.run(cost_us(*s, case)) for s in servers.values()] for _ in range(ROUNDS)]
+        costs = zip(*rounds, strict=True)
+        print(
+            f"{name:26}", *(f"{statistics.median(c):.0f} ({max(c):.0f})".rjust(20) for c in costs)
+        )
+
+
+if __name__ == "__main__":
+    main()

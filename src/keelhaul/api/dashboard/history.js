@@ -1,0 +1,78 @@
+// Rates over time. Nodes keep only running totals, so the page keeps the differences that it sees.
+
+import { sum } from "./elements.js";
+
+const KEPT_S = 300;
+
+function countersOf({ tally, cpu_s }) {
+  const { cancelled, ...failures } = tally.jobs_failed;
+  const labelled = (prefix, pairs) => Object.fromEntries(pairs.map(([k, v]) => [`${prefix} ${k}`, v]));
+  return {
+    cpu_s,
+    accepted: tally.jobs_accepted,
+    completed: tally.jobs_completed,
+    onTime: tally.jobs_on_time,
+    failed: sum(Object.values(failures)),
+    busy: tally.requests_refused.busy ?? 0,
+    duration_s: tally.job_duration.total_s,
+    ...labelled("bucket", [...tally.job_duration.counts.entries()]),
+    ...labelled("steps", Object.entries(tally.steps_committed)),
+    ...labelled("tokens", Object.entries(tally.output_tokens)),
+  };
+}
+
+export class History {
+  /** Each is {at, span_s, gained, prices}, oldest first. */
+  samples = [];
+  #last = new Map();
+  #lastAt = null;
+  #bounds = [];
+
+  record(status, at) {
+    const gained = {};
+    for (const { name, load } of status.nodes.filter((node) => node.load)) {
+      const now = countersOf(load);
+      const before = this.#last.get(name);
+      this.#last.set(name, { workers: load.workers, at, counters: now });
+      // Totals are comparable only if the same workers gave them last time, without a restart.
+      if (before?.at !== this.#lastAt || before.workers !== load.workers) continue;
+      if (now.cpu_s < before.counters.cpu_s) continue;
+      for (const [key, value] of Object.entries(now)) {
+        gained[key] = (gained[key] ?? 0) + value - (before.counters[key] ?? 0);
+      }
+      gained[`cpu_s ${name}`] = now.cpu_s - before.counters.cpu_s;
+    }
+    const prices = new Map(status.models.map((model) => [model.name, model.price]));
+    if (this.#lastAt !== null) this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
+    this.samples = this.samples.filter((sample) => sample.at > at - KEPT_S);
+    this.#lastAt = at;
+    this.#bounds = status.buckets_s;
+  }
+
+  /** What happened in the `length_s` seconds up to `end`. */
+  window(length_s, end = this.#lastAt) {
+    const samples = this.samples.filter(({ at }) => at <= end && at > end - length_s);
+    const span_s = sum(samples.map((sample) => sample.span_s));
+    const count = (key) => sum(samples.map((sample) => sample.gained[key] ?? 0));
+    const buckets = () => [...this.#bounds, Infinity].map((_, index) => count(`bucket ${index}`));
+    return {
+      span_s,
+      count,
+      rate: (key) => count(key) / span_s,
+      mean_s: () => count("duration_s") / sum(buckets()),
+      quantile_s: (share) => quantile(buckets(), this.#bounds, share),
+    };
+  }
+}
+
+function quantile(counts, bounds, share) {
+  let rank = share * sum(counts);
+  for (const [index, count] of counts.entries()) {
+    if (count && rank <= count) {
+      const low = bounds[index - 1] ?? 0;
+      return low + ((bounds[index] ?? low) - low) * (rank / count);
+    }
+    rank -= count;
+  }
+  return NaN;
+}

@@ -1,0 +1,77 @@
+"""Reading jobs from a file: one JSON object, a JSON list of them, or JSON Lines."""
+
+import json
+import re
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any, NoReturn
+
+import msgspec
+
+from keelhaul.api.parsing import explain
+from keelhaul.jobs.request import JobRequest
+
+_NOT_SPACE = re.compile(r"\S")
+
+
+def read_jobs(content: bytes) -> list[dict[str, Any]]:
+    """Every job is checked before any is returned. A ValueError names the place and the cause."""
+    try:
+        text = content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        line = content.count(b"\n", 0, error.start) + 1
+        raise ValueError(f"line {line} is not UTF-8; save the file as UTF-8") from None
+    jobs = []
+    for line, value in _values(text):
+        if isinstance(value, list):
+            jobs += [_checked(job, f"job {n} of the list") for n, job in enumerate(value, 1)]
+        else:
+            jobs.append(_checked(value, f"the job on line {line}"))
+    if not jobs:
+        raise ValueError("it holds no jobs")
+    return jobs
+
+
+def _values(text: str) -> Iterator[tuple[int, Any]]:
+    decoder = json.JSONDecoder(object_pairs_hook=_without_repeats, parse_constant=_no_constant)
+    line, counted, end = 1, 0, 0
+    while found := _NOT_SPACE.search(text, end):
+        line += text.count("\n", counted, found.start())
+        counted = found.start()
+        try:
+            value, end = decoder.raw_decode(text, found.start())
+        except json.JSONDecodeError as error:
+            near = text[error.pos : error.pos + 20]
+            raise ValueError(
+                f"line {error.lineno}, column {error.colno} is not JSON: "
+                f"{error.msg.removesuffix(' at')}, at {near!r}"
+            ) from None
+        except (ValueError, RecursionError) as error:
+            raise ValueError(f"the job on line {line}: {error}") from None
+        yield line, value
+
+
+def _without_repeats(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    fields = dict(pairs)
+    if len(fields) < len(pairs):
+        repeated, _ = Counter(name for name, _ in pairs).most_common(1)[0]
+        raise ValueError(f"`{repeated}` is given twice")
+    return fields
+
+
+def _no_constant(word: str) -> NoReturn:
+    raise ValueError(f"{word} is not JSON")
+
+
+def _checked(job: Any, place: str) -> dict[str, Any]:
+    if not isinstance(job, dict):
+        raise ValueError(f"{place} must be a JSON object")
+    # Only the cluster knows whether a workflow of that name can supply the steps.
+    stand_in: dict[str, Any] = {"steps": [{}]} if job.get("workflow") else {}
+    try:
+        msgspec.json.decode(msgspec.json.encode(stand_in | job), type=JobRequest)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"{place}: {explain(error, JobRequest)}") from None
+    except UnicodeEncodeError:
+        raise ValueError(f"{place} holds half of a surrogate pair") from None
+    return job

@@ -1,0 +1,59 @@
+import click
+
+from keelhaul.api.shapes import ClusterStatus, NodeStatus
+from keelhaul.api.warnings import spoken
+from keelhaul.cli._remote import harmless, print_json, print_table, remote
+from keelhaul.client import AsyncClient
+from keelhaul.routing.interface import ModelLoad
+
+
+@click.command()
+@remote()
+async def command(client: AsyncClient, as_json: bool) -> None:
+    """Show the nodes, the models and anything that needs attention."""
+    status = await client.status()
+    if as_json:
+        print_json(status)
+        return
+    print_table(
+        "node, state, >in flight, >completed, >failed, >disk free, disk full in",
+        map(_node_row, status.nodes),
+    )
+    click.echo()
+    print_table(
+        "model, >servers up, >slots busy, >waiting, >reserved tokens, >price, quality signal",
+        (_model_row(model, status) for model in status.models),
+    )
+    click.echo()
+    for warning in status.warnings:
+        click.secho(harmless(warning), fg="yellow")
+    if not status.warnings:
+        click.echo("Nothing needs attention.")
+
+
+def _node_row(node: NodeStatus) -> tuple[object, ...]:
+    load = node.load
+    if load is None:
+        return node.name, node.state
+    return (
+        node.name,
+        node.state,
+        load.jobs_in_flight,
+        load.tally.jobs_completed,
+        sum(load.tally.jobs_failed.values()),
+        f"{load.disk_free_bytes / 2**30:.1f} GiB",
+        "not filling" if load.disk_full_in_s is None else spoken(load.disk_full_in_s),
+    )
+
+
+def _model_row(model: ModelLoad, status: ClusterStatus) -> tuple[object, ...]:
+    states = [server.state for server in status.servers if server.model == model.name]
+    return (
+        model.name,
+        f"{states.count('up')}/{len(states)}",
+        f"{model.running}/{model.slots}",
+        model.waiting,
+        f"{model.reserved_tokens:,}",
+        f"{model.price:.3g}",
+        "yes" if model.scored else "none seen",
+    )

@@ -1,0 +1,37 @@
+"""Keelhaul's Python client. docs/client.md is its manual."""
+
+from keelhaul.client._async import AsyncClient
+from keelhaul.client._blocking import Client
+from keelhaul.client._errors import (
+    ApiError,
+    Busy,
+    Denied,
+    InvalidRequest,
+    JobFailed,
+    KeelhaulError,
+    NotFound,
+    OutcomeUnknown,
+    Unavailable,
+    WaitTimeout,
+)
+from keelhaul.jobs.request import StepRequest as Step
+from keelhaul.jobs.view import CompletedStep, Job, PendingStep
+
+__all__ = [
+    "ApiError",
+    "AsyncClient",
+    "Busy",
+    "Client",
+    "CompletedStep",
+    "Denied",
+    "InvalidRequest",
+    "Job",
+    "JobFailed",
+    "KeelhaulError",
+    "NotFound",
+    "OutcomeUnknown",
+    "PendingStep",
+    "Step",
+    "Unavailable",
+    "WaitTimeout",
+]

@@ -1,0 +1,164 @@
+"""The client itself. The blocking one only runs these methods on a loop of its own."""
+
+import contextlib
+import os
+import ssl
+import time
+import uuid
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any, Self, TypedDict, TypeVar, Unpack
+from urllib.parse import quote
+
+import msgspec
+
+from keelhaul.api.shapes import ClusterStatus, JobPage
+from keelhaul.client._errors import JobFailed, KeelhaulError, WaitTimeout
+from keelhaul.client._transport import Transport
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.view import Job, Status
+
+T = TypeVar("T")
+
+DEFAULT_URL = "http://127.0.0.1:7400"
+# Short enough that a paused node is soon left for another.
+_POLL_S = 15.0
+_ENDED = ("completed", "failed")
+
+Steps = Sequence[StepRequest | Mapping[str, Any]]
+
+
+class JobOptions(TypedDict, total=False):
+    workflow: str | None
+    tenant: str | None
+    deadline_s: float | None
+    timeout_s: float | None
+    metadata: dict[str, Any] | None
+    idempotency_key: str | None
+
+
+class AsyncClient:
+    """Talks to a cluster through any of its nodes.
+
+    `urls` is one URL, several, or a comma-separated string; it defaults to $KEELHAUL_URL, and `key`
+    to $KEELHAUL_KEY. After a call first fails, it keeps trying for `patience_s`.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        key: str | None = None,
+        patience_s: float = 60.0,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        if urls is None:
+            urls = os.environ.get("KEELHAUL_URL") or DEFAULT_URL
+        if isinstance(urls, str):
+            urls = urls.replace(",", " ").split()
+        if key is None:
+            key = os.environ.get("KEELHAUL_KEY", "")
+        self._transport = Transport(urls, key.strip(), patience_s, tls)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def run(
+        self, input: str, steps: Steps | None = None, **options: Unpack[JobOptions]
+    ) -> Job:
+        """Submit a job and return it completed. Raises `JobFailed` if it fails."""
+        job = await self.submit(input, steps, **options)
+        job = job if job.status in _ENDED else await self.wait(job.id)
+        if job.status == "failed":
+            raise JobFailed(job)
+        return job
+
+    async def submit(
+        self, input: str, steps: Steps | None = None, **options: Unpack[JobOptions]
+    ) -> Job:
+        """Return the job once it is saved on a majority. Retries never create a second one.
+
+        Without `steps`, `workflow` names a configured workflow. Pass an `idempotency_key` of your
+        own to be as safe across restarts of your program.
+        """
+        key = options.pop("idempotency_key", None)
+        given = {"input": input, "steps": steps, **options}
+        body = {name: value for name, value in given.items() if value is not None}
+        key = str(uuid.uuid4()) if key is None else key
+        return _decode(await self._transport.request("POST", "/v1/jobs", body=body, key=key), Job)
+
+    async def get(self, job_id: str) -> Job:
+        """The job as it now stands."""
+        return _decode(await self._transport.request("GET", _path(job_id)), Job)
+
+    async def wait(self, job_id: str, *, timeout_s: float | None = None) -> Job:
+        """Return the job once it has completed or failed. Raises `WaitTimeout` after the time."""
+        end = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
+        while True:
+            wait_s = round(min(_POLL_S, max(end - time.monotonic(), 0)), 3)
+            reply = await self._transport.request(
+                "GET", _path(job_id), query={"wait": wait_s}, wait_s=wait_s
+            )
+            job = _decode(reply, Job)
+            if job.status in _ENDED:
+                return job
+            if time.monotonic() >= end:
+                raise WaitTimeout(job)
+
+    async def events(self, job_id: str) -> AsyncGenerator[Job, None]:
+        """The job now and after each change, up to its end. Versions rise and may be skipped."""
+        async with contextlib.aclosing(self._transport.events(f"{_path(job_id)}/events")) as stream:
+            async for data in stream:
+                job = _decode(data, Job)
+                yield job
+                if job.status in _ENDED:
+                    return
+
+    async def cancel(self, job_id: str) -> Job:
+        """Fail the job with `cancelled`, unless it has already ended."""
+        return _decode(await self._transport.request("POST", f"{_path(job_id)}/cancel"), Job)
+
+    async def feedback(self, job_id: str, *, correct: bool) -> None:
+        """Tell routing whether a completed job's answer was right."""
+        body = {"correct": correct}
+        await self._transport.request("POST", f"{_path(job_id)}/feedback", body=body)
+
+    async def delete(self, job_id: str) -> None:
+        """Erase an ended job and its idempotency key."""
+        await self._transport.request("DELETE", _path(job_id))
+
+    async def jobs(
+        self,
+        *,
+        tenant: str | None = None,
+        status: Status | None = None,
+        limit: int = 50,
+        cursor: str | None = None,
+    ) -> JobPage:
+        """One page of jobs, newest first. Pass its `next_cursor` to get the next."""
+        given = {"tenant": tenant, "status": status, "limit": str(limit), "cursor": cursor}
+        query = {name: value for name, value in given.items() if value is not None}
+        return _decode(await self._transport.request("GET", "/v1/jobs", query=query), JobPage)
+
+    async def status(self) -> ClusterStatus:
+        """Nodes, models, servers and warnings. Needs an operator's key."""
+        return _decode(await self._transport.request("GET", "/v1/status"), ClusterStatus)
+
+
+def _path(job_id: str) -> str:
+    # URL handling would fold these into the path of another endpoint.
+    if job_id in ("", ".", ".."):
+        raise ValueError(f"{job_id!r} is not a job's id.")
+    return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def _decode(data: bytes, shape: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=shape)
+    except ValueError as error:
+        raise KeelhaulError(f"The reply is not from a keelhaul node: {error}") from None

@@ -1,0 +1,98 @@
+"""The client for code without an event loop."""
+
+import asyncio
+import functools
+import ssl
+import threading
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from keelhaul.client._async import AsyncClient
+from keelhaul.client._errors import KeelhaulError
+from keelhaul.jobs.view import Job
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> "Callable[Concatenate[Client, P], T]":
+    @functools.wraps(method)
+    def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return self._finish(method(self._client, *args, **kwargs))
+
+    return call
+
+
+class Client:
+    """`AsyncClient` with blocking methods. Threads may share one; a forked process needs its own.
+
+    Its loop has a thread of its own, so it also works where a loop already runs, as in a notebook.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        key: str | None = None,
+        patience_s: float = 60.0,
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._client = AsyncClient(urls, key=key, patience_s=patience_s, tls=tls)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="keelhaul", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Calls under way in other threads are cancelled. Their jobs go on."""
+        if self._thread.is_alive():
+            self._finish(self._wind_down())
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    run = _blocking(AsyncClient.run)
+    submit = _blocking(AsyncClient.submit)
+    get = _blocking(AsyncClient.get)
+    wait = _blocking(AsyncClient.wait)
+    cancel = _blocking(AsyncClient.cancel)
+    feedback = _blocking(AsyncClient.feedback)
+    delete = _blocking(AsyncClient.delete)
+    jobs = _blocking(AsyncClient.jobs)
+    status = _blocking(AsyncClient.status)
+
+    def events(self, job_id: str) -> Iterator[Job]:
+        """The job now and after each change, up to its end. Versions rise and may be skipped."""
+        # If the caller stops early, the loop closes the abandoned stream when it is collected.
+        stream = self._client.events(job_id)
+
+        async def advance() -> Job | None:
+            return await anext(stream, None)
+
+        while (job := self._finish(advance())) is not None:
+            yield job
+
+    def _finish(self, work: Coroutine[Any, Any, T]) -> T:
+        if not self._thread.is_alive():
+            work.close()
+            raise KeelhaulError("This client is closed, or was made before this process forked.")
+        future = asyncio.run_coroutine_threadsafe(work, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # Matters only after Ctrl-C.
+
+    async def _wind_down(self) -> None:
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.gather(*others, return_exceptions=True)
+        await self._loop.shutdown_asyncgens()
+        await self._client.close()

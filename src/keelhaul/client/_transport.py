@@ -1,0 +1,206 @@
+"""Getting one request answered by whichever node can: fail-over, back-off and doubt."""
+
+import asyncio
+import random
+import ssl
+import time
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+
+from keelhaul.api import limits
+from keelhaul.api.shapes import ProblemDetails
+from keelhaul.client._errors import (
+    ApiError,
+    Busy,
+    KeelhaulError,
+    NotFound,
+    OutcomeUnknown,
+    Unavailable,
+    error_for,
+)
+
+_CONNECT_S = 3.0
+# A node answers within 10 s plus the request's own wait, so after this it is paused or gone.
+_ANSWER_S = 11.0
+_SLOW_LINK_BYTES_PER_S = 200_000
+_FAILURES = (ApiError, aiohttp.ClientError, TimeoutError)
+_NEVER_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError)
+
+
+class Transport:
+    def __init__(
+        self, urls: Sequence[str], key: str | None, patience_s: float, tls: ssl.SSLContext | None
+    ) -> None:
+        self.urls = [_base_url(url) for url in urls]
+        if not self.urls:
+            raise ValueError("Give the URL of at least one node.")
+        if key is not None and not key.isprintable():
+            raise ValueError("The key holds a line break or another control character.")
+        self.patience_s = patience_s
+        # Clients start at different nodes, and stay with one for as long as it works.
+        self.current = random.randrange(len(self.urls))
+        self._headers = {"Authorization": f"Bearer {key}"} if key else {}
+        self._tls = tls
+        self._session: aiohttp.ClientSession | None = None
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        *,
+        body: object = None,
+        query: Mapping[str, str | float] | None = None,
+        key: str | None = None,
+        wait_s: float = 0.0,
+    ) -> bytes:
+        data = None if body is None else msgspec.json.encode(body)
+        headers = {} if data is None else {"Content-Type": "application/json"}
+        if key is not None:
+            headers["Idempotency-Key"] = key
+        total_s = _ANSWER_S + wait_s + len(data or b"") / _SLOW_LINK_BYTES_PER_S
+        timeout = aiohttp.ClientTimeout(total=total_s, sock_connect=_CONNECT_S)
+        tries = _Tries(self, changes_state=method != "GET", key=key)
+        while True:
+            try:
+                async with self._open().request(
+                    method,
+                    tries.next_url() + path,
+                    params=query,
+                    data=data,
+                    headers=headers,
+                    timeout=timeout,
+                    allow_redirects=False,
+                ) as response:
+                    await _raise_refusal(response)
+                    return await response.read()
+            except _FAILURES as failure:
+                if method == "DELETE" and tries.in_doubt and isinstance(failure, NotFound):
+                    return b""  # The unanswered try did it.
+                await tries.failed(failure)
+
+    async def events(self, path: str) -> AsyncGenerator[bytes, None]:
+        """Each event's data, resumed at another node whenever a stream ends."""
+        silence_s = limits.HEARTBEAT_S + _ANSWER_S
+        timeout = aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=silence_s)
+        tries = _Tries(self)
+        headers: dict[str, str] = {}
+        while True:
+            try:
+                async with self._open().get(
+                    tries.next_url() + path, headers=headers, timeout=timeout, allow_redirects=False
+                ) as response:
+                    await _raise_refusal(response)
+                    async for block in _blocks(response.content):
+                        tries.progressed()
+                        if block.startswith(b"id: "):
+                            head, _, data = block.partition(b"\ndata: ")
+                            headers["Last-Event-ID"] = head.removeprefix(b"id: ").decode()
+                            yield data
+                raise aiohttp.ServerDisconnectedError("the stream ended before the job")
+            except _FAILURES as failure:
+                await tries.failed(failure)
+
+    def _open(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            # With a limit, submissions would queue behind long polls.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._tls or True)
+            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+        return self._session
+
+
+class _Tries:
+    """One call's attempts: where to go next, how long to pause, and when to give up."""
+
+    def __init__(
+        self, transport: Transport, *, changes_state: bool = False, key: str | None = None
+    ) -> None:
+        self._transport = transport
+        self._changes_state = changes_state
+        self._key = key
+        self._node = transport.current
+        self._failures = 0
+        self._give_up_at: float | None = None
+        self.in_doubt = False
+
+    def next_url(self) -> str:
+        return self._transport.urls[self._node]
+
+    def progressed(self) -> None:
+        self._give_up_at = None
+
+    async def failed(self, failure: Exception) -> None:
+        """Return when it is time to try again, or raise what the caller should see."""
+        transport, now = self._transport, time.monotonic()
+        if (
+            isinstance(failure, ApiError)
+            and failure.status < 500
+            and failure.status not in (408, 429)
+        ):
+            raise failure
+        did_nothing = isinstance(failure, _NEVER_SENT) or (
+            isinstance(failure, ApiError) and failure.code in ("busy", "unavailable")
+        )
+        self.in_doubt |= self._changes_state and not did_nothing
+        if self._give_up_at is None:
+            self._give_up_at = now + transport.patience_s
+        url = self.next_url()
+        if isinstance(failure, Busy):
+            pause_s = failure.retry_after_s
+        else:
+            transport.current = self._node = (self._node + 1) % len(transport.urls)
+            self._failures += 1
+            rounds, tried = divmod(self._failures, len(transport.urls))
+            if tried:
+                return  # Every node gets a try, however short the patience.
+            told_s = failure.retry_after_s if isinstance(failure, ApiError) else 0.0
+            pause_s = max(told_s, 0.1 * 2 ** min(rounds, 5) * random.uniform(0.5, 1))
+        if now + pause_s > self._give_up_at:
+            raise self._verdict(url, failure)
+        await asyncio.sleep(pause_s)
+
+    def _verdict(self, url: str, failure: Exception) -> KeelhaulError:
+        cause = f"The last try was at {url}: {str(failure) or 'no answer in time'}"
+        if self.in_doubt:
+            return OutcomeUnknown(cause, self._key)
+        return failure if isinstance(failure, Busy) else Unavailable(f"No node answered. {cause}")
+
+
+async def _raise_refusal(response: aiohttp.ClientResponse) -> None:
+    if response.status < 300:
+        return
+    told = response.headers.get("Retry-After", "")
+    retry_after_s = float(told) if told.isdecimal() else 0.0
+    try:
+        problem = msgspec.json.decode(await response.read(), type=ProblemDetails)
+    except ValueError:
+        detail = f"{response.url.origin()} did not answer as a keelhaul node does."
+        raise ApiError(response.status, "foreign_reply", detail, retry_after_s) from None
+    raise error_for(response.status, problem.code, problem.detail, retry_after_s)
+
+
+async def _blocks(stream: aiohttp.StreamReader) -> AsyncGenerator[bytes, None]:
+    # An event can be far longer than the line that aiohttp's own readline allows.
+    pending = bytearray()
+    async for chunk in stream.iter_any():
+        pending += chunk
+        if b"\n" in chunk:
+            *whole, pending = pending.split(b"\n\n")
+            for block in whole:
+                yield bytes(block)
+
+
+def _base_url(url: str) -> str:
+    url = url.strip().rstrip("/").removesuffix("/v1")
+    url = url if "://" in url else f"http://{url}"
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+        raise ValueError(f"{url!r} is not a node's URL, such as http://127.0.0.1:7400.")
+    return url

@@ -1,0 +1,57 @@
+import shutil
+
+import pytest
+from playwright.async_api import async_playwright, expect
+from support.scripted_api import JOB, SERVERS, report, scripted_api
+
+from keelhaul.config.schema import Key
+from keelhaul.routing.interface import ServerLoad
+from keelhaul.telemetry.tally import Tally
+
+CHROMIUM = shutil.which("chromium")
+MARKUP = "<img src=x onerror=alert(1)>"
+
+pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs Chromium on the PATH")
+expect.set_options(timeout=30_000)
+
+
+async def sign_in(page, key):
+    await page.fill("#key", key)
+    async with page.expect_navigation():
+        await page.press("#key", "Enter")
+
+
+async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
+    keys = (Key("operator"), Key("tenant", "acme"))
+    async with scripted_api(keys=keys) as api, async_playwright() as playwright:
+        api.service.automatic = True
+        job = JOB | {"input": MARKUP, "workflow": MARKUP, "tenant": MARKUP}
+        await api.ask("POST", "/v1/jobs", json=job, headers={"Authorization": "Bearer operator"})
+        servers = [ServerLoad(SERVERS[0], "small", "down", 0, 0)]
+        api.service.worker_reports = [report("a", servers, tally=Tally(jobs_completed=500))]
+
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
+        page = await browser.new_page()
+        errors, requests = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda m: "Failed to load" in m.text or errors.append(m.text))
+        page.on("request", lambda request: requests.append(request.url))
+        await page.goto(api.url)
+        await sign_in(page, "wrong")
+        await expect(page.locator("#key-error")).to_have_text("That key is not known.")
+
+        await sign_in(page, "operator")
+        await expect(page.locator("#job pre").first).to_have_text(f"step 0 of {MARKUP}")
+        await expect(page.locator("#jobs")).to_contain_text(MARKUP)
+        assert await page.locator("main img").count() == 0
+        assert [await page.locator(kind).count() for kind in (".cell", ".cell.lost")] == [3, 1]
+        api.service.worker_reports[0].tally = Tally(jobs_completed=540, jobs_on_time=30)
+        await expect(page.locator("#tiles b").nth(1)).to_have_text("75.0%")
+
+        await page.click("#forget")
+        await sign_in(page, "tenant")
+        await expect(page.locator("#jobs")).to_have_text("None.")
+        await expect(page.locator("#cluster")).to_be_hidden()
+        await browser.close()
+    assert errors == []
+    assert all(url.startswith(api.url) for url in requests)

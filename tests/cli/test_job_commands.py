@@ -1,0 +1,116 @@
+import asyncio
+import json
+
+import pytest
+from click.testing import CliRunner
+from support.scripted_api import JOB, report, scripted_api
+
+from keelhaul.cli import main
+from keelhaul.cli._job_files import read_jobs
+from keelhaul.config.schema import Key
+from keelhaul.telemetry.tally import Tally
+
+LINE = json.dumps(JOB)
+
+
+@pytest.fixture
+async def api():
+    async with scripted_api() as running:
+        running.service.automatic = True
+        yield running
+
+
+async def keelhaul(api, *arguments, input=None):
+    words = [*arguments, "--url", api.url]
+    return await asyncio.to_thread(CliRunner().invoke, main, words, input, catch_exceptions=False)
+
+
+async def test_one_job_prints_only_its_answer(api):
+    result = await keelhaul(api, "submit", "-", input=LINE)
+    assert (result.exit_code, result.stdout) == (0, "step 1 of Why?\n")
+    assert "job_0000 completed, 2 of 2 steps" in result.stderr
+    assert (await keelhaul(api, "get", "job_0000")).stdout == result.stdout
+    assert (
+        "Step 2, solve: 7 tokens from small" in (await keelhaul(api, "explain", "job_0000")).stdout
+    )
+
+
+async def test_a_batch_keeps_its_order_reports_refusals_and_repeats_nothing(api):
+    jobs = [JOB | {"input": str(number)} for number in range(40)]
+    jobs[7] = {"input": "7", "workflow": "unheard-of"}
+    for _ in range(2):
+        arguments = ("submit", "-", "--json", "--idempotency-key", "run")
+        result = await keelhaul(api, *arguments, input="\n".join(map(json.dumps, jobs)))
+        lines = [json.loads(line) for line in result.stdout.splitlines()]
+        assert lines.pop(7)["error"]["code"] == "invalid_request"
+        assert [line["output"] for line in lines] == [f"step 1 of {n}" for n in range(40) if n != 7]
+        assert (result.exit_code, len(api.service.jobs)) == (1, 39)
+
+
+async def test_a_bad_line_stops_the_batch_before_it_starts(api):
+    result = await keelhaul(api, "submit", "-", input=f'{LINE}\n\n{{"input": "x", "step": []}}')
+    assert "line 3: `step` is not a known field. Did you mean `steps`?" in result.stderr
+    assert (result.exit_code, api.service.jobs) == (1, {})
+
+
+async def test_a_wrong_key_ends_a_batch_early():
+    async with scripted_api(keys=(Key("right"),)) as api:
+        result = await keelhaul(api, "submit", "-", "--concurrency", "1", input=LINE * 3)
+    assert result.stdout.count("Not submitted") == 2
+    assert api.service.tally.requests_refused == {"unauthorized": 1}
+
+
+async def test_cancel_then_wait_exits_1(api):
+    api.service.automatic = False
+    assert (
+        "job_0000 accepted" in (await keelhaul(api, "submit", "-", "--no-wait", input=LINE)).stdout
+    )
+    assert "(cancelled)" in (await keelhaul(api, "cancel", "job_0000")).stdout
+    assert (await keelhaul(api, "get", "job_0000", "--wait")).exit_code == 1
+    assert "no such job" in (await keelhaul(api, "get", "job_9")).stderr
+
+
+async def test_a_listing_pages_and_shows_text_as_text(api):
+    await keelhaul(api, "submit", "-", input=json.dumps([JOB | {"tenant": "[red]\x1b[2J"}] * 3))
+    first = await keelhaul(api, "jobs", "--limit", "2")
+    assert first.stdout.count("[red]\ufffd[2J") == 2
+    rest = await keelhaul(api, "jobs", "--json", "--cursor", first.stderr.split()[-1])
+    assert [job["id"] for job in json.loads(rest.stdout)["jobs"]] == ["job_0000"]
+
+
+async def test_status_forecasts_the_disk_and_names_a_missing_signal(api):
+    tally = Tally(steps_committed={"small": 1})
+    api.service.worker_reports = [report("a", tally=tally, disk_full_in_s=30 * 86_400)]
+    shown = (await keelhaul(api, "status")).stdout
+    assert "30 days" in shown and "small has no quality signal" in shown and "b is down" in shown
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"\ufeff{LINE}\r\n\r\n{LINE}\r\n",
+        json.dumps([JOB, JOB], indent=2),
+        json.dumps(JOB, indent="\t") * 2,
+    ],
+)
+def test_files_as_people_save_them(text):
+    assert read_jobs(text.encode()) == [JOB, JOB]
+
+
+@pytest.mark.parametrize(
+    ("content", "words"),
+    [
+        (b" \n", "no jobs"),
+        (LINE.encode("utf-16"), "save the file as UTF-8"),
+        (b'{"input": "x",\n "steps": [{}],\n}', "line 3, column 1"),
+        (b'{"input": "x", "input": "y"}', "`input` is given twice"),
+        (b'{"deadline_s": NaN}', "NaN is not JSON"),
+        (b'{"input": "\\ud800"}', "surrogate"),
+        (b"[" * 100_000, "line 1"),
+        (b"[5]", "job 1 of the list must be a JSON object"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_broken_file_names_the_cause(content, words):
+    with pytest.raises(ValueError, match=words):
+        read_jobs(content)
