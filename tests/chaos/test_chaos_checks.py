@@ -4,13 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from keelhaul.chaos import report
-from keelhaul.chaos.checks import PROMISES, check, targets
+from keelhaul.chaos.checks import PROMISES, balance, check, targets
 from keelhaul.chaos.checks.history import History
 from keelhaul.chaos.record import (
     FORMAT,
     UNANSWERED,
     UNSENT,
-    Alias,
     Attempt,
     Call,
     Fault,
@@ -20,6 +19,7 @@ from keelhaul.chaos.record import (
     PoolSample,
     Probe,
     Run,
+    Server,
     View,
     Writer,
 )
@@ -203,14 +203,31 @@ ALLOWED = {
         Fault("kill", 110, 160, stopped=["c"]),
     ],
     "a reservation 4 s after a death": [Fault("dead", 98, 110, silent_servers=["s1"])],
-    "a server behind a proxy": [Alias("s1", "p1"), PoolSample("a", 102, 103, 200, {"p1": (1, 9)})],
+    "a server behind a proxy": [
+        Server("s1", "small", 8, "p1"),
+        PoolSample("a", 102, 103, 200, {"p1": (1, 9)}),
+    ],
 }
 
 
 def footprints(growth):
-    return [Footprint(n, t, 100 + growth * t, 9, 9, 9) for n in NODES for t in range(12)]
+    return [
+        Footprint(n, t, 100 + growth * t, 9 + growth * t, 9, 9) for n in NODES for t in range(12)
+    ]
 
 
+def requests(at, *counts):
+    servers = [Server(f"p{n}", "small", 20) for n in range(4)]
+    made = (Attempt("", f"p{n}", at, at + 1, []) for n, c in enumerate(counts) for _ in range(c))
+    return [*servers, *made]
+
+
+def reserved(first, others):
+    busy = {f"p{n}": (1, others if n else first) for n in range(4)}
+    return [*requests(0), PoolSample("a", 45, 45.1, 200, busy)]
+
+
+SICK = Fault("500", 10, 40, faulty_servers=["p0"])
 SLOW_SUBMIT = {"submit": call("submit", 100, view(), status=202, took=1.6)}
 KILL = Fault("kill", 100, 160, stopped=["c"])
 STORM = Fault("503", 105, 110, faulty_servers=["s1"])
@@ -222,6 +239,15 @@ MISSED_TARGETS = [
     (targets.no_retry_storm, [STORM], [STORM, *[Attempt("j", "s1", 106, 107, [])] * 10]),
     (targets.healthy_servers_stay_up, [], [PoolSample("a", 110, 111, 200, down=["s1"])]),
     (targets.levels_off, footprints(0), footprints(10)),
+    (targets.descriptors_return, footprints(0), footprints(10)),
+    (balance.no_herd, requests(100, 6, 6, 6, 6), requests(100, 30, 2, 2, 2)),
+    (balance.only_trials, [SICK, *requests(20, 1, 9, 9, 9)], [SICK, *requests(20, 8, 9, 9, 9)]),
+    (
+        balance.regains_its_share,
+        [SICK, *requests(190, 8, 9, 9, 9)],
+        [SICK, *requests(190, 1, 9, 9, 9)],
+    ),
+    (balance.fills_no_further, [SICK, *reserved(150, 100)], [SICK, *reserved(250, 100)]),
 ]
 
 

@@ -165,11 +165,13 @@ class Fault(Line):
         return sorted({*self.stopped, *self.hindered, *self.isolated})
 
 
-class Alias(Line):
-    """The nodes know this server by the URL of a proxy."""
+class Server(Line):
+    """A model server. The nodes may know it by the URL of a proxy."""
 
-    server: str
-    proxy: str
+    url: str
+    model: str
+    slots: int
+    proxy: str | None = None
 
 
 class Attempt(Line):
@@ -200,7 +202,7 @@ class Footprint(Line):
     metric_series: int
 
 
-Entry = Run | Offer | Call | Grade | Probe | PoolSample | Lag | Fault | Alias | Attempt | Footprint
+Entry = Run | Offer | Call | Grade | Probe | PoolSample | Lag | Fault | Server | Attempt | Footprint
 
 
 class Writer:

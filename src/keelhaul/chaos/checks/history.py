@@ -11,7 +11,6 @@ from keelhaul.chaos.checks.timeline import Timeline
 from keelhaul.chaos.record import (
     FORMAT,
     UNSENT,
-    Alias,
     Attempt,
     Call,
     Entry,
@@ -23,6 +22,7 @@ from keelhaul.chaos.record import (
     PoolSample,
     Probe,
     Run,
+    Server,
     View,
 )
 
@@ -110,7 +110,8 @@ class History:
         self.probes: list[Probe] = sorted_out[Probe]
         self.samples: list[PoolSample] = sorted_out[PoolSample]
         self.footprints: list[Footprint] = sorted_out[Footprint]
-        self.server_behind: dict[str, str] = {a.proxy: a.server for a in sorted_out[Alias]}
+        self.servers: dict[str, Server] = {server.url: server for server in sorted_out[Server]}
+        self.server_behind = {s.proxy: s.url for s in self.servers.values() if s.proxy}
         self.attempts: list[Attempt] = sorted(sorted_out[Attempt], key=lambda a: a.start)
         self.client_lag_s: float = max((lag.worst_s for lag in sorted_out[Lag]), default=0.0)
         self.timeline = Timeline(self.run.nodes, sorted_out[Fault], self.probes)

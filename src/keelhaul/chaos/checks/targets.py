@@ -77,3 +77,11 @@ def levels_off(history: History) -> Iterator[Violation]:
             middle, last = median(values[2 * sixth : 4 * sixth]), median(values[-2 * sixth :])
             if last > 1.15 * middle:
                 yield Violation(prints[-1].at, node, f"{name} went from {middle} to {last}")
+
+
+def descriptors_return(history: History) -> Iterator[Violation]:
+    """After the faults a node has at most half as many open descriptors again as before them."""
+    for node in history.run.nodes:
+        first, *_, last = (f for f in history.footprints if f.node == node)
+        if last.descriptors > 1.5 * first.descriptors:
+            yield Violation(last.at, node, f"from {first.descriptors} to {last.descriptors}")

@@ -52,10 +52,13 @@ class Plan:
     seed: int
     folder: Path
     drain_s: float = 180.0
+    # Extra jobs offered within the second that starts this long after the load does.
+    burst: int = 0
+    burst_at_s: float = 0.0
 
     @property
     def processes(self) -> int:
-        return math.ceil(self.jobs_per_s / _JOBS_PER_S_A_PROCESS)
+        return math.ceil((self.jobs_per_s + self.burst / 4) / _JOBS_PER_S_A_PROCESS)
 
     @cached_property
     def urls(self) -> dict[str, str]:
@@ -118,11 +121,13 @@ class _Load:
             await caller.close()
 
     async def _offer_jobs(self, fleet: Fleet) -> None:
-        rate = self._plan.jobs_per_s / self._plan.processes
-        due = time.time()
+        plan = self._plan
+        due = start = time.time()
         async with asyncio.TaskGroup() as users:
             while not self._stop.is_set():
-                due += self._rng.expovariate(rate)
+                bursting = 0 <= due - start - plan.burst_at_s < 1
+                rate = plan.jobs_per_s + plan.burst * bursting
+                due += self._rng.expovariate(rate / plan.processes)
                 await asyncio.sleep(due - time.time())
                 users.create_task(self._use(fleet, *self._next_job()))
             fleet.give_up_at = time.time() + self._plan.drain_s

@@ -12,7 +12,7 @@ from typing import Any
 from keelhaul.chaos.checks.timing import READY_S
 from keelhaul.chaos.faults.machine import Machine
 from keelhaul.chaos.faults.network import Network
-from keelhaul.chaos.record import Alias, Fault, Writer
+from keelhaul.chaos.record import Fault, Server, Writer
 from keelhaul.config.schema import Config
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.layout import write_config
@@ -61,8 +61,9 @@ class Stage:
         self.largest_minority = (len(self.nodes) - 1) // 2
         self.writer = writer
         self._say = say
-        for server, proxy in network.server_proxies.items():
-            writer.write(Alias(server, proxy))
+        for model in cluster.config.models:
+            for url in model.servers:
+                writer.write(Server(url, model.name, model.slots, network.server_proxies.get(url)))
 
     def some_nodes(self, count: int) -> list[str]:
         return sorted(self.rng.sample(self.nodes, count), key=self.nodes.index)

@@ -1,0 +1,153 @@
+"""What happens in each scenario once the load is running."""
+
+import asyncio
+import time
+
+import psutil
+
+from keelhaul.chaos.faults import kinds, schedule
+from keelhaul.chaos.faults.stage import Stage
+from keelhaul.chaos.record import Footprint
+from keelhaul.local.fetch import fetch
+from keelhaul.sim.servers.condition import Condition
+
+
+async def lose_minority(fault: schedule.NodeFault, away_s: float, stage: Stage) -> None:
+    async with fault(stage, stage.some_nodes(stage.largest_minority)):
+        await asyncio.sleep(away_s)
+    await stage.settle()
+    await asyncio.sleep(15)
+
+
+async def rolling_restart(stage: Stage) -> None:
+    for node in stage.nodes:
+        async with kinds.restart(stage, [node]):
+            pass
+        await stage.settle()
+        await asyncio.sleep(1)
+
+
+async def long_absence(stage: Stage) -> None:
+    async with kinds.kill(stage, stage.some_nodes(1)):
+        await asyncio.sleep(300)
+    await stage.settle()
+    await asyncio.sleep(30)
+
+
+async def calm(_: Stage) -> None:
+    await asyncio.sleep(20)
+
+
+async def abandoned_work(stage: Stage) -> None:
+    await _record_footprints(stage)
+    for _ in range(5):
+        for fault in "dead", "frozen", "reset", "no_finish_reason":
+            urls = stage.rng.sample(stage.servers, len(stage.servers) // 2)
+            async with kinds.bad_servers(stage, urls, Condition(fault=fault, share=0.5)):
+                await asyncio.sleep(2)
+    await asyncio.sleep(30)
+    await _record_footprints(stage)
+
+
+async def returning_server(stage: Stage) -> None:
+    async with kinds.bad_servers(stage, stage.servers[:1], Condition(fault="dead")):
+        await asyncio.sleep(30)
+    async with kinds.bad_servers(stage, stage.servers[:1], Condition(speed=0.5)):
+        await asyncio.sleep(10)
+    await asyncio.sleep(40)
+
+
+async def failing_server(stage: Stage) -> None:
+    async with kinds.bad_servers(stage, stage.servers[:1], Condition(fault="http_500")):
+        await asyncio.sleep(60)
+    await asyncio.sleep(40)
+
+
+async def slow_probes(stage: Stage) -> None:
+    slow = stage.servers[::10]
+    async with kinds.bad_servers(stage, slow, Condition(probe_delay_s=10)):
+        await asyncio.sleep(25)
+        async with kinds.bad_servers(stage, slow[::4], Condition(fault="frozen")):
+            await asyncio.sleep(10)
+
+
+async def racing_outputs(stage: Stage) -> None:
+    crawling, frozen = stage.servers[::4], stage.servers[1::4]
+    async with kinds.bad_servers(stage, crawling, Condition(speed=0.05)):
+        for hold_s in 3.5, 5, 7:
+            async with kinds.bad_servers(stage, frozen, Condition(fault="frozen")):
+                await asyncio.sleep(hold_s)
+            await asyncio.sleep(5)
+
+
+async def retry_storm(stage: Stage) -> None:
+    async with kinds.bad_servers(stage, stage.servers, Condition(fault="http_503")):
+        await asyncio.sleep(10)
+        async with kinds.kill(stage, stage.some_nodes(1)):
+            await asyncio.sleep(10)
+    await stage.settle()
+    await asyncio.sleep(10)
+
+
+async def cut_and_restart(stage: Stage) -> None:
+    cut, restarted = stage.rng.sample(stage.nodes, 2)
+    async with kinds.bad_servers(stage, stage.servers, Condition(fault="reset", share=0.1)):
+        async with kinds.partition(stage, [cut]):
+            await asyncio.sleep(3)
+            async with kinds.kill(stage, [restarted]):
+                await asyncio.sleep(1)
+            await asyncio.sleep(2)
+        await stage.settle()
+
+
+async def interrupted_recovery(stage: Stage) -> None:
+    first, *rest = stage.rng.sample(stage.nodes, stage.largest_minority + 1)
+    async with kinds.kill(stage, [first]):
+        await asyncio.sleep(stage.rng.uniform(0, 1))
+        async with kinds.pause(stage, rest):
+            await asyncio.sleep(2)
+        await asyncio.sleep(13)
+    await stage.settle()
+
+
+async def deposed_owner(stage: Stage, away_s: float = 15) -> None:
+    for fault in kinds.pause, kinds.stalled_disk:
+        async with fault(stage, stage.some_nodes(1)):
+            await asyncio.sleep(away_s)
+        await stage.settle()
+        await asyncio.sleep(away_s / 5)
+
+
+async def clock_steps(stage: Stage) -> None:
+    for by_s in 3600, -3600:
+        async with kinds.clock_step(stage, stage.some_nodes(1), by_s):
+            victim = stage.rng.sample(stage.servers, 1)
+            async with kinds.bad_servers(stage, victim, Condition(fault="dead")):
+                await asyncio.sleep(7)
+
+
+async def soak(stage: Stage) -> None:
+    async with kinds.bad_servers(stage, stage.servers, Condition(fault="reset", share=0.05)):
+        for _ in range(81):
+            await asyncio.sleep(5)
+            await _record_footprints(stage)
+
+
+async def _record_footprints(stage: Stage) -> None:
+    for node in stage.nodes:
+        stage.writer.write(await asyncio.to_thread(_footprint, stage, node))
+
+
+def _footprint(stage: Stage, node: str) -> Footprint:
+    cluster = stage.cluster
+    first = psutil.Process(cluster.children[node].pid)
+    processes = [first, *first.children(recursive=True)]
+    _, metrics = fetch(f"{cluster.url(node)}/metrics", token=cluster.config.keys[0].token)
+    return Footprint(
+        node=node,
+        at=time.time(),
+        memory_bytes=sum(process.memory_info().rss for process in processes),
+        descriptors=sum(process.num_fds() for process in processes),
+        disk_bytes=cluster.machines[node].disk_bytes(),
+        metric_series=sum(not line.startswith(b"#") for line in metrics.splitlines()),
+    )
