@@ -19,6 +19,7 @@ from keelhaul.cli import main
 
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
 LISTING = reply(200, {"data": [{"id": "small", "max_model_len": 32768}]})
+LLAMA_LISTING = reply(200, {"data": [{"id": "small", "meta": {"n_ctx": 2048}}]})
 SCORED = streamed(delta("Hi"), finish(quality_score=0.5), DONE)
 
 
@@ -54,6 +55,7 @@ async def test_a_good_pool_passes_without_remarks(check):
         (LISTING, reply(404), 'model = "smal"', 1, 'does not list the model "smal", only: small'),
         (LISTING, SCORED, 'model = "smal"', 0, 'does not list the model "smal"'),
         (LISTING, SCORED, "context_tokens = 65536", 0, "has room for 32768 tokens"),
+        (LLAMA_LISTING, SCORED, "", 0, "has room for 2048 tokens"),
         (LISTING, answering("Hi"), "", 0, "sends no quality_score"),
         (LISTING, SCORED, 'quality = "logprobs"', 0, "sends no logprobs"),
         (LISTING, SCORED, 'quality = "url"\nquality_url = "URL"', 0, "no score from quality_url"),

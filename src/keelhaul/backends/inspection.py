@@ -87,8 +87,8 @@ class _Inspector:
             # Only a warning: llama.cpp and SGLang run their one model whatever is asked for.
             listed = brief(", ".join(cards), model.api_key)
             finding.warnings.append(f'does not list the model "{wanted}", only: {listed}')
-        window = cards.get(wanted, {}).get("max_model_len")
-        if isinstance(window, int) and window < model.context_tokens:
+        window = _context_window(cards.get(wanted, {}))
+        if window is not None and window < model.context_tokens:
             finding.warnings.append(
                 f"has room for {window} tokens, but context_tokens is {model.context_tokens}"
             )
@@ -129,3 +129,10 @@ def _model_cards(body: bytes) -> dict[str, dict[str, Any]]:
         return {str(card["id"]): card for card in json.loads(body)["data"]}
     except (ValueError, LookupError, TypeError, RecursionError):
         return {}
+
+
+def _context_window(card: dict[str, Any]) -> int | None:
+    """vLLM and SGLang give `max_model_len`, and llama.cpp `meta.n_ctx`."""
+    meta = card.get("meta")
+    window = card.get("max_model_len") or (meta.get("n_ctx") if isinstance(meta, dict) else None)
+    return window if isinstance(window, int) else None

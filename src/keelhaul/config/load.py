@@ -4,11 +4,12 @@ import difflib
 import os
 import re
 import tomllib
+import unicodedata
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec.inspect import StructType, Type, UnionType, VarTupleType, type_info
+from msgspec.inspect import LiteralType, StructType, Type, UnionType, VarTupleType, type_info
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
@@ -18,14 +19,20 @@ __all__ = ["ConfigError", "load_config"]
 
 MAX_FILE_BYTES = 16 << 20
 _ENV_PREFIX = "env:"
-_TOML_WORDS = {"`object`": "a table", "`array`": "a list", "`str`": "a quoted string"}
+_TOML_WORDS = {
+    "`int`": "a whole number",
+    "`float`": "a number",
+    "`object`": "a table",
+    "`array`": "a list",
+    "`str`": "a quoted string",
+}
 
 
 def load_config(path: Path) -> Config:
     """Read and check the file. Secrets come back resolved and paths absolute."""
     try:
         document = _read(path)
-        _refuse_unknown_keys(document, type_info(Config), "")
+        _refuse_unknown_names(document, type_info(Config), "")
         _convert(document)  # so that the next two steps can rely on the shapes
         _resolve_secrets(document)
         _resolve_paths(document, path.absolute().parent)
@@ -45,12 +52,22 @@ def _read(path: Path) -> dict[str, Any]:
     if len(content) > MAX_FILE_BYTES:
         raise ConfigError(f"is larger than {MAX_FILE_BYTES >> 20} MiB")
     try:
-        return tomllib.loads(content.decode("utf-8-sig"))
+        text = content.decode("utf-8-sig")
+        return tomllib.loads(text)
     except UnicodeDecodeError as error:
         line = content.count(b"\n", 0, error.start) + 1
         raise ConfigError(f"line {line} is not UTF-8; save the file as UTF-8") from None
     except (tomllib.TOMLDecodeError, RecursionError) as error:
-        raise ConfigError(f"is not valid TOML: {error}") from None
+        raise ConfigError(f"is not valid TOML: {error}{_culprit(text, str(error))}") from None
+
+
+def _culprit(text: str, error: str) -> str:
+    """Name a character pasted from a document, which looks just like the right one."""
+    place = re.search(r"line (\d+), column (\d+)", error)
+    found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1] if place else ""
+    if found.isascii():
+        return ""
+    return f"; it has a {unicodedata.name(found, 'non-ASCII character').lower()} there"
 
 
 def _convert(document: dict[str, Any]) -> Config:
@@ -65,22 +82,25 @@ def _convert(document: dict[str, Any]) -> Config:
         raise ConfigError(f"{key.rstrip('`')}: {cause}" if key else cause) from None
 
 
-def _refuse_unknown_keys(value: object, kind: Type, key: str) -> None:
+def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
     if isinstance(kind, UnionType):
         for member in kind.types:
-            _refuse_unknown_keys(value, member, key)
+            _refuse_unknown_names(value, member, key)
     elif isinstance(kind, VarTupleType) and isinstance(value, list):
         for index, item in enumerate(value):
-            _refuse_unknown_keys(item, kind.item_type, f"{key}[{index}]")
+            _refuse_unknown_names(item, kind.item_type, f"{key}[{index}]")
     elif isinstance(kind, VarTupleType) and isinstance(value, dict):
         raise ConfigError(f"{key}: expected a list; write [[{key}]] with two brackets")
+    elif isinstance(kind, LiteralType) and value not in kind.values:
+        choices = ", ".join(f'"{choice}"' for choice in kind.values)
+        raise ConfigError(f"{key}: must be one of {choices}")
     elif isinstance(kind, StructType) and isinstance(value, dict):
         known = {field.name: field.type for field in kind.fields}
         for name, item in value.items():
             inner = f"{key}.{name}" if key else name
             if name not in known:
                 raise ConfigError(f"{inner}: unknown key; {_suggestion(name, list(known))}")
-            _refuse_unknown_keys(item, known[name], inner)
+            _refuse_unknown_names(item, known[name], inner)
 
 
 def _suggestion(name: str, known: list[str]) -> str:

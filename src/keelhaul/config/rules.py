@@ -18,6 +18,7 @@ MAX_TIMEOUT_S = 30 * 86_400
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
 _ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
+_CONTROL = re.compile(r"[\x00-\x1f\x7f]")
 _TAG = re.compile(r"[\w:.-]+")
 _VISIBLE_ASCII = re.compile(r"[!-~]+")
 _TOKEN = re.compile(r"[!-~]([ -~]*[!-~])?")
@@ -64,8 +65,8 @@ def _require_distinct(entries: Iterable[tuple[str, str]], *, secret: bool = Fals
 
 
 def _require_label(value: str, key: str) -> None:
-    holds = bool(value.strip()) and len(value) <= MAX_LABEL_CHARS and value.isprintable()
-    _require(holds, key, f"must be 1 to {MAX_LABEL_CHARS} printable characters")
+    holds = bool(value.strip()) and len(value) <= MAX_LABEL_CHARS and not _CONTROL.search(value)
+    _require(holds, key, f"must be 1 to {MAX_LABEL_CHARS} characters on one line")
 
 
 def _check_cluster(config: Config) -> None:
