@@ -1,0 +1,31 @@
+"""`keelhaul node`."""
+
+from pathlib import Path
+
+import click
+
+from keelhaul.config.error import ConfigError
+from keelhaul.node.identity import CannotStart
+from keelhaul.node.process import Options, run_node
+from keelhaul.storage.errors import StorageError
+
+
+@click.command("node")
+@click.option("--config", required=True, type=Path, help="The cluster's TOML file.")
+@click.option("--name", required=True, help="Which node of the file to run.")
+@click.option("--data", required=True, type=Path, help="This node's own folder.")
+@click.option(
+    "--vouch",
+    is_flag=True,
+    help="Trust this disk as current, for this start. If it is not, jobs can be lost.",
+)
+@click.option("--worker", default=0, hidden=True)
+def command(config: Path, name: str, data: Path, vouch: bool, worker: int) -> None:
+    """Run one node in the foreground.
+
+    SIGHUP rereads the file. SIGTERM hands the node's work over, then exits.
+    """
+    try:
+        run_node(Options(config, name, data, vouch, worker))
+    except (ConfigError, CannotStart, StorageError, OSError) as error:
+        raise click.ClickException(str(error)) from error

@@ -1,0 +1,114 @@
+"""Packing a job's text into records, and reading a job back from them."""
+
+from dataclasses import dataclass
+
+import msgspec
+import zstandard
+
+from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import CompletedStep, Job, JobError, PendingStep, Rendered, Status
+
+# Text is compressed once, by its author, and stays so on the wire, in memory and on disk.
+_compress = zstandard.ZstdCompressor(level=1).compress
+_decompress = zstandard.ZstdDecompressor().decompress
+_to_json = msgspec.json.Encoder().encode
+_to_sorted_json = msgspec.json.Encoder(order="sorted").encode
+_to_msgpack = msgspec.msgpack.Encoder().encode
+_decode_request = msgspec.json.Decoder(JobRequest).decode
+_decode_result = msgspec.msgpack.Decoder(StepResult).decode
+_decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
+
+
+def pack_request(request: JobRequest) -> bytes:
+    # JSON, because metadata may hold numbers that MessagePack cannot.
+    return _compress(_to_json(request))
+
+
+def unpack_request(body: bytes) -> JobRequest:
+    return _decode_request(_decompress(body))
+
+
+def pack_result(result: StepResult) -> bytes:
+    return _compress(_to_msgpack(result))
+
+
+def same_request(first: JobRequest, second: JobRequest) -> bool:
+    # Not ==, to which true and 1 are the same.
+    return _to_sorted_json(first) == _to_sorted_json(second)
+
+
+def history_of(row: Row) -> list[Entry]:
+    return _decode_history(row.records)
+
+
+@dataclass(slots=True)
+class JobState:
+    accepted: Accepted
+    request: JobRequest
+    results: list[StepResult]
+    # On the shard's clock.
+    accepted_s: float = 0.0
+    changed_s: float = 0.0
+    retries_spent: int = 0
+    error: JobError | None = None
+
+    @classmethod
+    def from_history(cls, history: list[Entry]) -> "JobState":
+        accepted = acceptance(history)
+        job = cls(
+            accepted, unpack_request(accepted.body), [], history[0].time_s, history[-1].time_s
+        )
+        for entry in history:
+            record = entry.record
+            if isinstance(record, StepDone):
+                job.results.append(_decode_result(_decompress(record.body)))
+                job.retries_spent = 0
+            elif isinstance(record, RetrySpent):
+                job.retries_spent += 1
+            elif isinstance(record, Failed):
+                job.error = JobError(record.code, record.message)
+        return job
+
+    @property
+    def status(self) -> Status:
+        if self.error is not None:
+            return "failed"
+        if len(self.results) == len(self.request.steps):
+            return "completed"
+        return "in_progress" if self.results else "accepted"
+
+    @property
+    def ended(self) -> bool:
+        return self.status in ("completed", "failed")
+
+    def render(self) -> Rendered:
+        request, results, status = self.request, self.results, self.status
+        ended = self.ended
+        steps: list[PendingStep | CompletedStep] = [
+            CompletedStep(step.kind, *msgspec.structs.astuple(result))
+            for step, result in zip(request.steps, results, strict=False)
+        ]
+        steps += [PendingStep(step.kind) for step in request.steps[len(results) :]]
+        job = Job(
+            id=self.accepted.job_id,
+            status=status,
+            version=version_after(len(results)) + (self.error is not None),
+            tenant=self.accepted.tenant,
+            workflow=request.workflow,
+            steps=steps,
+            output=results[-1].output if status == "completed" else None,
+            error=self.error,
+            metadata=request.metadata,
+            created_at=self.accepted.created_at,
+            deadline_s=request.deadline_s,
+            duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
+        )
+        return Rendered(job.id, job.version, ended, _to_json(job))
+
+
+def version_after(steps_done: int) -> int:
+    return 1 + steps_done

@@ -1,0 +1,172 @@
+"""Runs the jobs of the shards that this worker owns. Like the cores, it does no I/O.
+
+The router acts only on committed steps, and what it decides becomes a proposal to the log.
+"""
+
+from dataclasses import dataclass
+
+from keelhaul.jobs.history import JobState, pack_result
+from keelhaul.jobs.records import Accepted, Entry, Expired, Failed, RetrySpent, StepDone
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.replication.outbox import Applied, Event, Gained, Lost
+from keelhaul.replication.replica import Replica
+from keelhaul.routing.interface import (
+    Close,
+    Commit,
+    Fail,
+    Probe,
+    Refusal,
+    Router,
+    Send,
+    SpendRetry,
+    Task,
+)
+from keelhaul.telemetry.tally import Tally, add
+
+_SWEEP_S = 0.5
+# How much of a shard's clock a power loss on every node can cost a time-out.
+_SAVE_CLOCK_S = 2.0
+_DEFAULT_DEADLINE_S = 60.0
+
+
+@dataclass(slots=True, eq=False)
+class Run(Task):
+    shard: int = 0
+    slot: bytes = b""
+    # The step that is on its way through the log.
+    proposed: StepResult | None = None
+    # The record that ends the job is on its way, so no other may follow.
+    ending: bool = False
+
+
+class Cell:
+    def __init__(self, replica: Replica, router: Router, tally: Tally) -> None:
+        self.runs: dict[bytes, Run] = {}
+        self.shards: set[int] = set()
+        self._replica = replica
+        self._router = router
+        self._tally = tally
+        self._sweep_at = 0.0
+        self._expire_at: dict[int, float] = {}
+
+    def accept(
+        self, now: float, shard: int, record: Accepted, request: JobRequest
+    ) -> Refusal | None:
+        run = Run(record.job_id, request, now, shard=shard, slot=record.slot)
+        if (refusal := self._router.admit(now, run)) is None:
+            self.runs[run.slot] = run
+            self._replica.propose(now, shard, record)
+        return refusal
+
+    def fail(self, now: float, run: Run, code: str, message: str) -> None:
+        if not run.ending and self._replica.serves(run.shard):
+            run.ending = True
+            self._router.drop(now, run)
+            self._replica.propose(now, run.shard, Failed(run.slot, code, message))
+
+    def handle(self, now: float, event: Event) -> None:
+        if isinstance(event, Applied):
+            if event.shard in self.shards:
+                for entry in event.entries:
+                    self._committed(now, entry)
+        elif isinstance(event, Gained):
+            self._take_over(now, event.shard)
+        elif isinstance(event, Lost):
+            self.shards.discard(event.shard)
+            for run in [run for run in self.runs.values() if run.shard == event.shard]:
+                del self.runs[run.slot]
+                self._router.drop(now, run)
+
+    def tick(self, now: float, retention_s: float) -> None:
+        self._router.tick(now)
+        if now < self._sweep_at:
+            return
+        self._sweep_at = now + _SWEEP_S
+        for run in self.runs.values():
+            if now - run.accepted_at > (timeout_s := run.request.timeout_s):
+                self.fail(now, run, "timed_out", f"The job did not end within {timeout_s:g} s.")
+        for number in self.shards:
+            if self._replica.serves(number):
+                self._keep_time(now, number, retention_s)
+
+    def take_requests(self, now: float) -> list[Send | Close | Probe]:
+        """Propose what the router decided, and return what it wants from the model servers."""
+        requests: list[Send | Close | Probe] = []
+        while actions := self._router.take_actions():
+            for action in actions:
+                if isinstance(action, Send | Close | Probe):
+                    requests.append(action)
+                elif isinstance(run := action.task, Run):
+                    self._propose(now, run, action)
+        return requests
+
+    def _propose(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
+        if self.runs.get(run.slot) is not run or run.ending or not self._replica.serves(run.shard):
+            return
+        if isinstance(action, Fail):
+            self.fail(now, run, action.code, action.message)
+        elif run.proposed is not None:
+            return
+        elif isinstance(action, SpendRetry):
+            self._replica.propose(now, run.shard, RetrySpent(run.slot))
+        else:
+            step = len(run.results)
+            run.proposed, run.ending = action.result, step + 1 == len(run.request.steps)
+            record = StepDone(run.slot, step, run.ending, pack_result(action.result))
+            self._replica.propose(now, run.shard, record)
+
+    def _committed(self, now: float, entry: Entry) -> None:
+        record, tally = entry.record, self._tally
+        if not isinstance(record, Accepted | StepDone | Failed):
+            return
+        run = self.runs[record.slot]
+        tally.commit_duration.observe(self._replica.shards[run.shard].clock(now) - entry.time_s)
+        if isinstance(record, Failed):
+            del self.runs[run.slot]
+            add(tally.jobs_failed, record.code)
+            return
+        last = False
+        if isinstance(record, Accepted):
+            tally.jobs_accepted += 1
+        elif (result := run.proposed) is not None:
+            run.results.append(result)
+            run.proposed, run.inherited_failures, last = None, 0, record.last
+            add(tally.steps_committed, result.model)
+            add(tally.output_tokens, result.model, result.output_tokens)
+        if last:
+            del self.runs[run.slot]
+            took_s = now - run.accepted_at
+            tally.jobs_completed += 1
+            tally.jobs_on_time += took_s <= (run.request.deadline_s or _DEFAULT_DEADLINE_S)
+            tally.job_duration.observe(took_s)
+        if last or not run.ending:
+            self._router.advance(now, run)
+
+    def _take_over(self, now: float, number: int) -> None:
+        self.shards.add(number)
+        self._tally.elections_won += 1
+        shard = self._replica.shards[number]
+        for slot, history in shard.ledger.live.items():
+            job = JobState.from_history(history)
+            run = self.runs[slot] = Run(
+                job.accepted.job_id,
+                job.request,
+                job.accepted_s - shard.clock_offset_s,
+                job.results,
+                job.retries_spent,
+                number,
+                slot,
+            )
+            self._router.advance(now, run)
+
+    def _keep_time(self, now: float, number: int, retention_s: float) -> None:
+        """Expire ended jobs, and get the shard's clock onto disk while any job depends on it."""
+        shard = self._replica.shards[number]
+        clock_s, ledger = shard.clock(now), shard.ledger
+        retains = ledger.last_ended_s > ledger.expired_through_s
+        if retains and now >= self._expire_at.get(number, 0.0):
+            self._expire_at[number] = now + min(retention_s / 20, 30.0)
+            self._replica.propose(now, number, Expired(clock_s - retention_s))
+        elif ledger.live and clock_s - shard.log.last.time_s > _SAVE_CLOCK_S:
+            self._replica.propose(now, number, None)

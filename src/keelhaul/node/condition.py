@@ -1,0 +1,67 @@
+"""Whether a worker can serve, and if not, why."""
+
+from keelhaul.api.service import NodeState
+from keelhaul.replication.replica import Replica
+
+# A fail-over or a hiccup is shorter than this, and requests wait it out.
+_OUTAGE_S = 2.5
+_NO_MAJORITY = "No majority of the nodes is in reach."
+
+
+class Condition:
+    def __init__(self, replica: Replica, names: tuple[str, ...]) -> None:
+        self.stopped = False
+        self._replica = replica
+        self._names = names
+        # On the waking clock, which starts at 0.
+        self._majority_at = -_OUTAGE_S
+        self._owned_at = [-_OUTAGE_S] * len(names)
+
+    def tick(self) -> None:
+        replica, waking_s = self._replica, self._replica.roster.waking_s
+        if replica.has_majority:
+            self._majority_at = waking_s
+        for number, shard in enumerate(replica.shards):
+            if replica.elections.following[number] == shard.log.last.term > 0:
+                self._owned_at[number] = waking_s
+
+    def unusable(self) -> str | None:
+        """Why every request must be refused, if so."""
+        replica = self._replica
+        if self.stopped:
+            return "This node is stopping."
+        if replica.recovery is not None:
+            return f"This node is recovering, and waits for {replica.recovery.waiting_for}."
+        if not replica.has_majority and replica.roster.waking_s - self._majority_at >= _OUTAGE_S:
+            return _NO_MAJORITY
+        return None
+
+    def outnumbered(self) -> str | None:
+        """As `unusable`, but without waiting to see whether the majority comes back."""
+        return self.unusable() or (None if self._replica.has_majority else _NO_MAJORITY)
+
+    def unready(self) -> str | None:
+        replica = self._replica
+        if (cause := self.outnumbered()) is not None:
+            return cause
+        if replica.leaving:
+            return "This node is handing its work over."
+        since = replica.roster.waking_s - _OUTAGE_S
+        if behind := sum(at <= since for at in self._owned_at):
+            return f"This node is not in step with the owners of {behind} shards."
+        return None
+
+    def nodes(self, refusals: dict[int, str], own_trouble: str) -> list[NodeState]:
+        replica = self._replica
+        reached = replica.roster.in_reach()
+        states = []
+        for node, name in enumerate(self._names):
+            if node == replica.roster.me:
+                detail = self.unready() or own_trouble
+                states.append(NodeState(name, "up" if replica.up else "recovering", detail))
+            elif node not in reached:
+                states.append(NodeState(name, "down", refusals.get(node, "")))
+            else:
+                recovering = reached[node].standing.recovering
+                states.append(NodeState(name, "recovering" if recovering else "up"))
+        return states

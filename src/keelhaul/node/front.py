@@ -1,0 +1,157 @@
+"""A client's request, at the worker whose lane has its job."""
+
+import asyncio
+import time
+
+from keelhaul.jobs.history import JobState, same_request, unpack_request, version_after
+from keelhaul.jobs.ledger import acceptance, steps_done
+from keelhaul.jobs.naming import new_job_id, redraw_shard, shard_of
+from keelhaul.jobs.problem import Problem, not_found, unavailable
+from keelhaul.jobs.records import Accepted, Entry
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.view import Rendered
+from keelhaul.node.local_jobs import LocalJobs
+from keelhaul.node.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
+from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read, Submit
+from keelhaul.replication.replica import Replica
+
+# An ended job is served without asking the owner if no deletion older than this can be unheard of.
+_FRESH_S = 1.5
+# How long a wait gives a job that is in the log but not yet known to be committed.
+_COMMIT_NEWS_S = 0.05
+
+
+class Front:
+    def __init__(self, replica: Replica, jobs: LocalJobs, owners: OwnerCalls) -> None:
+        self.closing = False
+        self._replica = replica
+        self._jobs = jobs
+        self._owners = owners
+        self._now = asyncio.get_running_loop().time
+
+    async def submit(self, submit: Submit, request: JobRequest | None) -> tuple[Rendered, bool]:
+        """`request` spares unpacking the body, where the caller has it."""
+        async with in_time() as doubt:
+            return await self._submit(submit, request or unpack_request(submit.body), doubt)
+
+    async def read(self, read: Read) -> Rendered:
+        return (await self._read(read)).render()
+
+    async def cancel(self, job: Read) -> Rendered:
+        async with in_time() as doubt:
+            state = await self._read(job)
+            if not state.ended:
+                await self._owners.call(Cancel(self._shard(job), job.slot, job.job_id), doubt)
+                state = await self._read(job)
+            return state.render()
+
+    async def delete(self, job: Read) -> None:
+        async with in_time() as doubt:
+            await self._read_ended(job)
+            shard = self._shard(job)
+            try:
+                await self._owners.call(Erase(shard, job.slot, job.job_id), doubt)
+            except Problem as problem:
+                if not (problem.code == "not_found" and doubt.raised):
+                    raise
+            await self._owners.catch_up(shard)
+
+    async def feedback(self, feedback: Feedback) -> None:
+        job = feedback.job
+        async with in_time() as doubt:
+            if (await self._read_ended(job)).status == "completed":
+                label = Label(self._shard(job), job.slot, job.job_id, feedback.correct)
+                await self._owners.call(label, doubt)
+
+    async def _submit(
+        self, submit: Submit, request: JobRequest, doubt: Doubt
+    ) -> tuple[Rendered, bool]:
+        slot, tenant = submit.slot, request.tenant or DEFAULT_TENANT
+        record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
+        while True:
+            shard = shard_of(record.slot, len(self._replica.shards))
+            accept = Accept(shard, record, submit.keyed or doubt.raised)
+            doubted = doubt.raised
+            try:
+                job_id = await self._owners.try_once(accept, doubt)
+            except NotDone:
+                if not (submit.keyed or doubt.raised):
+                    slot = redraw_shard(slot)
+                    record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
+                await asyncio.sleep(RETRY_S)
+                continue
+            if job_id == record.job_id:
+                return JobState(record, request, []).render(), True
+            doubt.raised = doubted
+            await self._owners.catch_up(shard)
+            # None means that the job was erased just now, which frees its key.
+            if (history := await self._find(Read(slot, job_id, tenant))) is not None:
+                job = JobState.from_history(history)
+                if not same_request(job.request, request):
+                    raise Problem(422, "key_reused", "This key was used with another body.")
+                return job.render(), False
+
+    async def _read(self, read: Read) -> JobState:
+        shard, until = self._shard(read), self._now() + read.wait_s
+        signals = self._jobs.ended if read.after_version is None else self._jobs.changed
+        if read.wait_s and self._is_proposed(shard, read.slot):
+            await self._jobs.changed.wait(read.slot, _COMMIT_NEWS_S)
+        while True:
+            # The wait comes before the confirmation, so a long poll usually needs none.
+            if self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
+                if self.closing:
+                    raise unavailable("This node is stopping.")
+                await signals.wait(read.slot, left_s)
+            async with in_time(min(0.0, until - self._now())):
+                history = await self._find_current(shard, read)
+            if history is None:
+                raise not_found()
+            job = JobState.from_history(history)
+            if job.ended or self._now() >= until:
+                return job
+            if (
+                read.after_version is not None
+                and version_after(len(job.results)) > read.after_version
+            ):
+                return job
+
+    async def _read_ended(self, job: Read) -> JobState:
+        state = await self._read(job)
+        if not state.ended:
+            raise Problem(409, "not_ended", "The job has not ended yet.")
+        return state
+
+    async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
+        shard = self._replica.shards[number]
+        fresh = self._replica.up and shard.clock(self._now()) - shard.current_at_s < _FRESH_S
+        ended = fresh and self._jobs.live(number, read.slot) is None
+        if ended and (history := await self._find(read)) is not None:
+            return history
+        await self._owners.catch_up(number)
+        return await self._find(read)
+
+    async def _find(self, read: Read) -> list[Entry] | None:
+        history = await self._jobs.find(self._shard(read), read.slot)
+        return history if history is not None and _is_asked_for(history, read) else None
+
+    def _keeps_waiting(self, shard: int, read: Read) -> bool:
+        history = self._jobs.live(shard, read.slot)
+        if history is None or not _is_asked_for(history, read) or self._owners.unusable():
+            return False
+        after = read.after_version
+        return after is None or version_after(steps_done(history)) <= after
+
+    def _is_proposed(self, number: int, slot: bytes) -> bool:
+        shard = self._replica.shards[number]
+        return slot not in shard.ledger.live and any(
+            isinstance(entry.record, Accepted) and entry.record.slot == slot
+            for entry in shard.log.after(shard.commit)
+        )
+
+    def _shard(self, read: Read) -> int:
+        return shard_of(read.slot, len(self._replica.shards))
+
+
+def _is_asked_for(history: list[Entry], read: Read) -> bool:
+    job = acceptance(history)
+    return job.job_id == read.job_id and read.tenant in (None, job.tenant)

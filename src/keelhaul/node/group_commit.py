@@ -1,0 +1,140 @@
+"""Paces a replica's writes and frames: one fsync and one frame a peer for each cycle."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from keelhaul.peers.mesh import Mesh
+from keelhaul.replication.replica import Replica, Write
+from keelhaul.storage.log import WriteAheadLog
+from keelhaul.telemetry.tally import Tally
+
+_log = logging.getLogger(__name__)
+_encode = msgspec.msgpack.Encoder().encode
+
+# A cycle costs a frame to and from each peer, so larger clusters take longer ones.
+_CYCLE_S_A_NODE = 0.0006
+_LONGEST_CYCLE_S = 0.008
+_RETRY_S = 0.5
+_SLOW_WRITE_S = 1.0
+_SLOW_WRITE_MEMORY_S = 10.0
+_SEGMENT_BYTES = 64 << 20
+# The log holds the text of deleted and expired jobs until its segment goes.
+_SEGMENT_S = 120.0
+
+
+class GroupCommit:
+    def __init__(
+        self,
+        replica: Replica,
+        log: WriteAheadLog,
+        mesh: Mesh,
+        tally: Tally,
+        pump: Callable[[], None],
+    ) -> None:
+        """`pump` is called whenever the replica may have new events."""
+        self.failure = ""
+        self._replica = replica
+        self._wal = log
+        self._mesh = mesh
+        self._tally = tally
+        self._pump = pump
+        self._loop = asyncio.get_running_loop()
+        self._disk = ThreadPoolExecutor(1, "log")
+        self._janitor = ThreadPoolExecutor(1, "log-janitor")
+        self._cycle_s = min(_CYCLE_S_A_NODE * replica.roster.size, _LONGEST_CYCLE_S)
+        self._cycled_at = 0.0
+        self._timer: asyncio.Handle | None = None
+        self._writing_since: float | None = None
+        self._slow_until = 0.0
+        self._compacted_at = self._loop.time()
+        self._compacted_bytes = 0
+        self._compacting = False
+        self._closed = False
+
+    def slow(self, now: float) -> bool:
+        if self._writing_since is not None and now - self._writing_since > _SLOW_WRITE_S:
+            self._slow_until = now + _SLOW_WRITE_MEMORY_S
+        return now < self._slow_until or bool(self.failure)
+
+    def schedule(self, now: float) -> None:
+        replica = self._replica
+        if self._timer is None and (
+            replica.wants_frame or (replica.wants_write and self._writing_since is None)
+        ):
+            wait_s = self._cycled_at + self._cycle_s - now
+            self._timer = (
+                self._loop.call_later(wait_s, self._cycle)
+                if wait_s > 0
+                else self._loop.call_soon(self._cycle)
+            )
+
+    def compact_if_due(self, now: float) -> None:
+        grown = self._wal.segment_bytes - self._compacted_bytes
+        if not self._compacting and (
+            grown > max(_SEGMENT_BYTES, 3 * self._compacted_bytes)
+            or (grown > 0 and now - self._compacted_at > _SEGMENT_S)
+        ):
+            self._compacting = True
+            self._replica.compact()
+
+    async def close(self) -> None:
+        self._closed = True
+        await asyncio.to_thread(self._disk.shutdown)
+        await asyncio.to_thread(self._janitor.shutdown)
+        self._wal.close()
+
+    def _cycle(self) -> None:
+        if self._closed:
+            return
+        self._timer = None
+        now = self._cycled_at = self._loop.time()
+        if self._writing_since is None and (write := self._replica.take_write()) is not None:
+            # The frame follows the fsync, to carry its ack. If that is slow, the next cycle sends.
+            self._writing_since = now
+            self._start(write)
+        else:
+            self._send_frame(now)
+        self._pump()
+
+    def _send_frame(self, now: float) -> None:
+        if (taken := self._replica.take_frame(now)) is not None:
+            self._mesh.send(taken[1], _encode(taken[0]))
+
+    def _start(self, write: Write) -> None:
+        if not self._closed:
+            self._disk.submit(self._write, write)
+
+    def _write(self, write: Write) -> None:
+        try:
+            if write.starts_segment:
+                self._wal.roll()
+                write.starts_segment = False
+            self._wal.append(write.payload)
+        except OSError as error:
+            self._loop.call_soon_threadsafe(self._failed, write, error)
+        else:
+            self._loop.call_soon_threadsafe(self._written, write)
+
+    def _failed(self, write: Write, error: OSError) -> None:
+        if not self.failure:
+            _log.error("cannot write the log; retrying", extra={"cause": str(error)})
+        self.failure = f"The log cannot be written: {error.strerror}."
+        self._loop.call_later(_RETRY_S, self._start, write)
+
+    def _written(self, write: Write) -> None:
+        if self._closed or self._writing_since is None:
+            return
+        now = self._loop.time()
+        self._tally.sync_duration.observe(now - self._writing_since)
+        self._writing_since, self.failure = None, ""
+        if write.frees_older:
+            self._compacting = False
+            self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
+            self._janitor.submit(self._wal.drop_older)
+        self._replica.synced(now, write)
+        self._send_frame(now)
+        self._pump()

@@ -1,0 +1,79 @@
+"""Which server slots this worker holds, and what it tells its lane about them."""
+
+import random
+
+import msgspec
+
+from keelhaul.config.schema import Config
+from keelhaul.node.shares import Deal, Share
+from keelhaul.routing.interface import Probe, Router
+
+_NEWS_LASTS_S = 3.0
+# With no sign of life from any server for this long, the fault is likelier this node's.
+_BLIND_S = 4.0
+_SENTINELS = 2
+
+
+class Gossip(msgspec.Struct, array_like=True, tag=30):
+    # Of the servers whose home is the sender.
+    down: list[str]
+    disk_low: bool
+    learned: bytes | None
+
+
+class Holding:
+    def __init__(self, router: Router, config: Config, lane: int, lanes: int) -> None:
+        self.held: Share = {}
+        self.reached_at = -_BLIND_S
+        self._router = router
+        self._lane = lane
+        self._lanes = lanes
+        self._news: dict[int, tuple[float, Gossip]] = {}
+        self.configure(config)
+
+    def configure(self, config: Config) -> None:
+        self.deal = Deal(config.models, len(config.nodes), self._lane, self._lanes)
+        self._models = config.models
+        self._home: set[str] = set()
+        self._dealt_for: tuple[set[int], set[str]] | None = None
+
+    def blind(self, now: float) -> bool:
+        return now - self.reached_at > _BLIND_S
+
+    def full_disks(self) -> int:
+        return sum(gossip.disk_low for _, gossip in self._news.values())
+
+    def hear(self, now: float, node: int, gossip: Gossip) -> None:
+        self._news[node] = now, gossip
+        if gossip.learned is not None:
+            self._router.absorb(now, gossip.learned)
+
+    def gossip(self, now: float, *, disk_low: bool) -> Gossip:
+        return Gossip(sorted(self._down_at_home()), disk_low, self._router.share(now))
+
+    def update(self, now: float, shards: set[int]) -> None:
+        """Deal again if the shards owned here or the servers that are down have changed."""
+        self._news = {n: news for n, news in self._news.items() if now - news[0] < _NEWS_LASTS_S}
+        cells = {shard % self.deal.cells for shard in shards}
+        if self._dealt_for is None or cells != self._dealt_for[0]:
+            self._home = self.deal.home(cells)
+        down = self._down()
+        if (cells, down) != self._dealt_for:
+            self._dealt_for = cells, down
+            self.held = self.deal.slots(cells, down)
+            self._router.hold(now, self._models, self.held)
+
+    def sentinels(self, now: float) -> list[Probe]:
+        """Servers to probe when the cell's own give no sign that this node can reach any."""
+        if now - self.reached_at < _BLIND_S / 4:
+            return []
+        down = self._down()
+        every = [Probe(model.name, url) for model in self._models for url in model.servers]
+        likely = [probe for probe in every if probe.server not in down] or every
+        return random.sample(likely, min(_SENTINELS, len(likely)))
+
+    def _down_at_home(self) -> set[str]:
+        return self._home & self._router.down_servers()
+
+    def _down(self) -> set[str]:
+        return self._down_at_home().union(*(gossip.down for _, gossip in self._news.values()))

@@ -1,0 +1,100 @@
+"""Whose disk a data folder is, and how a worker introduces itself to its peers."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from keelhaul.config.schema import Config, split_address
+from keelhaul.config.tls import peer_client_context, peer_server_context
+from keelhaul.peers.mesh import Security, Unwelcome
+from keelhaul.storage.errors import UnknownFormat
+from keelhaul.storage.files import read_checked, write_atomically
+
+# Covers the identity file and the records in every worker's log and archive.
+DISK_FORMAT = 1
+
+
+class CannotStart(Exception):
+    """The operator has to change something first."""
+
+
+class Charter(msgspec.Struct, frozen=True):
+    """What was fixed when the cluster formed."""
+
+    id: bytes
+    workers: int
+    # The disks that were empty then. One that has not yet joined has lost nothing.
+    founders: tuple[bytes, ...]
+
+
+class Identity(msgspec.Struct, frozen=True):
+    format: int
+    name: str
+    # Sorted, so a node's number does not depend on the order of the file.
+    nodes: tuple[str, ...]
+    disk_id: bytes
+    charter: Charter | None = None
+    # The folder holds data but had lost this file, so it must not help to found a new cluster.
+    orphaned: bool = False
+
+    @classmethod
+    def blank(cls, name: str, config: Config) -> "Identity":
+        return cls(DISK_FORMAT, name, node_names(config), os.urandom(16))
+
+    @property
+    def number(self) -> int:
+        return self.nodes.index(self.name)
+
+    def save(self, data: Path) -> None:
+        write_atomically(data / "identity", msgspec.msgpack.encode(self))
+
+
+class _Versioned(msgspec.Struct):
+    format: int
+
+
+class Greeting(msgspec.Struct, frozen=True):
+    identity: Identity
+    lane: int
+
+
+def node_names(config: Config) -> tuple[str, ...]:
+    return tuple(sorted(node.name for node in config.nodes))
+
+
+def read_identity(data: Path) -> Identity | None:
+    if (saved := read_checked(data / "identity")) is None:
+        return None
+    if (found := msgspec.msgpack.decode(saved, type=_Versioned).format) != DISK_FORMAT:
+        raise UnknownFormat(f"{data} is in format {found}; this release reads {DISK_FORMAT}")
+    return msgspec.msgpack.decode(saved, type=Identity)
+
+
+def changed_nodes(before: tuple[str, ...], after: tuple[str, ...]) -> str:
+    return (
+        f"this cluster was formed with the nodes {', '.join(before)}, but the file lists "
+        f"{', '.join(after)}. To replace a machine, keep its name and change its addresses. To "
+        "change the number of nodes, form a new cluster on empty folders and move clients to it"
+    )
+
+
+def read_greeting(encoded: bytes, own: Identity) -> Greeting:
+    greeting = msgspec.msgpack.decode(encoded, type=Greeting)
+    if greeting.identity.nodes != own.nodes:
+        raise Unwelcome(f"it has another list of nodes: {', '.join(greeting.identity.nodes)}")
+    return greeting
+
+
+def peer_address(config: Config, name: str, lane: int) -> tuple[str, int]:
+    host, port = split_address(next(node.peer for node in config.nodes if node.name == name))
+    return host, port + lane
+
+
+def peer_security(config: Config) -> Security:
+    secret = (config.cluster.secret or "").encode()
+    return Security(secret, peer_server_context(config), peer_client_context(config))
+
+
+def worker_folder(data: Path, lane: int) -> Path:
+    return data / f"worker-{lane}"

@@ -1,0 +1,82 @@
+"""A worker's peers: its lane on the other nodes, and the other workers of its own node."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from keelhaul.config.schema import Config
+from keelhaul.node.holding import Gossip
+from keelhaul.node.identity import Greeting, Identity, peer_address, peer_security, read_greeting
+from keelhaul.node.requests import LaneRequest, OwnerRequest
+from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
+from keelhaul.peers.link import Link
+from keelhaul.peers.mesh import Mesh, Unwelcome
+from keelhaul.replication.messages import Message
+
+_decode = msgspec.msgpack.Decoder(Message | CallMessage | Gossip).decode
+_decode_request = msgspec.msgpack.Decoder(OwnerRequest | LaneRequest).decode
+
+
+class LanePeers:
+    """Peer n is node n's worker in this lane. Peer N + w is this node's worker w."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        lane: int,
+        lanes: int,
+        config: Callable[[], Config],
+        *,
+        serve: Callable[[OwnerRequest | LaneRequest], Awaitable[Any]],
+        on_message: Callable[[int, Message | Gossip], None],
+        on_disconnect: Callable[[int], None],
+    ) -> None:
+        self.others = [node for node in range(len(identity.nodes)) if node != identity.number]
+        self.calls = Calls(lambda request: serve(_decode_request(request)))
+        greeting = msgspec.msgpack.encode(Greeting(identity, lane))
+        self.mesh = Mesh(self._addresses, greeting, peer_security(config()), self)
+        self._identity = identity
+        self._lane = lane
+        self._lanes = lanes
+        self._config = config
+        self._on_message = on_message
+        self._on_disconnect = on_disconnect
+
+    async def run(self) -> None:
+        await self.mesh.run(*peer_address(self._config(), self._identity.name, self._lane))
+
+    def sibling(self, lane: int) -> Link | None:
+        return self.mesh.outgoing.get(len(self._identity.nodes) + lane)
+
+    def identify(self, greeting: bytes) -> int:
+        own, hello = self._identity, read_greeting(greeting, self._identity)
+        peer = hello.identity
+        if peer.charter is None:
+            raise Unwelcome("")
+        if peer.charter != own.charter:
+            raise Unwelcome("its disk belongs to another cluster")
+        if peer.name != own.name and hello.lane == self._lane:
+            return peer.number
+        if peer.disk_id == own.disk_id and hello.lane != self._lane:
+            return len(own.nodes) + hello.lane
+        raise Unwelcome(f"it answers as worker {hello.lane} of node {peer.name}")
+
+    def received(self, link: Link, message: memoryview) -> None:
+        decoded = _decode(message)
+        if isinstance(decoded, (Call, Reply, Refused, Abandon)):
+            self.calls.received(link, decoded)
+        elif link.peer is not None:
+            self._on_message(link.peer, decoded)
+
+    def disconnected(self, link: Link) -> None:
+        self.calls.disconnected(link)
+        if link.peer in self.others:
+            self._on_disconnect(link.peer)
+
+    def _addresses(self) -> dict[int, tuple[str, int]]:
+        config, own = self._config(), self._identity
+        addresses = {n: peer_address(config, own.nodes[n], self._lane) for n in self.others}
+        for lane in set(range(self._lanes)) - {self._lane}:
+            addresses[len(own.nodes) + lane] = peer_address(config, own.name, lane)
+        return addresses

@@ -1,0 +1,99 @@
+"""Finding jobs in this worker's own replica, and waiting for it to change."""
+
+import asyncio
+from collections.abc import Hashable
+
+from keelhaul.jobs.history import history_of
+from keelhaul.jobs.records import Entry, Expired, Failed, StepDone
+from keelhaul.node.archiver import Archiver
+from keelhaul.replication.outbox import Applied, Confirmed, Event, Lost, Replaced
+from keelhaul.replication.replica import Replica
+
+
+class Signals:
+    """Wakes whoever waits on a key. A waiter must look again, since nothing says why it woke."""
+
+    def __init__(self) -> None:
+        self.waiting: dict[Hashable, set[asyncio.Future[None]]] = {}
+
+    async def wait(self, key: Hashable, timeout_s: float | None = None) -> None:
+        loop = asyncio.get_running_loop()
+        woken: asyncio.Future[None] = loop.create_future()
+        waiters = self.waiting.setdefault(key, set())
+        waiters.add(woken)
+        timer = None if timeout_s is None else loop.call_later(timeout_s, _wake, woken)
+        try:
+            await woken
+        finally:
+            if timer is not None:
+                timer.cancel()
+            waiters.discard(woken)
+            if not waiters and self.waiting.get(key) is waiters:
+                del self.waiting[key]
+
+    def wake(self, key: Hashable) -> None:
+        for woken in self.waiting.pop(key, ()):
+            _wake(woken)
+
+    def wake_all(self) -> None:
+        for key in list(self.waiting):
+            self.wake(key)
+
+
+def _wake(woken: asyncio.Future[None]) -> None:
+    if not woken.done():
+        woken.set_result(None)
+
+
+class LocalJobs:
+    def __init__(self, replica: Replica, archiver: Archiver) -> None:
+        # By slot.
+        self.changed = Signals()
+        self.ended = Signals()
+        # By shard: its commit index rose, or its ownership here was confirmed or lost.
+        self.progressed = Signals()
+        self._replica = replica
+        self._archiver = archiver
+
+    def handle(self, event: Event) -> None:
+        if isinstance(event, Applied):
+            if self.changed.waiting or self.ended.waiting:
+                self._wake_jobs(event.entries)
+        elif isinstance(event, Replaced | Lost):
+            self.wake_jobs()
+        elif not isinstance(event, Confirmed):
+            return
+        if self.progressed.waiting:
+            self.progressed.wake(event.shard)
+
+    def wake_jobs(self) -> None:
+        self.changed.wake_all()
+        self.ended.wake_all()
+
+    def live(self, shard: int, slot: bytes) -> list[Entry] | None:
+        return self._replica.shards[shard].ledger.live.get(slot)
+
+    async def find(self, shard: int, slot: bytes, *, on_disk: bool = True) -> list[Entry] | None:
+        """The slot's job, as this replica had it at some moment during the call."""
+        ledger = self._replica.shards[shard].ledger
+        if (history := ledger.live.get(slot)) is not None:
+            return history
+        row = ledger.newest_row.get(slot)
+        if row is None and on_disk and ledger.rows_after:
+            row = await self._archiver.read(self._archiver.archive.find, slot)
+        if row is None or not row.records or row.ended_s <= ledger.expired_through_s:
+            return None
+        return history_of(row)
+
+    def _wake_jobs(self, entries: list[Entry]) -> None:
+        changed, ended = self.changed.waiting, self.ended.waiting
+        for entry in entries:
+            record = entry.record
+            if record is None or isinstance(record, Expired):
+                continue
+            if record.slot in changed:
+                self.changed.wake(record.slot)
+            if record.slot in ended and (
+                record.last if isinstance(record, StepDone) else isinstance(record, Failed)
+            ):
+                self.ended.wake(record.slot)

@@ -1,0 +1,66 @@
+"""Carries the router's requests to the model servers, and their outcomes back."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from keelhaul.backends.client import ModelClient
+from keelhaul.config.schema import Config, Model
+from keelhaul.node.holding import Holding
+from keelhaul.routing.interface import Attempt, Close, Completion, Fault, Probe, Router, Send
+from keelhaul.telemetry.tally import Tally, add
+
+
+class ModelCalls:
+    def __init__(
+        self,
+        router: Router,
+        holding: Holding,
+        tally: Tally,
+        spawn: Callable[[Coroutine[Any, Any, object]], object],
+        pump: Callable[[], None],
+    ) -> None:
+        self.client = ModelClient(self._finished, self._failed)
+        self._router = router
+        self._holding = holding
+        self._tally = tally
+        self._spawn = spawn
+        self._pump = pump
+        self._now = asyncio.get_running_loop().time
+        self._models: dict[str, Model] = {}
+
+    def configure(self, config: Config) -> None:
+        # A model that was removed stays known, for requests that the router has already chosen.
+        self._models |= {model.name: model for model in config.models}
+
+    def perform(self, request: Send | Close | Probe) -> None:
+        if isinstance(request, Send):
+            self.client.send(request.attempt, self._models[request.attempt.model])
+        elif isinstance(request, Close):
+            self.client.close(request.attempt)
+        else:
+            self._spawn(self._probe_for_router(request))
+
+    def probe_sentinels(self, now: float) -> None:
+        for probe in self._holding.sentinels(now):
+            self._spawn(self._probe(probe))
+
+    async def _probe(self, probe: Probe) -> bool:
+        if alive := await self.client.probe(probe.server, self._models[probe.model]):
+            self._holding.reached_at = self._now()
+        return alive
+
+    async def _probe_for_router(self, probe: Probe) -> None:
+        alive = await self._probe(probe)
+        self._router.probed(self._now(), probe.server, alive)
+        self._pump()
+
+    def _finished(self, attempt: Attempt, completion: Completion) -> None:
+        now = self._holding.reached_at = self._now()
+        self._router.finished(now, attempt, completion)
+        self._pump()
+
+    def _failed(self, attempt: Attempt, fault: Fault, message: str) -> None:
+        add(self._tally.attempts_failed, fault.value)
+        self._router.failed(self._now(), attempt, fault, message)
+        self._pump()

@@ -1,0 +1,138 @@
+"""Reaching a shard's owner, through fail-overs, and knowing what a failed call may have done."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from keelhaul.jobs.problem import Problem, outcome_unknown, unavailable
+from keelhaul.node.local_jobs import LocalJobs
+from keelhaul.node.owner import DEPOSED, NOT_OWNER, Owner
+from keelhaul.node.requests import ConfirmCommit, OwnerRequest
+from keelhaul.peers.calls import Calls, Interrupted
+from keelhaul.peers.mesh import Mesh
+from keelhaul.replication.replica import Replica
+
+# How long a request may take, beside its own wait.
+PATIENCE_S = 8.0
+RETRY_S = 0.02
+
+
+class NotDone(Exception):
+    """This try got no answer from an owner. Another may."""
+
+
+@dataclass(slots=True)
+class Doubt:
+    """Whether any try of a request may have taken effect."""
+
+    raised: bool = False
+
+
+@asynccontextmanager
+async def in_time(extra_s: float = 0.0) -> AsyncIterator[Doubt]:
+    """Bound a request's time, and let it claim to have done nothing only if that is sure."""
+    doubt = Doubt()
+    try:
+        async with asyncio.timeout(PATIENCE_S + extra_s):
+            yield doubt
+    except TimeoutError:
+        no_owner = unavailable("The job's owner or a majority is out of reach.")
+        raise outcome_unknown() if doubt.raised else no_owner from None
+    except Problem as problem:
+        if doubt.raised and problem.code in ("busy", "unavailable"):
+            raise outcome_unknown() from None
+        raise
+
+
+class OwnerCalls:
+    def __init__(
+        self,
+        replica: Replica,
+        owner: Owner,
+        jobs: LocalJobs,
+        mesh: Mesh,
+        calls: Calls,
+        unusable: Callable[[], str | None],
+    ) -> None:
+        self._replica = replica
+        self._owner = owner
+        self._jobs = jobs
+        self._mesh = mesh
+        self._calls = calls
+        self.unusable = unusable
+        self._terms = list(replica.elections.following)
+        self._pending: list[set[asyncio.Future[msgspec.Raw]]] = [set() for _ in replica.shards]
+        self._next_confirmation: dict[int, asyncio.Task[int | None]] = {}
+
+    def notice_new_owners(self) -> None:
+        """Stop waiting on an owner that has been replaced, as a paused one never answers."""
+        following = self._replica.elections.following
+        if following == self._terms:
+            return
+        for shard, term in enumerate(following):
+            if term and term != self._terms[shard]:
+                for reply in self._pending[shard]:
+                    if not reply.done():
+                        reply.set_exception(Interrupted())
+        self._terms = list(following)
+
+    async def try_once(self, request: OwnerRequest, doubt: Doubt) -> Any:
+        replica, doubted = self._replica, doubt.raised
+        if (cause := self.unusable()) is not None:
+            raise unavailable(cause)
+        node = replica.owner_of(request.shard) if replica.up else None
+        link = None if node is None else self._mesh.outgoing.get(node)
+        if link is None and node != replica.roster.me:
+            raise NotDone
+        # Raised first, since a time-out may cut the call short.
+        doubt.raised = True
+        try:
+            if link is None:
+                return await self._owner.serve(request)
+            reply, pending = self._calls.call(link, request), self._pending[request.shard]
+            pending.add(reply)
+            try:
+                return msgspec.msgpack.decode(await reply)
+            finally:
+                pending.remove(reply)
+        except Interrupted:
+            raise NotDone from None
+        except Problem as problem:
+            doubt.raised = doubted or problem.code == DEPOSED
+            if problem.code in (NOT_OWNER, DEPOSED):
+                raise NotDone from None
+            raise
+
+    async def call(self, request: OwnerRequest, doubt: Doubt) -> Any:
+        while True:
+            try:
+                return await self.try_once(request, doubt)
+            except NotDone:
+                await asyncio.sleep(RETRY_S)
+
+    async def catch_up(self, shard: int) -> None:
+        """Return once this replica has all that was committed before the call."""
+        while True:
+            if (cause := self.unusable()) is not None:
+                raise unavailable(cause)
+            if (confirmation := self._next_confirmation.get(shard)) is None:
+                confirmation = asyncio.create_task(self._confirm(shard))
+                self._next_confirmation[shard] = confirmation
+            if (commit := await asyncio.shield(confirmation)) is not None:
+                break
+            await asyncio.sleep(RETRY_S)
+        while self._replica.shards[shard].commit < commit:
+            await self._jobs.progressed.wait(shard)
+
+    async def _confirm(self, shard: int) -> int | None:
+        # Readers that came before this line share one call. Later ones need their own.
+        del self._next_confirmation[shard]
+        try:
+            commit: int = await self.try_once(ConfirmCommit(shard), Doubt())
+        except (NotDone, Problem):
+            return None
+        return commit

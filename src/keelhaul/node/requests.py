@@ -1,0 +1,90 @@
+"""What one worker asks of another."""
+
+import msgspec
+
+from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.view import Status
+
+
+class _Request(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Accept(_Request, frozen=True, tag=1):
+    shard: int
+    record: Accepted
+    # False only for a slot that was drawn at random and never sent before.
+    may_exist: bool
+
+
+class ConfirmCommit(_Request, frozen=True, tag=2):
+    shard: int
+
+
+class Cancel(_Request, frozen=True, tag=3):
+    shard: int
+    slot: bytes
+    job_id: str
+
+
+class Erase(_Request, frozen=True, tag=4):
+    shard: int
+    slot: bytes
+    job_id: str
+
+
+class Label(_Request, frozen=True, tag=5):
+    shard: int
+    slot: bytes
+    job_id: str
+    correct: bool
+
+
+# For a shard's owner.
+OwnerRequest = Accept | ConfirmCommit | Cancel | Erase | Label
+
+
+class Submit(_Request, frozen=True, tag=10):
+    slot: bytes
+    keyed: bool
+    body: bytes
+
+
+class Read(_Request, frozen=True, tag=11):
+    slot: bytes
+    job_id: str
+    tenant: str | None
+    wait_s: float = 0.0
+    after_version: int | None = None
+
+
+class Stop(_Request, frozen=True, tag=12):
+    job: Read
+
+
+class Delete(_Request, frozen=True, tag=13):
+    job: Read
+
+
+class Feedback(_Request, frozen=True, tag=14):
+    job: Read
+    correct: bool
+
+
+class ListJobs(_Request, frozen=True, tag=15):
+    tenant: str | None
+    status: Status | None
+    before: tuple[float, str] | None
+    limit: int
+
+
+class Report(_Request, frozen=True, tag=16):
+    whole_lane: bool
+
+
+class Health(_Request, frozen=True, tag=17):
+    pass
+
+
+# For a lane's worker on the node that the client called.
+LaneRequest = Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health

@@ -1,0 +1,51 @@
+"""The node's other worker processes, which live and die with the first."""
+
+import asyncio
+import os
+import signal
+import sys
+import threading
+
+from keelhaul.node.identity import CannotStart
+
+
+class Siblings:
+    def __init__(self) -> None:
+        self._processes: list[asyncio.subprocess.Process] = []
+        self._stopping = False
+
+    async def run(self, arguments: list[str]) -> None:
+        """Run one worker. If it dies, the whole node must, since its lane would lack a copy."""
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "keelhaul", "node", *arguments, stdin=asyncio.subprocess.PIPE
+        )
+        self._processes.append(process)
+        if self._stopping:
+            process.terminate()
+        if (code := await process.wait()) and not self._stopping:
+            raise CannotStart(f"a worker process ended with status {code}")
+        # A signal to the whole process group may reach a worker first.
+        signal.raise_signal(signal.SIGTERM)
+
+    def signal(self, number: int) -> None:
+        for process in self._processes:
+            if process.returncode is None:
+                process.send_signal(number)
+
+    def stop(self) -> None:
+        self._stopping = True
+        self.signal(signal.SIGTERM)
+
+    async def wait(self) -> None:
+        for process in self._processes:
+            await process.wait()
+
+
+def exit_with_parent() -> None:
+    """Standard input is a pipe from worker 0, which closes however that process ends."""
+
+    def watch() -> None:
+        os.read(0, 1)
+        os._exit(1)
+
+    threading.Thread(target=watch, daemon=True).start()

@@ -1,0 +1,1 @@
+"""Authenticated connections between workers, and calls over them."""

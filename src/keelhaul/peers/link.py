@@ -1,0 +1,153 @@
+"""One connection: length-prefixed messages, after both ends prove that they know the secret."""
+
+import asyncio
+import hmac
+import os
+from collections.abc import Callable
+from typing import cast
+
+FORMAT = b"keelhaul-peer-1\n"
+SILENCE_S = 2.5
+_PULSE_S = 0.5
+_NONCE_BYTES = 16
+_PROOF_BYTES = 32
+_MAX_UNPROVEN_BYTES = 1 << 16
+_MAX_MESSAGE_BYTES = (1 << 32) - 1
+# A peer this far behind is better served by a new connection and a catch-up.
+_MAX_UNSENT_BYTES = 512 << 20
+
+
+def framed(message: bytes) -> bytes:
+    return len(message).to_bytes(4) + message
+
+
+class Link(asyncio.Protocol):
+    """Each end sends a nonce, then its greeting under a proof that covers both nonces."""
+
+    def __init__(
+        self,
+        secret: bytes,
+        greeting: bytes,
+        *,
+        dialled: bool,
+        on_open: Callable[["Link"], None],
+        on_greeting: Callable[["Link", bytes], None],
+        on_close: Callable[["Link"], None],
+    ) -> None:
+        self.dialled = dialled
+        self.peer: int | None = None
+        # Why the other end was turned away, if it was.
+        self.refusal = ""
+        self.closed = False
+        self.on_message: Callable[[Link, memoryview], None] = Link._take_nonce
+        self._secret = secret
+        self._greeting = greeting
+        self._on_open = on_open
+        self._on_greeting = on_greeting
+        self._on_close = on_close
+        self._nonce = os.urandom(_NONCE_BYTES)
+        self._nonces = b""
+        self._limit = _MAX_UNPROVEN_BYTES
+        self._parts: list[bytes] = []
+        self._missing = 0
+        self._now = asyncio.get_running_loop().time
+        self._heard_at = self._now()
+        self._pulse_at = 0.0
+        self._wrote = False
+        self._transport: asyncio.Transport
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(_MAX_UNSENT_BYTES)
+        self.write(framed(FORMAT + self._nonce))
+        self._on_open(self)
+
+    @property
+    def challenged(self) -> bool:
+        return bool(self._nonces)
+
+    @property
+    def proven(self) -> bool:
+        return self._limit == _MAX_MESSAGE_BYTES
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed = True
+        self._on_close(self)
+
+    def pause_writing(self) -> None:
+        self.close()
+
+    def write(self, data: bytes) -> None:
+        if not self._transport.is_closing():
+            self._wrote = True
+            self._transport.write(data)
+
+    def close(self, refusal: str = "") -> None:
+        self.refusal = self.refusal or refusal
+        self.closed = True
+        self._transport.abort()
+
+    def keep_alive(self, now: float) -> None:
+        if now - self._heard_at > SILENCE_S:
+            self.close()
+        elif self.peer is not None and now >= self._pulse_at:
+            if not self._wrote:
+                self.write(framed(b""))
+            self._pulse_at, self._wrote = now + _PULSE_S, False
+
+    def data_received(self, data: bytes) -> None:
+        now = self._now()
+        if now - self._heard_at > SILENCE_S:
+            # What piled up while this process was stopped is too old to pass for news.
+            self.close()
+            return
+        if self.peer is not None:
+            self._heard_at = now
+        if self._parts:
+            self._parts.append(data)
+            self._missing -= len(data)
+            if self._missing > 0:
+                return
+            data, self._parts = b"".join(self._parts), []
+        view, start = memoryview(data), 0
+        while start < len(data) and not self.closed:
+            length = int.from_bytes(view[start : start + 4]) if len(data) - start >= 4 else 0
+            end = start + 4 + length
+            if length > self._limit:
+                self.close("it does not speak the peer protocol")
+            elif end > len(data):
+                self._parts, self._missing = [data[start:]], end - len(data)
+            elif length:
+                self.on_message(self, view[start + 4 : end])
+            start = end
+
+    def _take_nonce(self, message: memoryview) -> None:
+        if len(message) != len(FORMAT) + _NONCE_BYTES or message[: len(FORMAT)] != FORMAT:
+            self.close("it speaks another version of the peer protocol")
+            return
+        theirs = bytes(message[len(FORMAT) :])
+        self._nonces = self._nonce + theirs if self.dialled else theirs + self._nonce
+        self.on_message = Link._take_greeting
+        if self.dialled:
+            self._greet()
+
+    def _take_greeting(self, message: memoryview) -> None:
+        proof, greeting = bytes(message[:_PROOF_BYTES]), bytes(message[_PROOF_BYTES:])
+        if not hmac.compare_digest(proof, self._proof(greeting, dialled=not self.dialled)):
+            self.close("its cluster secret differs")
+            return
+        if not self.dialled:
+            # Only now, so that a stranger who dials in learns nothing.
+            self._greet()
+        self._limit = _MAX_MESSAGE_BYTES
+        self.on_message = Link._ignore
+        self._on_greeting(self, greeting)
+
+    def _ignore(self, message: memoryview) -> None:
+        pass
+
+    def _greet(self) -> None:
+        self.write(framed(self._proof(self._greeting, dialled=self.dialled) + self._greeting))
+
+    def _proof(self, greeting: bytes, *, dialled: bool) -> bytes:
+        return hmac.digest(self._secret, bytes([dialled]) + self._nonces + greeting, "sha256")

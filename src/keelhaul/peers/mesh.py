@@ -1,0 +1,164 @@
+"""A worker's connections to its peers, kept open. It sends on those that it dialled."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import ssl
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+from keelhaul.peers.link import SILENCE_S, Link, framed
+
+_log = logging.getLogger(__name__)
+_REDIAL_S = 0.15
+_KEEP_ALIVE_S = 0.25
+_MAX_STRANGERS = 256
+
+
+class Unwelcome(Exception):
+    """A greeting from a worker that this one must not talk to."""
+
+
+class Listener(Protocol):
+    def identify(self, greeting: bytes) -> int:
+        """Say which peer this is, or raise `Unwelcome`."""
+
+    def received(self, link: Link, message: memoryview) -> None: ...
+
+    def disconnected(self, link: Link) -> None: ...
+
+
+@dataclass(frozen=True)
+class Security:
+    secret: bytes
+    server_tls: ssl.SSLContext | None
+    client_tls: ssl.SSLContext | None
+
+
+class Mesh:
+    def __init__(
+        self,
+        addresses: Callable[[], Mapping[int, tuple[str, int]]],
+        greeting: bytes,
+        security: Security,
+        listener: Listener,
+    ) -> None:
+        self.outgoing: dict[int, Link] = {}
+        # By peer: why the last connection to it was refused, by either end.
+        self.refusals: dict[int, str] = {}
+        self._addresses = addresses
+        self._greeting = greeting
+        self._security = security
+        self._listener = listener
+        self._incoming: dict[int, Link] = {}
+        self._links: set[Link] = set()
+
+    async def run(self, host: str, port: int) -> None:
+        """Listen and dial until cancelled."""
+        loop = asyncio.get_running_loop()
+        tls = self._security.server_tls
+        server = await loop.create_server(
+            lambda: self._link(dialled=False, on_close=self._closed),
+            host,
+            port,
+            ssl=tls,
+            ssl_handshake_timeout=SILENCE_S if tls else None,
+        )
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for peer in self._addresses():
+                    tasks.create_task(self._keep_dialling(peer))
+                while True:
+                    await asyncio.sleep(_KEEP_ALIVE_S)
+                    now = loop.time()
+                    for link in list(self._links):
+                        link.keep_alive(now)
+        finally:
+            server.close()
+            for link in list(self._links):
+                link.close()
+
+    def send(self, peers: Iterable[int], message: bytes) -> None:
+        """Best effort: a peer with no connection misses the message."""
+        data = framed(message)
+        for peer in peers:
+            if (link := self.outgoing.get(peer)) is not None:
+                link.write(data)
+
+    def _link(self, *, dialled: bool, on_close: Callable[[Link], None]) -> Link:
+        return Link(
+            self._security.secret,
+            self._greeting,
+            dialled=dialled,
+            on_open=self._opened,
+            on_greeting=self._greeted,
+            on_close=on_close,
+        )
+
+    async def _keep_dialling(self, peer: int) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                self._note_refusal(peer, await self._dial(peer))
+            await asyncio.sleep(_REDIAL_S * random.uniform(0.7, 1.3))
+
+    async def _dial(self, peer: int) -> str:
+        """Hold one connection until it ends, and return why it was refused, if it was."""
+        ended = asyncio.Event()
+
+        def on_close(link: Link) -> None:
+            self._closed(link)
+            ended.set()
+
+        host, port = self._addresses()[peer]
+        try:
+            async with asyncio.timeout(SILENCE_S / 2):
+                _, link = await asyncio.get_running_loop().create_connection(
+                    lambda: self._link(dialled=True, on_close=on_close),
+                    host,
+                    port,
+                    ssl=self._security.client_tls,
+                )
+        except ssl.SSLError as error:
+            return f"TLS failed: {error}"
+        await ended.wait()
+        if link.challenged and not link.proven:
+            return link.refusal or "it hung up on the proof; check that the cluster secrets match"
+        return link.refusal
+
+    def _note_refusal(self, peer: int, refusal: str) -> None:
+        if refusal and refusal != self.refusals.get(peer):
+            host, port = self._addresses()[peer]
+            _log.warning("cannot join a peer", extra={"peer": f"{host}:{port}", "cause": refusal})
+        self.refusals[peer] = refusal
+
+    def _opened(self, link: Link) -> None:
+        self._links.add(link)
+        if len(self._links) > _MAX_STRANGERS + len(self.outgoing) + len(self._incoming):
+            link.close()
+
+    def _greeted(self, link: Link, greeting: bytes) -> None:
+        try:
+            peer = self._listener.identify(greeting)
+        except Unwelcome as reason:
+            # The dialler hangs up, so that it surely gets the other's greeting first.
+            if link.dialled:
+                link.close(str(reason))
+            return
+        links = self.outgoing if link.dialled else self._incoming
+        if (older := links.get(peer)) is not None:
+            older.close()
+        links[peer] = link
+        link.peer = peer
+        link.on_message = self._listener.received
+        self.refusals.pop(peer, None)
+
+    def _closed(self, link: Link) -> None:
+        self._links.discard(link)
+        if link.peer is None:
+            return
+        links = self.outgoing if link.dialled else self._incoming
+        if links.get(link.peer) is link:
+            del links[link.peer]
+        self._listener.disconnected(link)
