@@ -54,6 +54,7 @@ CASES = [
     Case("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_OWNERS),
     Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
+    Case("no second round", f"NO_SECOND_ROUND N=4 TERMS=1 CRASHES=3 {LEAN}", THIN, large=True),
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
@@ -70,11 +71,10 @@ def run(folder, *command):
 def search(case, trace=False):
     """Returns whether the case came out as it must, and a line that says how."""
     defines = [f"-D{switch}" for switch in case.switches.split()]
-    order = "-DBFS" if trace else "-DCOLLAPSE"  # breadth first finds the shortest trace
     with tempfile.TemporaryDirectory() as folder:
         shutil.copy(MODEL, folder)
         run(folder, "spin", *defines, "-a", MODEL.name)
-        run(folder, "cc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", order, "-o", "pan", "pan.c")
+        run(folder, "cc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c")
         output = run(folder, "./pan", "-w27" if case.large else "-w22")
         violation = re.search(r"assertion violated (.*) \(at depth", output)
         if violation and trace:
@@ -96,7 +96,7 @@ def main():
         "--trace",
         metavar="CASE",
         choices=[case.name for case in CASES],
-        help="run one case and print its shortest counterexample",
+        help="run one case and print its counterexample",
     )
     options = parser.parse_args()
     if not (shutil.which("spin") and shutil.which("cc")):

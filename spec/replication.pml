@@ -51,10 +51,11 @@
 #define is_up(n) (node[n].role >= FOLLOWER)
 
 #define STARTING 0      /* recovering, and has yet to pick its incarnation */
-#define RECOVERING 1
-#define FOLLOWER 2
-#define CANDIDATE 3
-#define OWNER 4
+#define POLLING 1       /* recovering, and gathering reports */
+#define CATCHING_UP 2   /* recovering, with enough reports */
+#define FOLLOWER 3
+#define CANDIDATE 4
+#define OWNER 5
 
 #define INTACT 0
 #define EMPTY 1
@@ -68,7 +69,7 @@ typedef Node {
     byte commit;                /* as owner */
     byte incarnations[N];       /* the crash vector */
     byte tally[N];              /* 0, or 1 + the position in each node's vote, ack or report */
-    bool confirmed[N]           /* who has acked the round of the read */
+    bool confirmed[N]           /* who has acked the read's round, or lives on since its report */
 }
 Node node[N];
 
@@ -229,6 +230,11 @@ inline finish_read(n) {
 
 inline restart(n) {
     crashes++;
+#ifndef NO_SECOND_ROUND
+    for (i : 0 .. N - 1) {
+        if :: node[i].role == POLLING -> node[i].confirmed[n] = false :: else fi
+    }
+#endif
     forget_replies(n);
     node[n].term = node[n].disk_term;
     node[n].position = node[n].disk_position;
@@ -278,7 +284,7 @@ inline pick_incarnation(n, h) {
         fi
     }
     if
-    :: count >= REPORTS -> known(n, n) = highest + 1; node[n].role = RECOVERING
+    :: count >= REPORTS -> known(n, n) = highest + 1; node[n].role = POLLING
     :: else
     fi
 }
@@ -291,7 +297,23 @@ inline report(n, m) {
     raise_term(n, highest);
 #endif
     written(n);
-    node[n].tally[m] = 1 + node[m].position
+    node[n].tally[m] = 1 + node[m].position;
+    node[n].confirmed[m] = true
+}
+
+/* The second round. A reporter that has restarted since its report cannot answer it. */
+inline close_poll(n) {
+    count = 0;
+    for (i : 0 .. N - 1) { count = count + node[n].confirmed[i] }
+    if
+    :: count >= REPORTS ->
+        node[n].role = CATCHING_UP;
+        for (i : 0 .. N - 1) {
+            node[n].tally[i] = node[n].tally[i] * node[n].confirmed[i];
+            node[n].confirmed[i] = false
+        }
+    :: else
+    fi
 }
 
 inline finish_recovery(n) {
@@ -337,7 +359,7 @@ inline finish_recovery(n) {
 
 #define PICK_INCARNATION(x) node[me].role == STARTING && x < CRASHES -> pick_incarnation(me, x)
 
-#define GET_REPORT(x) node[me].role == RECOVERING && x < N && x != me && hears(me, x) && \
+#define GET_REPORT(x) node[me].role == POLLING && x < N && x != me && hears(me, x) && \
     hears(x, me) && trusted(x) && synced(x) -> report(me, x)
 
 #define each(STEP) d_step { STEP(0) } :: d_step { STEP(1) } :: d_step { STEP(2) } \
@@ -401,7 +423,8 @@ end:
     }
     :: each(PICK_INCARNATION)
     :: each(GET_REPORT)
-    :: d_step { node[me].role == RECOVERING && synced(me) -> finish_recovery(me) }
+    :: d_step { node[me].role == POLLING -> close_poll(me) }
+    :: d_step { node[me].role == CATCHING_UP && synced(me) -> finish_recovery(me) }
     od
 }
 

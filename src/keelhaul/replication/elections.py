@@ -7,6 +7,7 @@ majority says that the shard has no owner, so a node that is cut off unseats nob
 import math
 from dataclasses import dataclass
 from random import Random
+from typing import NamedTuple
 
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
@@ -18,6 +19,15 @@ from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _MAX_DOUBLINGS = 4
+
+
+class Intent(NamedTuple):
+    """How this node stands towards owning shards."""
+
+    fit: bool
+    # Whether it would own one if no fit node did.
+    willing: bool
+    leaving: bool
 
 
 @dataclass(slots=True)
@@ -52,6 +62,7 @@ class Elections:
         # Whether any shard is mid-election or mid-hand-over here, so that each frame matters.
         self.unsettled = False
         self._seats = [_Seat() for _ in shards]
+        self._fit_at = -math.inf
         self._shards = shards
         self._roster = roster
         self._catch_up = catch_up
@@ -96,24 +107,31 @@ class Elections:
             self._follow(number, term if live else 0)
 
     def review(
-        self, now: float, saved: Standing, cells: int, lane: int, *, fit: bool, willing: bool
+        self,
+        now: float,
+        saved: Standing,
+        voters: dict[int, Frame],
+        cells: int,
+        lane: int,
+        intent: Intent,
     ) -> None:
         """Move every shard's election or hand-over along. Only for a node that is up."""
         roster = self._roster
-        voters = roster.voters()
         fit_nodes = {node for node, frame in voters.items() if frame.fit}
-        settled = {node for node in fit_nodes if roster.settled(node)}
-        if fit:
+        if intent.fit:
+            self._fit_at = roster.waking_s
+        heirs = self._heirs(fit_nodes, intent)
+        if intent.fit:
             fit_nodes.add(roster.me)
-        placement = Placement([self._holder(shard, voters) for shard in self._shards], cells, lane)
+        placement = Placement([self._holder(shard) for shard in self._shards], cells, lane)
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
-                self._review_owned(shard, placement, voters, settled if fit else fit_nodes, fit)
+                self._review_owned(shard, placement, voters, heirs, intent.fit)
             elif not self.following[number]:
                 if self._seats[number].standing:
                     self._count_votes(now, shard, saved, voters)
-                if willing and number not in self.owned:
+                if intent.willing and number not in self.owned:
                     self._review_vacant(shard, placement, voters, fit_nodes or {roster.me, *voters})
         self.unsettled = any(seat.standing or seat.heir is not None for seat in self._seats)
 
@@ -128,18 +146,27 @@ class Elections:
     def _patience_s(self, seat: _Seat) -> float:
         return self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
 
-    def _holder(self, shard: Shard, voters: dict[int, Frame]) -> int | None:
+    def _heirs(self, fit_nodes: set[int], intent: Intent) -> set[int]:
+        """The peers that shards may move to now."""
+        if intent.leaving:
+            return set(fit_nodes)
+        # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
+        if not intent.fit and self._roster.waking_s - self._fit_at < self._limits.hand_over_s:
+            return set()
+        return {node for node in fit_nodes if self._roster.settled(node)}
+
+    def _holder(self, shard: Shard) -> int | None:
         node, seat = shard.term % self._roster.size, self._seats[shard.number]
         if self.following[shard.number]:
             return node
         winning = self._roster.waking_s - seat.contested_since < self._patience_s(seat)
-        return node if winning and (seat.standing or node in voters) else None
+        return node if winning else None
 
     def _review_vacant(
         self, shard: Shard, placement: Placement, voters: dict[int, Frame], fit: set[int]
     ) -> None:
         roster, seat = self._roster, self._seats[shard.number]
-        if self._holder(shard, voters) is not None:
+        if self._holder(shard) is not None:
             seat.vacant_since = math.inf
             return
         chosen = placement.successor(shard.number, fit) == roster.me
@@ -189,7 +216,7 @@ class Elections:
             seat.heir = (
                 placement.better_owner(number, roster.me, heirs | {roster.me})
                 if fit
-                else placement.successor(number, heirs)
+                else placement.successor(number, heirs or able)
             )
             seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
         heir = seat.heir

@@ -17,6 +17,8 @@ class Limits:
     # A node is fit for this long before shards move to it.
     settle_s: float = 2.0
     hand_over_s: float = 0.5
+    # A disk that takes longer than this over one write counts as stuck.
+    stuck_disk_s: float = 1.0
     # How long a recovering node listens for more reports than the least that it needs.
     recovery_grace_s: float = 1.0
     fetch_s: float = 5.0

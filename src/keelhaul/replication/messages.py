@@ -52,6 +52,8 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     following: list[int]
     # Whether the sender should be given shards.
     fit: bool
+    # False while its disk is stuck or far behind, so that it cannot be counted on to acknowledge.
+    saving: bool
     wants_reply: bool
     appends: list[Append]
 

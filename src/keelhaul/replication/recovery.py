@@ -23,6 +23,8 @@ class Recovery:
         # Each peer's first trusted standing since it learned of this start. Later ones would move
         # the goal for as long as the cluster is busy.
         self._reports: dict[int, Standing] = {}
+        # By reporter: the stamp of this node's newest frame when the report arrived.
+        self._arrived_after: dict[int, float] = {}
         self._enough_since = math.inf
         self.waiting_for = "the first word from other nodes"
 
@@ -55,17 +57,30 @@ class Recovery:
             return False
         # A recovering reporter may itself be on an old disk, so others are worth a short wait.
         self.waiting_for = "a moment, in case more nodes report"
-        return (
+        return self._reports_overlap() and (
             sum(not report.recovering for report in reports.values()) >= self._needed
             or reachable == roster.size - 1
             or roster.waking_s - self._enough_since >= self._limits.recovery_grace_s
+        )
+
+    def _reports_overlap(self) -> bool:
+        """Whether enough reporters are known to have held this start's number at one moment.
+
+        A reporter that is itself recovering could lose its disk, and this number with it, and come
+        back under a lower number of its own, which no crash vector would show.
+        """
+        me, frames = self._roster.me, self._roster.in_reach()
+        spans = [(self._arrived_after[node], frames[node].heard[me]) for node in self._reports]
+        return self._needed == 0 or any(
+            sum(arrived <= moment < echoed for arrived, echoed in spans) >= self._needed
+            for moment, _ in spans
         )
 
     def _gather(self) -> int:
         """Bring the reports up to date, and count the peers in reach."""
         roster = self._roster
         frames = {n: f for n, f in roster.in_reach().items() if roster.hears_this_start(f)}
-        highest = highest_serials(roster)
+        highest = _highest_serials(roster)
 
         def trusted(node: int, standing: Standing) -> bool:
             intact = standing.serial >= max(1, highest[node])
@@ -73,10 +88,11 @@ class Recovery:
 
         kept = {n: s for n, s in self._reports.items() if n in frames and trusted(n, s)}
         self._reports = {n: f.standing for n, f in frames.items() if trusted(n, f.standing)} | kept
+        self._arrived_after.update(dict.fromkeys(self._reports.keys() - kept.keys(), roster.stamp))
         return len(frames)
 
 
-def highest_serials(roster: Roster) -> list[int]:
+def _highest_serials(roster: Roster) -> list[int]:
     """By node, the furthest that anyone saw its disk get."""
     memories = [peer.frame.standing.witnessed for peer in roster.peers if peer.frame is not None]
     return [max(column) for column in zip(roster.witnessed, *memories, strict=True)]

@@ -14,11 +14,11 @@ import msgspec
 from keelhaul.jobs.records import Record
 from keelhaul.jobs.row import Row
 from keelhaul.replication.catch_up import CatchUp
-from keelhaul.replication.elections import Elections
+from keelhaul.replication.elections import Elections, Intent
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import Batch, Fetch, Frame, Message, Page, Standing, Transfer
 from keelhaul.replication.outbox import Event, Outbox
-from keelhaul.replication.recovery import Recovery, highest_serials
+from keelhaul.replication.recovery import Recovery
 from keelhaul.replication.replay import replay
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
@@ -26,8 +26,8 @@ from keelhaul.replication.shard import Shard
 _encode = msgspec.msgpack.Encoder().encode
 # An incarnation is a count of starts above random bits, so that a wiped node repeats none.
 _NONCE_BITS = 32
-# Each recovery skips this far, past what a peer that was out of reach may remember.
-_SERIAL_STEP = 1 << 36
+# A serial is the same count of starts above a count of writes, so no recovery lowers it.
+_WRITE_BITS = 38
 
 
 @dataclass(slots=True)
@@ -75,7 +75,8 @@ class Replica:
         self._serial = 0
         self._clock_id = ""
         self._terms = [0] * size
-        self._stamp = -math.inf
+        # On the waking clock: when the write that is under way began.
+        self._writing_since = math.inf
         self._wants_reply = False
         self._broadcast_at = -math.inf
         self._to_checkpoint: list[int] = []
@@ -115,7 +116,7 @@ class Replica:
     def ask_confirmation(self) -> float:
         """A `Confirmed` with a stamp above the one returned proves ownership after this call."""
         self._wants_reply = self._outbox.tell_all = True
-        return self._stamp
+        return self.roster.stamp
 
     def receive(self, now: float, node: int, message: Message) -> None:
         if isinstance(message, Frame):
@@ -174,13 +175,14 @@ class Replica:
         outbox, roster, owned = self._outbox, self.roster, self.elections.owned
         if self.saved is None or not self.wants_frame:
             return None
-        self._stamp = max(now, math.nextafter(self._stamp, math.inf))
+        roster.stamp = max(now, math.nextafter(roster.stamp, math.inf))
         frame = Frame(
             self.saved,
-            self._stamp,
+            roster.stamp,
             list(roster.heard),
             list(self.elections.following),
             self.fit,
+            self._saving,
             self._wants_reply,
             [ownership.next_append(now) for ownership in owned.values()],
         )
@@ -192,7 +194,7 @@ class Replica:
         if roster.size == 1:
             for ownership in owned.values():
                 ownership.acknowledged(roster.me, self.saved)
-                ownership.echoed(roster.me, self._stamp, self._stamp)
+                ownership.echoed(roster.me, roster.stamp, roster.stamp)
         return frame, nodes
 
     def compact(self) -> None:
@@ -225,10 +227,12 @@ class Replica:
         tell = self._others if outbox.standing_changed else outbox.tell_after_sync
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
         outbox.standing_changed = False
+        self._writing_since = roster.waking_s
         return Write(payload, starts_segment, frees_older, standing, tell)
 
     def synced(self, now: float, write: Write) -> None:
         was_up, self.saved = self.up, write.standing
+        self._writing_since = math.inf
         self._terms = write.standing.terms
         self._outbox.tell.update(write.tell)
         for ownership in self.elections.owned.values():
@@ -248,6 +252,11 @@ class Replica:
         shard = self.shards[number]
         shard.archived = max(shard.archived, through)
         self._catch_up.archived(shard)
+
+    @property
+    def _saving(self) -> bool:
+        stuck = self.roster.waking_s - self._writing_since > self.limits.stuck_disk_s
+        return not stuck and not self.congested
 
     def _resume(self, last: Batch) -> None:
         standing = last.standing
@@ -320,7 +329,7 @@ class Replica:
                 frame.following[number] == ownership.shard.term
                 and not standing.recovering
                 and roster.hears_this_start(frame)
-                and ownership.echoed(node, frame.heard[roster.me], self._stamp)
+                and ownership.echoed(node, frame.heard[roster.me], roster.stamp)
             ):
                 elections.confirmed(number)
         if before is None or before.following != frame.following or elections.unsettled:
@@ -335,12 +344,15 @@ class Replica:
             self.shards, self._catch_up, self._serial
         ):
             self.recovery = None
-            self._serial = max(self._serial, highest_serials(roster)[roster.me]) + _SERIAL_STEP
+            self._serial = roster.incarnations[roster.me] >> _NONCE_BITS << _WRITE_BITS
             self._outbox.standing_changed = True
-        self.has_majority = self.up and 1 + len(roster.voters()) >= roster.quorum
-        willing = not self.leaving and not self.congested
-        fit = self.has_majority and self.able and willing
+        voters = roster.voters()
+        self.has_majority = self.up and 1 + len(voters) >= roster.quorum
+        willing = self._saving and not self.leaving
+        can_commit = 1 + sum(frame.saving for frame in voters.values()) >= roster.quorum
+        fit = self.up and can_commit and self.able and willing
         if fit != self.fit:
             self.fit, self._outbox.tell_all = fit, True
         if self.up:
-            self.elections.review(now, self.saved, self.cells, self._lane, fit=fit, willing=willing)
+            intent = Intent(fit, willing, self.leaving)
+            self.elections.review(now, self.saved, voters, self.cells, self._lane, intent)

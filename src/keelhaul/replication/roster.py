@@ -24,6 +24,8 @@ class Roster:
         self.peers = [Peer() for _ in range(size)]
         self.incarnations = [0] * size
         self.witnessed = [0] * size
+        # The stamp of this node's newest frame, and of the newest heard from each peer.
+        self.stamp = -math.inf
         self.heard = [-math.inf] * size
         # Stands still while this process is stalled, so that a stall condemns no peer.
         self.waking_s = 0.0
