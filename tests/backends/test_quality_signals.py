@@ -1,8 +1,11 @@
 """Each model's choice of quality signal, and reasoning tags inside the content."""
 
 import math
+import runpy
+from pathlib import Path
 
 import pytest
+from aiohttp.test_utils import TestServer
 from support.scripted_server import (
     CLOSE,
     DONE,
@@ -97,3 +100,12 @@ async def test_reasoning_tags_are_cut_only_when_asked(harness, pieces, tag, text
 @pytest.mark.parametrize("content", ["<think>Hm, so", "<think>Hm</think>\n"])
 async def test_tags_with_no_answer_are_unusable(harness, content):
     assert (await harness.play(answering(content), reasoning_tag="think"))[0] is Fault.UNUSABLE
+
+
+async def test_the_example_scorer_works(harness):
+    example = runpy.run_path(Path(__file__).parents[2] / "examples/scorer.py")
+    output = "```python\nx = 1\n```\n```python\nx = = 1\n```\n```python\npass\n```"
+    async with TestServer(example["application"]()) as scorer:
+        url = str(scorer.make_url("/score"))
+        outcome = await harness.play(answering(output), quality="url", quality_url=url)
+    assert outcome.quality_score == pytest.approx(2 / 3)
