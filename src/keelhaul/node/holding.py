@@ -22,9 +22,10 @@ class Gossip(msgspec.Struct, array_like=True, tag=30):
 
 
 class Holding:
-    def __init__(self, router: Router, config: Config, lane: int, lanes: int) -> None:
+    def __init__(self, now: float, router: Router, config: Config, lane: int, lanes: int) -> None:
         self.held: Share = {}
-        self.reached_at = -_BLIND_S
+        # The benefit of the doubt, for less time than shards take to move here.
+        self.reached_at = now - _BLIND_S + 1.5
         self._router = router
         self._lane = lane
         self._lanes = lanes

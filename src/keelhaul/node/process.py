@@ -18,7 +18,7 @@ from keelhaul.api.server import start_api
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, split_address
-from keelhaul.config.tls import api_context
+from keelhaul.config.tls import api_context, rehearse_peer_handshake
 from keelhaul.node.formation import Formation, open_identity
 from keelhaul.node.identity import CannotStart, Identity, changed_nodes, node_names, worker_folder
 from keelhaul.node.service import NodeService
@@ -42,7 +42,9 @@ class Options:
 
 def run_node(options: Options) -> None:
     """Run until SIGTERM or SIGINT."""
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     config = load_config(options.config)
+    rehearse_peer_handshake(config)
     if options.name not in node_names(config):
         known = ", ".join(node_names(config))
         raise CannotStart(f"{options.config} has no node {options.name!r}; it has {known}")

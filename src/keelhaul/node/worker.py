@@ -74,7 +74,7 @@ class Worker:
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
         self._archiver = Archiver(disk.archive, replica, self._pump)
         self._cell = Cell(replica, router, tally)
-        self._holding = Holding(router, config, lane, lanes)
+        self._holding = Holding(self._now(), router, config, lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
         self._jobs = jobs = LocalJobs(replica, self._archiver)
         self._owner = Owner(replica, self._cell, router, jobs, self._disk_trouble, self._pump)
