@@ -12,14 +12,19 @@ INDEX_BITS = 48
 LAST_INDEX = (1 << INDEX_BITS) - 1
 ROW_COLUMNS = 12
 
-SCHEMA = """
+# Jobs end in another order than they were created. An index on the exact time would be written
+# all over its last minute at each commit; this one grows at the ends of a few periods.
+_PERIOD = "CAST({} / 8 AS INTEGER)"
+_CREATED_PERIOD = _PERIOD.format("created_at")
+
+SCHEMA = f"""
 CREATE TABLE rows (
     id INTEGER PRIMARY KEY, slot BLOB NOT NULL, serial INTEGER, ended_s REAL,
     file INTEGER, start INTEGER, length INTEGER, checksum INTEGER,
     failed INTEGER, job_id TEXT, tenant TEXT, created_at REAL
 );
-CREATE INDEX by_time ON rows (failed, created_at);
-CREATE INDEX by_tenant ON rows (tenant, failed, created_at);
+CREATE INDEX by_time ON rows (failed, {_CREATED_PERIOD}, serial);
+CREATE INDEX by_tenant ON rows (tenant, failed, {_CREATED_PERIOD}, serial);
 CREATE TABLE slots (slot BLOB, id INTEGER, PRIMARY KEY (slot, id)) WITHOUT ROWID;
 CREATE TABLE shards (shard INTEGER PRIMARY KEY, archived INTEGER, expired INTEGER);
 CREATE TABLE state (content BLOB);
@@ -121,9 +126,9 @@ def summaries(shard_count: int, outcomes: list[bool], *, of_tenant: bool) -> str
             SELECT job_id, failed, tenant, created_at
             FROM rows INDEXED BY {"by_tenant" if of_tenant else "by_time"} CROSS JOIN floors
             WHERE failed = {int(failed)} {"AND tenant = ?1" if of_tenant else ""}
-                AND created_at <= ?2 AND (created_at, job_id) < (?2, ?3)
+                AND {_CREATED_PERIOD} <= {_PERIOD.format("?2")} AND (created_at, job_id) < (?2, ?3)
                 AND shard = id >> {INDEX_BITS} AND ended_s > expired_s AND id > expired_id
-            ORDER BY created_at DESC, job_id DESC LIMIT ?4
+            ORDER BY {_CREATED_PERIOD} DESC, created_at DESC, job_id DESC LIMIT ?4
         )
         """
         for failed in outcomes
