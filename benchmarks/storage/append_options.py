@@ -18,7 +18,16 @@ PAYLOAD = os.urandom(10_000)
 APPENDS = 600
 PERIOD_S = 0.005
 AHEAD_BYTES = 256 << 10
-WAYS = ("fdatasync", "dsync", "dsync fallocate", "dsync zeros", "dsync direct", "log")
+ZEROS = mmap.mmap(-1, AHEAD_BYTES)
+WAYS = (
+    "fdatasync",
+    "dsync",
+    "dsync fallocate",
+    "dsync zeros",
+    "dsync direct",
+    "dsync direct zeros",
+    "log",
+)
 
 
 def appender(way, folder):
@@ -42,7 +51,7 @@ def appender(way, folder):
             if "fallocate" in way:
                 os.posix_fallocate(descriptor, offset, prepared - offset)
             if "zeros" in way:
-                zeros = bytes(AHEAD_BYTES)
+                zeros = ZEROS
         os.pwritev(descriptor, [record, zeros], offset)
         offset += len(record)
         if way == "fdatasync":
@@ -75,4 +84,4 @@ if __name__ == "__main__":
             )
     print("CPU an append, and p50/p99 latency, in three alternating runs")
     for way, runs in figures.items():
-        print(f"{way:16}", " | ".join(runs))
+        print(f"{way:20}", " | ".join(runs))

@@ -15,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+from itertools import pairwise
 from pathlib import Path
 
 from rival_stores import CheckedSqlite, Lmdb, PlainSqlite, Rocks
@@ -61,7 +62,7 @@ def longest_stall_ms(work, *arguments):
     work(*arguments)
     done.set()
     ticker.join()
-    return max(later - earlier for earlier, later in zip(stamps, stamps[1:], strict=False)) * 1e3
+    return max(later - earlier for earlier, later in pairwise(stamps)) * 1e3
 
 
 def find_us(store, slots, *, present):
@@ -95,7 +96,7 @@ def measure(design, folder, rows):
     ]
     held = [slot(random.randrange(SHARDS), random.randrange(index) + 1) for _ in range(3000)]
     print(
-        f"{design:14} {cpu_s / count * 1e6:4.0f} us CPU a row, {written / count / 1e3:5.1f} KB a row,"
+        f"{design:14} {cpu_s / count * 1e6:4.0f} us and {written / count / 1e3:4.1f} KB a row,"
         f" GIL {statistics.median(stalls):4.1f} ms, {own_figure('status', 'RssAnon') >> 10} MiB,"
         f" find p50/p99 {find_us(store, held, present=True)} us,"
         f" absent {find_us(store, [slot(SHARDS, n) for n in range(3000)], present=False)} us,",

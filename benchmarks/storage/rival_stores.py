@@ -25,7 +25,8 @@ class PlainSqlite:
             "PRAGMA journal_mode = WAL",
             "PRAGMA synchronous = FULL",
             "PRAGMA cache_size = -32768",
-            "CREATE TABLE IF NOT EXISTS rows (id INTEGER PRIMARY KEY, slot, failed, tenant, at, row)",
+            "CREATE TABLE IF NOT EXISTS rows"
+            " (id INTEGER PRIMARY KEY, slot, failed, tenant, at, row)",
             "CREATE INDEX IF NOT EXISTS by_slot ON rows (slot)",
             "CREATE INDEX IF NOT EXISTS by_time ON rows (failed, at)",
             "CREATE INDEX IF NOT EXISTS by_tenant ON rows (tenant, failed, at)",

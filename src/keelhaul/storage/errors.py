@@ -15,3 +15,7 @@ class UnknownFormat(StorageError):
 
 class FolderInUse(StorageError):
     """Another process holds the folder's lock."""
+
+
+class WrongFolder(StorageError):
+    """The folder does not hold what the command needs, or holds what it would overwrite."""

@@ -10,7 +10,7 @@ import functools
 import os
 import struct
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -130,15 +130,14 @@ class Database:
 
     def _recover(self, commits: int, was_copying: bool) -> None:
         self._commits = self._writer.pragma("user_version")
-        ((_, frames, _),) = self.execute("PRAGMA wal_checkpoint(NOOP)")
-        if self._commits < commits or (was_copying and frames <= 0):
+        if _has_lost_a_commit(self._writer, commits, was_copying):
             raise Damaged(f"{self._folder / _LOG_FILE} has lost a commit")
         self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
         self.execute(
             "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = FAST;"
             "PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -8192"
         )
-        if frames > 0:
+        if _has_log_frames(self._writer):
             # A killed process may have left its last commit in the page cache only.
             files.sync(self._folder / _LOG_FILE)
             # A full disk must not stop us from opening for reads.
@@ -172,12 +171,35 @@ def read_progress(folder: Path) -> tuple[int, bool]:
     return 0, False
 
 
-def copy_database(source: apsw.Connection, folder: Path) -> None:
-    """Copies the view that `source` has. Every page is checked as it is read."""
-    with _create_empty(folder) as target:
-        with target.backup("main", source, "main") as backup:
-            backup.step()
-        _write_progress(folder, target.pragma("user_version"), is_copying=False)
+def copy_database(source: Path, target: Path) -> None:
+    """Copies one view of the database in folder `source`, which another process may be writing."""
+    with translated_errors(source):
+        progress = read_progress(source)
+        with closing(connect(source / MAIN_FILE, apsw.SQLITE_OPEN_READONLY)) as reader:
+            # Progress that has moved on is a live writer's, which made this check at its start.
+            if _has_lost_a_commit(reader, *progress) and read_progress(source) == progress:
+                raise Damaged(f"{source / _LOG_FILE} has lost a commit")
+            with _create_empty(target) as writer:
+                with writer.backup("main", reader, "main") as backup:
+                    backup.step()
+                _write_progress(target, writer.pragma("user_version"), is_copying=False)
+
+
+def remove_idle_files(folder: Path) -> None:
+    """For a database that is closed and settled."""
+    for name in (_SHARED_MEMORY_FILE, _LOG_FILE):
+        files.remove(folder / name)
+
+
+def _has_lost_a_commit(connection: apsw.Connection, commits: int, was_copying: bool) -> bool:
+    return connection.pragma("user_version") < commits or (
+        was_copying and not _has_log_frames(connection)
+    )
+
+
+def _has_log_frames(connection: apsw.Connection) -> bool:
+    _, frames, _ = connection.pragma("wal_checkpoint", "NOOP")
+    return bool(frames > 0)
 
 
 @contextmanager

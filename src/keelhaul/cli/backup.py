@@ -1,0 +1,35 @@
+"""`keelhaul backup`: copy one node's folder, also while the node runs."""
+
+from pathlib import Path
+
+import click
+from rich.filesize import decimal
+
+from keelhaul.storage.backup import back_up
+from keelhaul.storage.errors import StorageError
+
+
+@click.command()
+@click.option(
+    "--data",
+    required=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="The node's folder.",
+)
+@click.option(
+    "--to",
+    "target",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="A new or empty folder for the backup.",
+)
+def command(data: Path, target: Path) -> None:
+    """Copy a running or stopped node's folder, checking every record."""
+    try:
+        contents = back_up(data, target)
+    except (StorageError, OSError) as error:
+        raise click.ClickException(f"{error}. No backup was made.") from error
+    click.echo(
+        f"Backed up {data} to {target}: {decimal(contents.total_bytes)}, "
+        f"with {contents.ended_jobs:,} archived jobs and the log of newer ones."
+    )

@@ -1,0 +1,37 @@
+"""`keelhaul restore`: make a node's folder from a backup."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+
+import click
+
+from keelhaul.storage.backup import restore
+from keelhaul.storage.errors import StorageError
+
+
+@click.command()
+@click.option(
+    "--from",
+    "backup",
+    required=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A folder made by `keelhaul backup`.",
+)
+@click.option(
+    "--data",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="A new or empty folder for the node.",
+)
+def command(backup: Path, data: Path) -> None:
+    """Make a node's folder from that node's backup, checking every file."""
+    try:
+        contents = restore(backup, data)
+    except (StorageError, OSError) as error:
+        raise click.ClickException(f"{error}. Nothing was restored.") from error
+    made_at = datetime.fromtimestamp(contents.made_at, UTC)
+    click.echo(
+        f"Restored the backup of {made_at:%F %T} UTC to {data}.\n"
+        "If the rest of the cluster has its data, start the node as usual and it catches up.\n"
+        "If every node is being restored, start each once with --vouch: later jobs are lost."
+    )

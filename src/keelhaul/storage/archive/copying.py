@@ -1,0 +1,52 @@
+"""Copying an archive that a running node may be writing."""
+
+from contextlib import closing
+from pathlib import Path
+
+import apsw
+
+from keelhaul.storage import files
+from keelhaul.storage.archive import catalog, database
+from keelhaul.storage.archive.archive import ROWS_FOLDER, Archive
+from keelhaul.storage.archive.row_files import file_path, removal_paused
+from keelhaul.storage.errors import Damaged
+
+_PAGE_BYTES = 8 << 20
+
+
+def copy_archive(source: Path, target: Path) -> int:
+    """Copies it as it stood at one moment, reads the copy back, and counts its jobs."""
+    files.make_private_folder(target / ROWS_FOLDER)
+    with removal_paused(source / ROWS_FOLDER):
+        database.copy_database(source, target)
+        state = _read_state(target)
+        for number in range(state.oldest_file, state.file + bool(state.end)):
+            path = file_path(source / ROWS_FOLDER, number)
+            with path.open("rb") as file:
+                size = state.end if number == state.file else path.stat().st_size
+                files.copy_private(file, file_path(target / ROWS_FOLDER, number), size)
+    files.sync(target / ROWS_FOLDER)
+    try:
+        with closing(Archive(target)) as copy:
+            jobs = sum(_count_jobs(copy, *shard) for shard in copy.archived().items())
+    except Damaged as error:
+        raise Damaged(f"{source} is damaged, or did not copy correctly: {error}") from error
+    database.remove_idle_files(target)
+    return jobs
+
+
+def _read_state(folder: Path) -> catalog.State:
+    path = folder / database.MAIN_FILE
+    with (
+        database.translated_errors(folder),
+        closing(database.connect(path, apsw.SQLITE_OPEN_READWRITE)) as connection,
+    ):
+        return catalog.decode_state(connection.execute(catalog.READ_STATE).get)
+
+
+def _count_jobs(archive: Archive, shard: int, archived: int) -> int:
+    jobs = after = 0
+    while after < archived:
+        rows, after = archive.page(shard, after, _PAGE_BYTES)
+        jobs += sum(1 for row in rows if row.records)
+    return jobs

@@ -1,0 +1,127 @@
+"""A backup is a consistent copy of a node's folder, plus a checksum of each file."""
+
+import hashlib
+import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_128
+
+from keelhaul.storage import files
+from keelhaul.storage.archive.copying import copy_archive
+from keelhaul.storage.errors import Damaged, WrongFolder
+from keelhaul.storage.log import copy_log
+
+CONTENTS_FILE = "backup"
+_IDENTITY_FILE = "identity"
+# What a folder may hold and still count as empty. A new file system has the second.
+_NOT_DATA = {files.LOCK_NAME, "lost+found"}
+
+
+class Contents(msgspec.Struct, frozen=True):
+    # Unix seconds when the copy began.
+    made_at: float
+    ended_jobs: int
+    total_bytes: int
+    # By path within the backup.
+    checksums: dict[str, str]
+
+
+def back_up(data: Path, target: Path) -> Contents:
+    """Copies a running or stopped node's folder to a new or empty one."""
+    made_at = time.time()
+    identity = files.read_checked(data / _IDENTITY_FILE)
+    workers = sorted(path for path in data.glob("worker-*") if not path.suffix)
+    if identity is None or not workers:
+        hint = "; `keelhaul up` keeps one for each node inside it" * any(data.glob("*/identity"))
+        raise WrongFolder(f"{data} is not the folder of a node that has joined a cluster{hint}")
+    with _filling(target, data):
+        jobs = sum(_copy_worker(worker, target / worker.name) for worker in workers)
+        files.write_atomically(target / _IDENTITY_FILE, identity)
+        paths = [path for entry in _entries(target) for path in _files_at(entry)]
+        contents = Contents(
+            made_at,
+            jobs,
+            sum(path.stat().st_size for path in paths),
+            {str(path.relative_to(target)): _checksum(path) for path in paths},
+        )
+        files.write_atomically(target / CONTENTS_FILE, msgspec.msgpack.encode(contents))
+    return contents
+
+
+def restore(backup: Path, data: Path) -> Contents:
+    """Copies a backup, which is only read, to a new or empty folder."""
+    if (saved := files.read_checked(backup / CONTENTS_FILE)) is None:
+        raise WrongFolder(f"{backup} is not a finished backup: it has no file `{CONTENTS_FILE}`")
+    contents = msgspec.msgpack.decode(saved, type=Contents)
+    for name in contents.checksums:
+        if Path(name).is_absolute() or ".." in Path(name).parts:
+            raise Damaged(f"{backup} lists a file outside itself: {name}")
+        if not (backup / name).is_file():
+            raise Damaged(f"{backup / name} is missing")
+    with _filling(data, backup):
+        # Last, so that a node never takes a restore that was cut short for a whole one.
+        for name in sorted(contents.checksums, key=lambda name: name == _IDENTITY_FILE):
+            folder = (data / name).parent
+            files.make_private_folder(folder)
+            with (backup / name).open("rb") as file:
+                files.copy_private(file, data / name, os.fstat(file.fileno()).st_size)
+            files.sync(folder)
+            if _checksum(data / name) != contents.checksums[name]:
+                raise Damaged(f"{backup / name} has changed since the backup was made")
+    return contents
+
+
+def _copy_worker(source: Path, target: Path) -> int:
+    files.make_private_folder(target)
+    # The log forgets a job only once the archive has it, so this order leaves no gap.
+    copy_log(source / "log", target / "log")
+    jobs = 0
+    if (source / "archive").exists():
+        jobs = copy_archive(source / "archive", target / "archive")
+    # Routing can be learned again.
+    with suppress(Damaged):
+        if (learned := files.read_checked(source / "learned")) is not None:
+            files.write_atomically(target / "learned", learned)
+    return jobs
+
+
+@contextmanager
+def _filling(folder: Path, source: Path) -> Iterator[None]:
+    """Holds a folder that must be empty, and empties it again on failure."""
+    if folder.resolve().is_relative_to(source.resolve()):
+        raise WrongFolder(f"{folder} is inside {source}; choose a folder outside it")
+    _require_empty(folder)
+    files.make_private_folder(folder)
+    lock = files.lock_folder(folder)
+    try:
+        _require_empty(folder)
+        try:
+            yield
+        except BaseException:
+            for entry in _entries(folder):
+                files.remove(entry)
+            raise
+    finally:
+        os.close(lock)
+
+
+def _require_empty(folder: Path) -> None:
+    if folder.exists() and _entries(folder):
+        raise WrongFolder(f"{folder} is not empty; choose a new folder, or move this one away")
+
+
+def _entries(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.iterdir() if path.name not in _NOT_DATA)
+
+
+def _files_at(entry: Path) -> list[Path]:
+    return [path for path in (entry, *sorted(entry.rglob("*"))) if path.is_file()]
+
+
+def _checksum(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, xxh3_128).hexdigest()

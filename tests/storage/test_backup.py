@@ -1,0 +1,174 @@
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from support.archive_rows import all_rows, deletion_row, job_row
+from support.disk_faults import files_limited_to, flip_bit
+
+from keelhaul.cli import main
+from keelhaul.storage import files
+from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.row_files import removal_paused
+from keelhaul.storage.backup import back_up, restore
+from keelhaul.storage.log import WriteAheadLog
+
+ROWS = [job_row(0, index + 1) for index in range(50)]
+FILES = [
+    "identity",
+    "worker-0/log/manifest",
+    "worker-0/log/000000000001.segment",
+    "worker-0/archive/progress",
+    "worker-0/archive/catalog.sqlite",
+    "worker-0/archive/rows/000000000001.rows",
+]
+
+
+def keelhaul(*arguments):
+    return CliRunner().invoke(main, [str(argument) for argument in arguments])
+
+
+def read_worker(folder):
+    with (
+        closing(WriteAheadLog(folder / "log")) as log,
+        closing(Archive(folder / "archive")) as rows,
+    ):
+        records = list(log.replay())
+        assert not log.damaged
+        return records, all_rows(rows, 0)
+
+
+def names_in(folder):
+    return {path.name for path in folder.glob("*")} - {"lock"}
+
+
+@pytest.fixture
+def data(tmp_path):
+    data = tmp_path / "data"
+    for worker in (data / "worker-0", data / "worker-1"):
+        with closing(WriteAheadLog(worker / "log")) as log:
+            list(log.replay())
+            log.append(worker.name.encode() * 10)
+        with closing(Archive(worker / "archive")) as archive:
+            archive.store([(0, ROWS, 50)])
+        files.write_atomically(worker / "learned", b"weights")
+    files.write_atomically(data / "identity", b"node a")
+    return data
+
+
+@pytest.fixture
+def backup(data, tmp_path):
+    back_up(data, tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+def test_a_restored_folder_holds_what_the_node_held(data, tmp_path):
+    backup, restored = tmp_path / "back ups" / "é?1", tmp_path / "restored"
+    (data / "worker-0.damaged-1").mkdir()
+    assert "100 archived jobs" in keelhaul("backup", "--data", data, "--to", backup).output
+    assert "--vouch" in keelhaul("restore", "--from", backup, "--data", restored).output
+    for folder in (backup, restored):
+        modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in folder.rglob("*")}
+        assert modes == {(True, 0o700), (False, 0o600)}
+    assert names_in(restored) == {"identity", "worker-0", "worker-1"}
+    assert read_worker(restored / "worker-1") == ([b"worker-1" * 10], ROWS)
+    # Without SQLite's log, reads would wait for writes.
+    assert (restored / "worker-1" / "archive" / "catalog.sqlite-wal").exists()
+    assert files.read_checked(restored / "identity") == b"node a"
+    assert files.read_checked(restored / "worker-0" / "learned") == b"weights"
+
+
+@pytest.mark.parametrize("name", FILES)
+def test_a_damaged_node_gives_no_backup(data, tmp_path, name):
+    flip_bit(data / name, 25)
+    if name.endswith(".sqlite"):
+        # SQLite's log still has the pages of the last commit.
+        (data / f"{name}-wal").unlink()
+    result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert result.exit_code == 1 and str(data) in result.output
+    assert names_in(tmp_path / "backup") == set()
+
+
+@pytest.mark.parametrize("spoil", [Path.unlink, lambda path: flip_bit(path, 25)])
+@pytest.mark.parametrize("name", [*FILES, "backup"])
+def test_a_spoiled_backup_restores_nothing(backup, tmp_path, name, spoil):
+    spoil(backup / name)
+    result = keelhaul("restore", "--from", backup, "--data", tmp_path / "restored")
+    assert result.exit_code == 1 and name in result.output
+    assert names_in(tmp_path / "restored") == set()
+
+
+def test_neither_command_writes_into_a_folder_with_files(data, backup):
+    before = names_in(data), names_in(backup)
+    assert "is not empty" in keelhaul("backup", "--data", data, "--to", backup).output
+    assert "is not empty" in keelhaul("restore", "--from", backup, "--data", data).output
+    assert "is inside" in keelhaul("backup", "--data", data, "--to", data / "copy").output
+    assert (names_in(data), names_in(backup)) == before
+
+
+def test_the_folder_of_a_whole_cluster_is_named_as_the_mistake(data, tmp_path_factory):
+    target = tmp_path_factory.mktemp("target")
+    assert "one for each node" in keelhaul("backup", "--data", data.parent, "--to", target).output
+
+
+def test_a_full_disk_leaves_no_partial_backup(data, tmp_path):
+    with files_limited_to(20_000):
+        result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert "No backup was made" in result.output
+    assert names_in(tmp_path / "backup") == set()
+
+
+def test_text_that_is_deleted_during_a_backup_is_erased_after_it(data):
+    folder = data / "worker-0" / "archive"
+    rows_file = folder / "rows" / "000000000001.rows"
+    with closing(Archive(folder)) as archive:
+        with removal_paused(folder / "rows"):
+            archive.store([(0, [deletion_row(51, "0-7")], 51)])
+            assert b"<text 0-7>" in rows_file.read_bytes()
+        archive.expire(0, 0)
+        assert b"<text 0-7>" not in rows_file.read_bytes()
+
+
+# Job n is logged, then archived, then dropped from the log. One in three is later deleted.
+BUSY_NODE = """
+import itertools, pathlib, sys
+from support.archive_rows import deletion_row, job_row
+from keelhaul.storage.archive import Archive, writer
+from keelhaul.storage.log import WriteAheadLog
+writer.FILE_BYTES = 1000
+folder = pathlib.Path(sys.argv[1])
+log, archive = WriteAheadLog(folder / "log"), Archive(folder / "archive")
+list(log.replay())
+for n in itertools.count(51):
+    if n % 5 == 1:
+        log.roll()
+    log.append(b"%d" % n)
+    log.drop_older()
+    archive.store([(0, [job_row(0, n) if n % 3 else deletion_row(n, f"0-{n - 2}")], n)])
+    archive.expire(0, (n - 30) / 10)
+    if n == 60:
+        print(flush=True)
+"""
+
+
+def test_backups_of_a_busy_node_have_no_gap_between_archive_and_log(data, tmp_path):
+    command = [sys.executable, "-c", BUSY_NODE, data / "worker-0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=Path(__file__).parents[1]) as node:
+        try:
+            node.stdout.readline()
+            for number in range(12):
+                back_up(data, tmp_path / f"backup-{number}")
+            assert node.poll() is None
+        finally:
+            node.kill()
+    for number in range(12):
+        restore(tmp_path / f"backup-{number}", tmp_path / f"restored-{number}")
+        records, rows = read_worker(tmp_path / f"restored-{number}" / "worker-0")
+        logged, last = [int(record) for record in records], rows[-1].index
+        assert logged == list(range(logged[0], logged[-1] + 1))
+        assert last >= logged[0] - 1
+        recent = range(max(51, last - 25), last + 1)
+        kept = [n for n in recent if n % 3 != 1 or n + 2 > last]
+        assert [row.index for row in rows if row.index in recent] == kept

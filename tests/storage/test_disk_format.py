@@ -1,0 +1,106 @@
+"""Pins the disk format with a folder that format 1 wrote. Never regenerate that fixture.
+
+A new format gets a new one: `PYTHONPATH=tests python tests/storage/test_disk_format.py`.
+"""
+
+import shutil
+import sqlite3
+import tarfile
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from support.archive_rows import all_rows
+
+from keelhaul.jobs.row import Row
+from keelhaul.storage import files
+from keelhaul.storage.archive import Archive, recent_slots
+from keelhaul.storage.backup import back_up, restore
+from keelhaul.storage.log import WriteAheadLog
+
+FIXTURE = Path(__file__).with_name(f"format_{files.FORMAT_VERSION}.tar.xz")
+RECORDS = [b"first", b"second" * 1000, b"third"]
+# More than one turn of the slot buckets, so that some slots are in the catalog and some are not.
+ROWS = [
+    Row(
+        n,
+        (n % 256).to_bytes() + n.to_bytes(15),
+        n / 2,
+        b"job %d" % n,
+        f"job_{n}",
+        "é",
+        n % 2 == 0,
+        n,
+    )
+    for n in range(1, 601)
+]
+DELETION = Row(601, ROWS[9].slot, 301.0)
+KEPT = [*ROWS[4:9], *ROWS[10:], DELETION]
+
+
+def write_folders(parent):
+    worker = parent / "node" / "worker-0"
+    with closing(WriteAheadLog(worker / "log")) as log:
+        list(log.replay())
+        log.append(RECORDS[0])
+        log.append(RECORDS[1])
+        log.roll()
+        log.append(RECORDS[2])
+    with closing(Archive(worker / "archive")) as archive:
+        archive.store([(3, ROWS, 600)])
+        archive.expire(3, 2)
+        archive.store([(3, [DELETION], 610)])
+    files.write_atomically(parent / "node" / "identity", b"identity")
+    back_up(parent / "node", parent / "backup")
+
+
+@pytest.fixture
+def fixture(tmp_path):
+    with tarfile.open(FIXTURE) as archive:
+        archive.extractall(tmp_path / "fixture", filter="data")
+    return tmp_path / "fixture"
+
+
+@pytest.mark.parametrize("from_backup", [False, True])
+def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
+    node = fixture / "node"
+    if from_backup:
+        shutil.rmtree(node)
+        assert restore(fixture / "backup", node).ended_jobs == len(KEPT) - 1
+    assert files.read_checked(node / "identity") == b"identity"
+    with closing(WriteAheadLog(node / "worker-0" / "log")) as log:
+        assert (list(log.replay()), log.damaged) == (RECORDS, False)
+        log.append(b"fourth")
+    with closing(Archive(node / "worker-0" / "archive")) as archive:
+        archive.store([(3, [], 611)])
+        assert all_rows(archive, 3) == KEPT
+        assert [archive.find(row.slot) for row in KEPT] == KEPT
+        listed = archive.summaries("é", True, (7, ""), 10, {})
+        assert [(job.id, job.status) for job in listed] == [("job_6", "failed")]
+
+
+def test_this_release_writes_the_same_rows_and_tables(fixture, tmp_path):
+    write_folders(tmp_path)
+    for name in (
+        "identity",
+        "worker-0/archive/rows/000000000001.rows",
+        "worker-0/archive/progress",
+    ):
+        assert (tmp_path / "node" / name).read_bytes() == (fixture / "node" / name).read_bytes()
+    assert dump_catalog(tmp_path) == dump_catalog(fixture)
+
+
+def dump_catalog(parent):
+    with closing(sqlite3.connect(parent / "node/worker-0/archive/catalog.sqlite")) as catalog:
+        return list(catalog.iterdump())
+
+
+def test_a_start_rebuilds_as_many_slots_as_format_1_keeps_in_memory():
+    assert (recent_slots._BUCKETS, recent_slots._ROWS_A_TURN) == (256, 512)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(FIXTURE, "x:xz") as packed:
+        write_folders(Path(scratch))
+        packed.add(scratch, ".")
