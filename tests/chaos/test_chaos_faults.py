@@ -98,3 +98,9 @@ async def test_a_cut_holds_one_link_and_no_other(target, reset):
         assert await echoes(connections["n1"]) != reset
         for _, writer in connections.values():
             writer.close()
+
+
+def test_a_write_that_syncs_itself_meets_the_disks_error(machine, tmp_path):
+    machine.set(write_error=errno.EIO)
+    code = "os.pwritev(os.open('data/log', os.O_RDWR | os.O_DSYNC), [b'abcd'], 0)"
+    assert "Input/output error" in run_on(machine, tmp_path, code).stderr

@@ -4,6 +4,7 @@ It wraps calls of `time` and `os`, so it does not reach what native libraries do
 """
 
 import errno
+import fcntl
 import mmap
 import os
 import struct
@@ -28,20 +29,29 @@ def install(folder: Path) -> None:
     def time_ns() -> int:
         return real_time_ns() + round(1e9 * float(CONTROLS.unpack(controls)[0]))
 
-    def fsync(descriptor: Any) -> None:
+    def reach_disk() -> None:
         while CONTROLS.unpack(controls)[1]:
             time.sleep(0.02)
         if error := CONTROLS.unpack(controls)[2]:
             raise OSError(error, os.strerror(error))
+
+    def fsync(descriptor: Any) -> None:
+        reach_disk()
         real_fsync(descriptor)
         os.write(journal, JOURNAL_ENTRY.pack(os.fstat(descriptor).st_ino, 0, 0))
 
     def pwritev(descriptor: int, buffers: Sequence[Any], offset: int, flags: int = 0) -> int:
-        if size := sum(map(len, buffers)):
-            os.write(journal, JOURNAL_ENTRY.pack(os.fstat(descriptor).st_ino, offset, size))
+        mode = fcntl.fcntl(descriptor, fcntl.F_GETFL)
         if CONTROLS.unpack(controls)[2] == errno.ENOSPC:
+            # A direct write cannot stop in mid-block.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, mode & ~getattr(os, "O_DIRECT", 0))
             real_pwritev(descriptor, [buffers[0][: len(buffers[0]) // 2]], offset)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, mode)
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if mode & os.O_DSYNC:
+            reach_disk()
+        elif size := sum(map(len, buffers)):
+            os.write(journal, JOURNAL_ENTRY.pack(os.fstat(descriptor).st_ino, offset, size))
         return real_pwritev(descriptor, buffers, offset, flags)
 
     vars(time).update(time_ns=time_ns, time=lambda: time_ns() / 1e9)
