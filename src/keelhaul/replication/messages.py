@@ -8,6 +8,10 @@ from keelhaul.jobs.row import Row
 
 # The term of a log's last entry, then its index. A replica's position never falls.
 Position = tuple[int, int]
+# How far a disk has got: the incarnation in which its node was last up, and a count of writes.
+Serial = tuple[int, int]
+# Of a disk that is empty or damaged.
+NO_SERIAL: Serial = (0, 0)
 
 
 class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -15,11 +19,10 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     recovering: bool
     vouched: bool
-    # Rises with each fsync of a node that is up. 0 marks an empty or damaged disk.
-    serial: int
+    serial: Serial
     # By node: its newest start, and the highest serial that it was seen with.
     incarnations: list[int]
-    witnessed: list[int]
+    witnessed: list[Serial]
     # By shard.
     terms: list[int]
     last_terms: list[int]
@@ -37,8 +40,8 @@ class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
     entries: list[Entry]
     commit: int
     clock_s: float
-    # On the shard's clock: `commit` covers all that was committed before this time.
-    confirmed_s: float
+    # `commit` covers all that was committed this long before the frame was sent.
+    age_s: float
 
 
 class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):

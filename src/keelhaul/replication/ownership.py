@@ -41,7 +41,7 @@ class Ownership:
             shard.log.after(sent),
             shard.commit,
             shard.clock(now),
-            shard.current_at_s,
+            now - shard.current_at,
         )
 
     def acknowledged(self, node: int, standing: Standing) -> None:
@@ -74,7 +74,7 @@ class Ownership:
             return False
         self.confirmed_stamp = confirmed
         if self.serving:
-            self.shard.current_at_s = self.shard.clock(confirmed)
+            self.shard.current_at = confirmed
             self._outbox.events.append(Confirmed(self.shard.number, confirmed))
         return True
 

@@ -8,7 +8,7 @@ import math
 
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import Standing
+from keelhaul.replication.messages import NO_SERIAL, Serial, Standing
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
@@ -31,11 +31,11 @@ class Recovery:
     def forget(self, node: int) -> None:
         self._reports.pop(node, None)
 
-    def finished(self, shards: list[Shard], catch_up: CatchUp, serial: int) -> bool:
+    def finished(self, shards: list[Shard], catch_up: CatchUp, serial: Serial) -> bool:
         roster = self._roster
         reachable = self._gather()
         reports = self._reports
-        if roster.size == 1 and serial == 0 and not self.vouched:
+        if roster.size == 1 and serial == NO_SERIAL and not self.vouched:
             self.waiting_for = "the operator to restore the damaged disk, or to --vouch for it"
             return False
         if len(reports) < self._needed:
@@ -83,7 +83,7 @@ class Recovery:
         highest = _highest_serials(roster)
 
         def trusted(node: int, standing: Standing) -> bool:
-            intact = standing.serial >= max(1, highest[node])
+            intact = standing.serial != NO_SERIAL and standing.serial >= highest[node]
             return intact or standing.vouched or not standing.recovering
 
         kept = {n: s for n, s in self._reports.items() if n in frames and trusted(n, s)}
@@ -92,7 +92,7 @@ class Recovery:
         return len(frames)
 
 
-def _highest_serials(roster: Roster) -> list[int]:
+def _highest_serials(roster: Roster) -> list[Serial]:
     """By node, the furthest that anyone saw its disk get."""
     memories = [peer.frame.standing.witnessed for peer in roster.peers if peer.frame is not None]
     return [max(column) for column in zip(roster.witnessed, *memories, strict=True)]

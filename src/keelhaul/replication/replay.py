@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import Batch, Standing, Transfer
+from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.shard import Shard
 
@@ -15,7 +15,7 @@ _decode = msgspec.msgpack.Decoder(Batch).decode
 def founding_batch(size: int) -> bytes:
     """The first record of a disk that is empty because its cluster is new, not through loss."""
     zeros = [0] * size
-    standing = Standing(True, False, 1, zeros, zeros, zeros, zeros, zeros)
+    standing = Standing(True, False, (0, 1), zeros, [NO_SERIAL] * size, zeros, zeros, zeros)
     return msgspec.msgpack.encode(Batch([], standing, zeros, [0.0] * size, ""))
 
 

@@ -16,7 +16,16 @@ from keelhaul.jobs.row import Row
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.elections import Elections, Intent
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import Batch, Fetch, Frame, Message, Page, Standing, Transfer
+from keelhaul.replication.messages import (
+    NO_SERIAL,
+    Batch,
+    Fetch,
+    Frame,
+    Message,
+    Page,
+    Standing,
+    Transfer,
+)
 from keelhaul.replication.outbox import Event, Outbox
 from keelhaul.replication.recovery import Recovery
 from keelhaul.replication.replay import replay
@@ -26,8 +35,6 @@ from keelhaul.replication.shard import Shard
 _encode = msgspec.msgpack.Encoder().encode
 # An incarnation is a count of starts above random bits, so that a wiped node repeats none.
 _NONCE_BITS = 32
-# A serial is the same count of starts above a count of writes, so no recovery lowers it.
-_WRITE_BITS = 38
 
 
 @dataclass(slots=True)
@@ -72,7 +79,7 @@ class Replica:
         self._others = [node for node in range(size) if node != me]
         self._random = random
         self._lane = lane
-        self._serial = 0
+        self._serial = NO_SERIAL
         self._clock_id = ""
         self._terms = [0] * size
         # On the waking clock: when the write that is under way began.
@@ -93,7 +100,7 @@ class Replica:
         """Begin recovering, after `load`. A damaged log counts as an empty one."""
         roster = self.roster
         if damaged:
-            self._serial = 0
+            self._serial = NO_SERIAL
         self._reincarnate(roster.incarnations[roster.me], vouched=vouched)
 
     @property
@@ -210,7 +217,7 @@ class Replica:
             shard = shards[self._to_checkpoint.pop()]
             outbox.changes.append(shard.checkpoint(shard.archived))
         if self.recovery is None:
-            self._serial += 1
+            self._serial = roster.incarnations[roster.me], self._serial[1] + 1
         standing = Standing(
             self.recovery is not None,
             self.recovery is not None and self.recovery.vouched,
@@ -267,7 +274,9 @@ class Replica:
             whole = shard.log.position == standing.position(number)
             if not whole or shard.ledger.rows_after > shard.archived:
                 shard = self.shards[number] = Shard(number, shard.archived, self._outbox)
-                self._serial = 0
+                self._serial = NO_SERIAL
+                # So that no later replay joins new entries to what is dropped here.
+                self._outbox.changes.append(shard.checkpoint(0))
                 self.compact()
             elif last.clock_id == self._clock_id:
                 shard.clock_offset_s = last.clock_offsets_s[number]
@@ -312,11 +321,12 @@ class Replica:
         if standing.terms != self._terms:
             for shard, term in zip(self.shards, standing.terms, strict=True):
                 elections.observe_term(shard, term)
+        sent_after = frame.heard[roster.me] if roster.hears_this_start(frame) else -math.inf
         for append in frame.appends:
             shard = self.shards[append.shard]
             if append.term != shard.term or (self.congested and append.entries):
                 continue
-            if shard.follow(now, append):
+            if shard.follow(now, append, sent_after):
                 if append.entries:
                     self._outbox.tell_after_sync.add(node)
             elif not self.congested:
@@ -328,8 +338,7 @@ class Replica:
             if (
                 frame.following[number] == ownership.shard.term
                 and not standing.recovering
-                and roster.hears_this_start(frame)
-                and ownership.echoed(node, frame.heard[roster.me], roster.stamp)
+                and ownership.echoed(node, sent_after, roster.stamp)
             ):
                 elections.confirmed(number)
         if before is None or before.following != frame.following or elections.unsettled:
@@ -344,7 +353,6 @@ class Replica:
             self.shards, self._catch_up, self._serial
         ):
             self.recovery = None
-            self._serial = roster.incarnations[roster.me] >> _NONCE_BITS << _WRITE_BITS
             self._outbox.standing_changed = True
         voters = roster.voters()
         self.has_majority = self.up and 1 + len(voters) >= roster.quorum

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass
 
 from keelhaul.replication.limits import TICK_S, Limits
-from keelhaul.replication.messages import Frame
+from keelhaul.replication.messages import NO_SERIAL, Frame
 
 
 @dataclass(slots=True)
@@ -23,7 +23,7 @@ class Roster:
         self.quorum = size // 2 + 1
         self.peers = [Peer() for _ in range(size)]
         self.incarnations = [0] * size
-        self.witnessed = [0] * size
+        self.witnessed = [NO_SERIAL] * size
         # The stamp of this node's newest frame, and of the newest heard from each peer.
         self.stamp = -math.inf
         self.heard = [-math.inf] * size

@@ -25,12 +25,18 @@ class Shard:
         # The archive has every row through here. It runs ahead of `commit` during catch-up.
         self.archived = archived
         self.clock_offset_s = -math.inf
-        # On the shard's clock: the ledger holds all that was committed before this time.
-        self.current_at_s = -math.inf
+        # The ledger holds all that was committed before this time. It is on the node's own clock,
+        # since the shard's may be set back at a fail-over.
+        self.current_at = -math.inf
         self._outbox = outbox
 
     def clock(self, now: float) -> float:
         return now + self.clock_offset_s
+
+    @property
+    def current_at_s(self) -> float:
+        """`current_at` on the shard's clock."""
+        return self.clock(self.current_at)
 
     def extend(self, index: int, entries: list[Entry]) -> None:
         if index < self.commit:
@@ -47,8 +53,8 @@ class Shard:
             self.ledger.apply(self.commit, entry)
         self._outbox.events.append(Applied(self.number, entries))
 
-    def follow(self, now: float, append: Append) -> bool:
-        """Take what the current owner sent. False if it does not chain on this log."""
+    def follow(self, now: float, append: Append, sent_after: float) -> bool:
+        """Take what the owner sent some time after `sent_after`. False if it does not chain."""
         log = self.log
         if log.last.term == append.term:
             known = log.last_index - append.previous_index
@@ -64,7 +70,7 @@ class Shard:
             return False
         self.commit_through(min(append.commit, log.last_index))
         if self.commit >= append.commit:
-            self.current_at_s = append.confirmed_s
+            self.current_at = max(self.current_at, sent_after - append.age_s)
         return True
 
     def transfer_after(self, index: int) -> Transfer:

@@ -1,0 +1,95 @@
+"""Run many schedules, or replay one.
+
+PYTHONPATH=tests python -m simulation run 3:1000 5:500 jobs:3:100
+PYTHONPATH=tests python -m simulation replay 5 1234
+"""
+
+import os
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import click
+
+from simulation.schedule import WORKLOADS, run_schedule
+
+_CHUNK = 10
+_FAILURES_SHOWN = 4
+
+
+@click.group(help=__doc__)
+def main():
+    pass
+
+
+@main.command()
+@click.argument("size", type=click.IntRange(1))
+@click.argument("seed", type=int)
+@click.option("--workload", type=click.Choice(list(WORKLOADS)), default="records")
+def replay(size, seed, workload):
+    """Print one schedule's faults, elections and final state."""
+    run_schedule(size, seed, workload, trace=print)
+
+
+def _parse_batch(text):
+    try:
+        workload, size, count = (
+            text.split(":") if text.count(":") == 2 else ("records", *text.split(":"))
+        )
+        if workload in WORKLOADS and int(size) > 0 and int(count) > 0:
+            return workload, int(size), int(count)
+    except ValueError:
+        pass
+    raise click.BadParameter(f"{text} is not SIZE:COUNT or jobs:SIZE:COUNT")
+
+
+def _run_chunk(chunk):
+    workload, size, seeds = chunk
+    tally, failures, slowest = Counter(), [], (0.0, size, 0)
+    for seed in seeds:
+        try:
+            cluster = run_schedule(size, seed, workload)
+        except Exception as error:
+            kind = getattr(error, "rule", repr(error)[:60])
+            failures.append((kind, f"replay {size} {seed} --workload {workload}"))
+        else:
+            tally.update(cluster.tally)
+            tally[f"passed: {workload} on {size} nodes"] += 1
+            tally["simulated seconds"] += cluster.timeline.now
+            slowest = max(slowest, (max(cluster.waits_s, default=0.0), size, seed))
+    return tally, failures, slowest
+
+
+@main.command()
+@click.argument("batches", nargs=-1, required=True, type=_parse_batch)
+@click.option("--first-seed", default=0)
+@click.option("--jobs", default=os.cpu_count(), help="Processes to run at once.")
+def run(batches, first_seed, jobs):
+    """Run COUNT schedules on SIZE nodes, for each [jobs:]SIZE:COUNT."""
+    chunks = [
+        (workload, size, range(first_seed, first_seed + count)[start : start + _CHUNK])
+        for workload, size, count in batches
+        for start in range(0, count, _CHUNK)
+    ]
+    total, failed, slowest, began = Counter(), Counter(), (0.0, 0, 0), time.monotonic()
+    with ProcessPoolExecutor(jobs) as pool:
+        for tally, failures, wait in pool.map(_run_chunk, chunks):
+            total.update(tally)
+            slowest = max(slowest, wait)
+            for kind, command in failures:
+                failed[kind] += 1
+                if failed[kind] <= _FAILURES_SHOWN:
+                    print(f"FAILED {kind}: {command}", flush=True)
+    for name, count in sorted(
+        (total + Counter({f"FAILED {k}": n for k, n in failed.items()})).items()
+    ):
+        print(f"{count:14,.0f}  {name}")
+    print("longest wait for progress: {:.2f} s, on {} nodes with seed {}".format(*slowest))
+    print(f"took {time.monotonic() - began:.0f} s")
+    print(f"{sum(count for *_, count in batches) - failed.total()} passed, {failed.total()} failed")
+    sys.exit(bool(failed))
+
+
+if __name__ == "__main__":
+    main()

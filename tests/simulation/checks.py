@@ -1,0 +1,169 @@
+"""The safety properties, checked as things happen against a history that no node can see."""
+
+import math
+
+import msgspec
+
+from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.replication.outbox import Applied, Gained, Replaced
+
+_decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
+_ROUNDING_S = 1e-6
+
+
+class Violation(AssertionError):
+    def __init__(self, rule, detail):
+        super().__init__(f"{rule}: {detail}")
+        self.rule = rule
+
+
+def require(holds, rule, *details):
+    if not holds:
+        raise Violation(rule, " ".join(map(str, details)))
+
+
+class Checks:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        shards = range(cluster.size)
+        # By shard: every entry that any node ever took for committed.
+        self.committed = [[] for _ in shards]
+        self._committed_at = [[] for _ in shards]
+        # By shard and term: the one life that owned it, and its shard clock less real time.
+        self._owners = [{} for _ in shards]
+        self._leads_s = [{} for _ in shards]
+
+    def started(self, process):
+        for shard in process.replica.shards:
+            self.check_copy(process, shard)
+
+    def framed(self, process, frame):
+        for append in frame.appends:
+            shard, term = append.shard, append.term
+            if term not in self._owners[shard]:
+                self._owners[shard][term] = process
+                self._leads_s[shard][term] = append.clock_s - self._cluster.timeline.now
+                self._cluster.note("election", f"shard {shard} term {term} node {process.me}")
+            require(self._owners[shard][term] is process, "one owner a term", shard, term)
+
+    def ticked(self, process):
+        """Ended jobs are served with no confirmation, on the strength of this claim."""
+        now = process.now
+        for shard in process.replica.shards:
+            times = self._committed_at[shard.number]
+            if shard.commit < len(times):
+                claimed = self._cluster.timeline.now - (shard.clock(now) - shard.current_at_s)
+                holds = claimed <= times[shard.commit] + _ROUNDING_S
+                require(holds, "a replica knows how stale it is", process.me, shard.number)
+
+    def synced(self, process, standing):
+        node = process.node
+        if not standing.recovering and node.loss is not None:
+            self._cluster.note("lost disk refilled", node.number)
+            node.loss = None
+            for shard in range(self._cluster.size):
+                self._check_durable(shard)
+
+    def observe(self, process, events):
+        applied = {}
+        for event in events:
+            if type(event) is Applied:
+                applied.setdefault(event.shard, []).extend(event.entries)
+            elif type(event) is Replaced:
+                self._cluster.note("checkpoint installed", f"node {process.me} shard {event.shard}")
+                applied.pop(event.shard, None)
+        shards = process.replica.shards
+        for number, entries in applied.items():
+            self._check_applied(number, shards[number].commit, entries)
+        for event in events:
+            if type(event) is Replaced:
+                self.check_copy(process, shards[event.shard])
+            elif type(event) is Gained:
+                self._check_gained(shards[event.shard])
+
+    def check_read(self, shard, committed_at_start):
+        self._cluster.tally["confirmed reads"] += 1
+        require(shard.commit >= committed_at_start, "no stale read", "shard", shard.number)
+
+    def check_copy(self, process, shard):
+        """A replica's live jobs and ended jobs are exactly what the committed entries leave."""
+        where = "node", process.me, "shard", shard.number
+        committed, log = self.committed[shard.number], shard.log
+        require(shard.commit <= len(committed), "replicas agree", *where, "commits too much")
+        kept = log.between(log.base_index, shard.commit)
+        require(kept == committed[log.base_index : shard.commit], "replicas agree", *where, "log")
+        live, ended = _outcome(committed[: shard.commit])
+        require(shard.ledger.live == live, "replicas agree", *where, "live jobs")
+        archive = process.node.disk.archive
+        rows = archive.rows[shard.number] | {row.index: row for row in shard.ledger.rows_since(0)}
+        held = {
+            index: (row.slot, _decode_history(row.records) if row.records else None)
+            for index, row in rows.items()
+            if index <= shard.commit
+        }
+        require(held == ended, "replicas agree", *where, "ended jobs")
+
+    def _check_applied(self, shard, through, entries):
+        committed, start = self.committed[shard], through - len(entries)
+        known = committed[start:through]
+        require(
+            start <= len(committed) and known == entries[: len(known)],
+            "committed entries never change",
+            f"shard {shard} entries {start + 1} to {through}",
+        )
+        if through <= len(committed):
+            return
+        for entry in entries[len(known) :]:
+            if committed and entry.term != committed[-1].term:
+                self._check_clock(shard, committed[-1].term, entry.term)
+            committed.append(entry)
+            self._committed_at[shard].append(self._cluster.timeline.now)
+            self._cluster.workload.committed(shard, entry)
+        self._cluster.tally["commits"] += len(entries) - len(known)
+        self._check_durable(shard)
+
+    def _check_durable(self, shard):
+        """A majority of disks hold the last commit, counting those that are yet to be refilled."""
+        if committed := self.committed[shard]:
+            position = committed[-1].term, len(committed)
+            copies = sum(
+                node.loss is not None
+                or (
+                    node.disk.standing is not None
+                    and node.disk.standing.position(shard) >= position
+                )
+                for node in self._cluster.nodes
+            )
+            require(copies >= self._cluster.quorum, "commits are on a majority", shard, position)
+
+    def _check_gained(self, shard):
+        committed = self.committed[shard.number]
+        superseded = committed[-1].term > shard.log.last.term
+        require(superseded or shard.commit == len(committed), "an owner has every commit")
+
+    def _check_clock(self, shard, earlier_term, term):
+        """A clock that gained on real time at a fail-over would end a time-out early."""
+        leads_s = self._leads_s[shard]
+        gain_s = leads_s.get(term, -math.inf) - leads_s.get(earlier_term, math.inf)
+        require(gain_s < _ROUNDING_S, "the shard clock is never early", shard, term, gain_s)
+
+
+def _outcome(entries):
+    """The live jobs by slot and the ended ones by index, worked out without the real ledger."""
+    live, ended = {}, {}
+    for index, entry in enumerate(entries, start=1):
+        record = entry.record
+        if type(record) is Deleted:
+            ended[index] = record.slot, None
+        elif type(record) is Accepted:
+            live.setdefault(record.slot, [entry])
+        elif type(record) in (StepDone, RetrySpent, Failed) and record.slot in live:
+            history = live[record.slot]
+            if type(record) is StepDone and record.step != sum(
+                type(earlier.record) is StepDone for earlier in history
+            ):
+                continue
+            history.append(entry)
+            if type(record) is Failed or (type(record) is StepDone and record.last):
+                ended[index] = record.slot, live.pop(record.slot)
+    return live, ended

@@ -1,0 +1,126 @@
+"""Nodes, with the means to start, stop and harm them. Schedules and scripted tests share it."""
+
+from collections import Counter
+from copy import copy
+from random import Random
+
+from keelhaul.replication.replay import founding_batch
+from simulation.checks import Checks
+from simulation.disk import Archive, Disk, Loss
+from simulation.network import Network
+from simulation.process import Process
+from simulation.records import RecordWorkload
+from simulation.timeline import Timeline
+
+
+class Node:
+    def __init__(self, number, size):
+        self.number = number
+        self.process = None
+        self.disk = Disk(size)
+        self.disk.segments[0].append(founding_batch(size))
+        # Set from the loss of its disk until it has recovered.
+        self.loss = None
+        self.disk_delay_s = 0.0
+        self.disk_failures = 0
+        self.boots = 0
+        self.clock_origin_s = 0.0
+
+    @property
+    def up(self):
+        return self.process is not None and self.process.replica.up
+
+
+class Cluster:
+    def __init__(self, setup, random=None, workload=RecordWorkload, trace=None):
+        self.setup, self.size = setup, setup.size
+        self.quorum = self.size // 2 + 1
+        self.random = random or Random(0)
+        self.timeline = Timeline()
+        self.tally = Counter()
+        # How long each wait for progress took.
+        self.waits_s = []
+        self._trace = trace
+        self.nodes = [Node(number, self.size) for number in range(self.size)]
+        self.network = Network(self, setup.latency_s, encodes=setup.encodes)
+        self.checks = Checks(self)
+        self.workload = workload(self)
+        for node in self.nodes:
+            self._reboot(node)
+            self.start(node)
+
+    def note(self, what, *details):
+        self.tally[what] += 1
+        if self._trace is not None:
+            self._trace(f"{self.timeline.now:8.4f} {what} {' '.join(map(str, details))}")
+
+    def running(self):
+        return [n.process for n in self.nodes if n.process is not None and n.process.running]
+
+    def owners(self, shard):
+        return [process for process in self.running() if process.replica.serves(shard)]
+
+    def links_from(self, senders, targets):
+        links = self.network.links
+        return [links[a.number][b.number] for a in senders for b in targets if a is not b]
+
+    def links_between(self, some, others):
+        return self.links_from(some, others) + self.links_from(others, some)
+
+    def start(self, node, *, vouched=False):
+        if node.process is None:
+            self.note("start", node.number, "vouched" if vouched else "")
+            node.process = Process(self, node, vouched=vouched)
+            node.process.settle()
+
+    def kill(self, node):
+        """Peers see its connections close, and a write under way may or may not have landed."""
+        if self._stop(node, "kill"):
+            for link in self.links_from([node], self.nodes):
+                if not link.cuts and not link.stalls:
+                    self.network.notify(link)
+
+    def cut_power(self, node):
+        """As a kill, but peers are told nothing and the monotonic clock gets a new origin."""
+        self._stop(node, "power loss")
+        self._reboot(node)
+
+    def empty_disk(self, node):
+        self._lose(node, Loss.EVIDENT, "empty disk")
+        node.disk = Disk(self.size)
+
+    def damage_log(self, node):
+        self._lose(node, Loss.EVIDENT, "damaged log")
+        node.disk.damage(self.random)
+
+    def empty_archive(self, node):
+        self._lose(node, node.loss or Loss.EVIDENT, "empty archive")
+        node.disk.archive = Archive(self.size)
+
+    def restore_disk(self, node, backup, *, log=True, archive=True):
+        self._lose(node, Loss.HIDDEN, "old disk")
+        disk = copy(backup if log else node.disk)
+        disk.archive = copy((backup if archive else node.disk).archive)
+        node.disk = disk
+
+    def _lose(self, node, loss, what):
+        self.kill(node)
+        self.note(what, node.number)
+        node.loss = loss
+
+    def _stop(self, node, how):
+        process, node.process = node.process, None
+        if process is None:
+            return False
+        self.note(how, node.number)
+        process.alive, process.backlog = False, None
+        if process.writing is not None and not node.disk_failures and self.random.random() < 0.3:
+            node.disk.append(process.writing)
+            self.checks.synced(process, process.writing.standing)
+        elif process.writing is not None:
+            self.tally["unsynced writes lost"] += 1
+        return True
+
+    def _reboot(self, node):
+        node.boots += 1
+        node.clock_origin_s = self.random.uniform(0, 1000) - self.timeline.now

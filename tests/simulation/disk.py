@@ -1,0 +1,61 @@
+"""What survives a crash: the write-ahead log's synced records, and the archive."""
+
+import enum
+from copy import copy
+
+
+class Loss(enum.Enum):
+    """How a disk came to hold less than its node acknowledged. Only the checks may look."""
+
+    EVIDENT = "empty or damaged"
+    HIDDEN = "old"
+
+
+class Archive:
+    def __init__(self, size):
+        # By shard: its rows by index, and the index through which none is missing.
+        self.rows = [{} for _ in range(size)]
+        self.through = [0] * size
+
+    def store(self, shard, rows, through):
+        self.rows[shard].update((row.index, row) for row in rows)
+        self.through[shard] = max(self.through[shard], through)
+
+    def __copy__(self):
+        twin = Archive(0)
+        twin.rows, twin.through = [dict(rows) for rows in self.rows], list(self.through)
+        return twin
+
+
+class Disk:
+    def __init__(self, size):
+        self.segments = [[]]
+        self.archive = Archive(size)
+        self.damaged = False
+        # What the last record says of the node. Only the checks may look.
+        self.standing = None
+
+    def append(self, write):
+        if write.starts_segment:
+            self.segments.append([])
+        self.segments[-1].append(write.payload)
+        self.standing = write.standing
+        self.damaged = False
+
+    def drop_older(self):
+        del self.segments[:-1]
+
+    def payloads(self):
+        return [payload for segment in self.segments for payload in segment]
+
+    def damage(self, random):
+        """A record fails its checksum, so the log ends before it."""
+        del self.segments[random.randrange(len(self.segments)) + 1 :]
+        del self.segments[-1][random.randrange(len(self.segments[-1]) or 1) :]
+        self.damaged = True
+
+    def __copy__(self):
+        twin = Disk(0)
+        twin.segments = [list(segment) for segment in self.segments]
+        twin.archive, twin.damaged, twin.standing = copy(self.archive), self.damaged, self.standing
+        return twin

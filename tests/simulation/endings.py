@@ -1,0 +1,137 @@
+"""The liveness properties. Each schedule ends in one of these, once its storm is over."""
+
+import math
+
+from simulation.checks import require
+
+# Every wait for progress fails after this long. It allows for elections that have backed off.
+BOUND_S = 15.0
+
+
+def all_recover(cluster):
+    """With no fault left, every node recovers, every shard commits and all copies agree."""
+    _await(cluster, "every node recovers", lambda: all(node.up for node in cluster.nodes))
+    _await_commits(cluster, "every shard commits")
+    _await_agreement(cluster)
+
+
+def minority_stays_faulty(cluster):
+    """The rest carry on, whatever a minority does and whatever state the storm left."""
+    random = cluster.random
+    faulty = random.sample(cluster.nodes, cluster.size - cluster.quorum)
+    while faulty and not _can_recover(cluster, [n for n in cluster.nodes if n not in faulty]):
+        faulty.pop()
+    for node in faulty:
+        random.choice([_die, _freeze, _lose_links, _stick_disk])(cluster, node)
+    healthy = [node for node in cluster.nodes if node not in faulty]
+    _await(cluster, "a healthy majority recovers", lambda: all(node.up for node in healthy))
+    _await_commits(cluster, "a healthy majority commits")
+
+
+def nobody_is_unseated(cluster):
+    """A node that is cut off or half connected, and then returns, costs no other node a shard."""
+    _await(cluster, "every node recovers", lambda: all(node.up for node in cluster.nodes))
+    _await(cluster, "shards return home", lambda: _all_home(cluster))
+    cluster.timeline.run(cluster.setup.limits.isolation_s)
+    _await(cluster, "shards return home", lambda: _all_home(cluster))
+    if cluster.size < 3:
+        return
+    node = cluster.random.choice(cluster.nodes)
+    shards = [n for n in range(cluster.size) if n % cluster.setup.cells != node.number]
+    before = [cluster.owners(shard)[0].replica.shards[shard].term for shard in shards]
+    links = _lose_links(cluster, node)
+    cluster.timeline.run(3 * cluster.setup.limits.silence_s)
+    for link in links:
+        cluster.network.mend(link)
+    cluster.timeline.run(cluster.setup.limits.silence_s)
+    after = [max(p.replica.shards[shard].term for p in cluster.running()) for shard in shards]
+    require(after == before, "a half-connected node unseats nobody", node.number, before, after)
+
+
+def waits_rather_than_loses(cluster):
+    """Too many disks may be gone to carry on, so only safety is asked."""
+    cluster.timeline.run(2 * cluster.setup.limits.recovery_grace_s + 1)
+
+
+def _await(cluster, rule, condition):
+    began = cluster.timeline.now
+    require(cluster.timeline.run_until(condition, BOUND_S), rule, f"not within {BOUND_S} s")
+    cluster.waits_s.append(cluster.timeline.now - began)
+
+
+def _await_commits(cluster, rule):
+    """Each shard must commit an entry that was proposed after this call."""
+    committed = cluster.checks.committed
+    probes = [{} for _ in committed]
+
+    def has_committed(number):
+        log = committed[number]
+        if any(i <= len(log) and log[i - 1].term == term for term, i in probes[number].items()):
+            return True
+        for process in cluster.owners(number):
+            shard = process.replica.shards[number]
+            if shard.term not in probes[number]:
+                probes[number][shard.term] = shard.log.last_index + 1
+                process.replica.propose(process.now, number, None)
+                process.settle()
+        return False
+
+    _await(cluster, rule, lambda: sum(map(has_committed, range(cluster.size))) == cluster.size)
+
+
+def _await_agreement(cluster):
+    cluster.workload.active = False
+    _await(cluster, "every job ends", cluster.workload.is_done)
+    goals = [len(entries) for entries in cluster.checks.committed]
+    copies = [(p, shard) for p in cluster.running() for shard in p.replica.shards]
+    _await(
+        cluster,
+        "every copy catches up",
+        lambda: all(s.commit >= goals[s.number] for _, s in copies),
+    )
+
+
+def _all_home(cluster):
+    return all(
+        node.process.replica.owner_of(shard) == shard % cluster.setup.cells
+        and cluster.owners(shard)
+        for node in cluster.nodes
+        for shard in range(cluster.size)
+    )
+
+
+def _can_recover(cluster, healthy):
+    """Whether the protocol promises that these nodes recover with no help from the rest."""
+    needed = math.ceil(cluster.size / 2)
+    if all(node.up for node in healthy):
+        return True
+    return len(healthy) > needed and sum(node.loss is None for node in healthy) >= needed
+
+
+def _die(cluster, node):
+    cluster.cut_power(node)
+
+
+def _freeze(cluster, node):
+    cluster.note("pause", node.number)
+    node.process.pause()
+
+
+def _stick_disk(cluster, node):
+    cluster.note("failing disk", node.number)
+    node.disk_failures += 1
+
+
+def _lose_links(cluster, node):
+    random = cluster.random
+    outward, inward = (
+        cluster.links_from([node], cluster.nodes),
+        cluster.links_from(cluster.nodes, [node]),
+    )
+    some_peers = cluster.links_between([node], [n for n in cluster.nodes if random.random() < 0.5])
+    some_links = [link for link in outward + inward if random.random() < 0.5]
+    links = random.choice([outward + inward, outward, inward, some_peers, some_links])
+    cluster.note("links cut", *(f"{link.sender}>{link.target}" for link in links))
+    for link in links:
+        cluster.network.cut(link, noticed=False)
+    return links

@@ -1,0 +1,86 @@
+"""One FIFO connection for each ordered pair of nodes. It can be slow, stall or break."""
+
+import msgspec
+
+from keelhaul.replication.messages import Message
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Message).decode
+
+_REDIAL_S = 0.1
+
+
+class Link:
+    __slots__ = ("cuts", "delay_s", "free_at", "held", "sender", "stalls", "target")
+
+    def __init__(self, sender, target):
+        self.sender, self.target = sender, target
+        # How many faults now drop, or hold back, what is sent.
+        self.cuts = self.stalls = 0
+        self.delay_s = 0.0
+        self.held = []
+        self.free_at = 0.0
+
+
+class Network:
+    def __init__(self, cluster, latency_s, *, encodes):
+        self._cluster = cluster
+        self._timeline = cluster.timeline
+        self._random = cluster.random.random
+        self._latency_s = latency_s
+        # Encoding is slow, so most schedules pass the (immutable) messages as they are.
+        self._encodes = encodes
+        nodes = range(cluster.size)
+        self.links = [[Link(sender, target) for target in nodes] for sender in nodes]
+
+    def send(self, sender, targets, message):
+        if self._encodes:
+            message = _decode(_encode(message))
+        links, nodes = self.links[sender], self._cluster.nodes
+        for target in targets:
+            link, process = links[target], nodes[target].process
+            if link.cuts or process is None:
+                continue
+            if link.stalls:
+                link.held.append((process, message))
+            else:
+                self._carry(link, process, message)
+
+    def cut(self, link, *, noticed):
+        link.cuts += 1
+        link.held.clear()
+        if noticed:
+            self.notify(link)
+
+    def mend(self, link):
+        """The old connection is given up, though what it already carried may yet arrive."""
+        link.cuts -= 1
+        link.free_at = 0.0
+        self.notify(link)
+
+    def stall(self, link):
+        link.stalls += 1
+
+    def release(self, link):
+        link.stalls -= 1
+        if not link.stalls:
+            held, link.held = link.held, []
+            for process, message in held:
+                self._carry(link, process, message)
+
+    def reset(self, link):
+        self.cut(link, noticed=True)
+        self._timeline.after(_REDIAL_S * self._random(), self.mend, link)
+
+    def notify(self, link):
+        """Both ends learn, after a moment, that the connection broke."""
+        for node, peer in ((link.sender, link.target), (link.target, link.sender)):
+            if (process := self._cluster.nodes[node].process) is not None:
+                self._timeline.after(self._latency_s * self._random(), process.disconnect, peer)
+
+    def _carry(self, link, process, message):
+        arrival = self._timeline.now + (self._latency_s + link.delay_s) * (0.2 + self._random())
+        if arrival < link.free_at:
+            arrival = link.free_at
+        link.free_at = arrival
+        self._timeline.at(arrival, process.receive, link.sender, message)

@@ -1,0 +1,160 @@
+"""One life of one node: a production replica, driven as the real shell drives it."""
+
+from random import Random
+
+from keelhaul.replication.messages import Page
+from keelhaul.replication.outbox import ReadPage, SendTo, StorePage
+from keelhaul.replication.replica import Replica
+
+
+class Process:
+    def __init__(self, cluster, node, *, vouched):
+        self.cluster, self.node, self.me = cluster, node, node.number
+        self.alive = True
+        # What arrived while the process was paused; None while it runs.
+        self.backlog = None
+        self.writing = None
+        self._timeline, self._setup = cluster.timeline, cluster.setup
+        self._random = cluster.random.random
+        self._disk = disk = node.disk
+        self._archiving = self._framing = False
+        self.replica = replica = Replica(
+            cluster.size,
+            self.me,
+            archived=dict(enumerate(disk.archive.through)),
+            random=Random(cluster.random.getrandbits(64)),
+            limits=self._setup.limits,
+        )
+        replica.cells = self._setup.cells
+        replica.load(self.now, disk.payloads(), f"boot {node.boots}")
+        replica.start(damaged=disk.damaged, vouched=vouched)
+        self.tenant = cluster.workload.attach(self)
+        cluster.checks.started(self)
+        self._timeline.after(self._setup.tick_s * self._random(), self._tick)
+
+    @property
+    def now(self):
+        return self._timeline.now + self.node.clock_origin_s
+
+    @property
+    def running(self):
+        return self.alive and self.backlog is None
+
+    def pause(self):
+        if self.backlog is None:
+            self.backlog = []
+
+    def resume(self):
+        backlog, self.backlog = self.backlog or (), None
+        for action, arguments in backlog:
+            action(*arguments)
+
+    def receive(self, sender, message):
+        if self.may_run(self.receive, sender, message):
+            self.replica.receive(self.now, sender, message)
+            self.settle()
+
+    def disconnect(self, peer):
+        if self.may_run(self.disconnect, peer):
+            self.replica.disconnected(self.now, peer)
+            self.settle()
+
+    def may_run(self, action, *arguments):
+        if self.backlog is None:
+            return self.alive
+        self.backlog.append((action, arguments))
+        return False
+
+    def settle(self):
+        """Do what the replica asked for in the last call."""
+        replica = self.replica
+        while events := replica.take_events():
+            self.cluster.checks.observe(self, events)
+            for event in events:
+                self._perform(event)
+        if self.writing is None and replica.wants_write:
+            self.writing = replica.take_write()
+            self._timeline.after(self._disk_delay_s(), self._written)
+        if not self._framing and replica.wants_frame:
+            self._framing = True
+            self._timeline.after(self._setup.batching_s * self._random(), self._send_frame)
+
+    def _perform(self, event):
+        kind = type(event)
+        if kind is SendTo:
+            self.cluster.network.send(self.me, (event.node,), event.message)
+        elif kind is ReadPage:
+            self._timeline.after(self._disk_delay_s(), self._read_page, event)
+        elif kind is StorePage:
+            page = event.page
+            self.cluster.tally["archive pages"] += 1
+            self._store([(page.shard, page.rows, page.through)], is_page=True)
+        else:
+            self.tenant.handle(event)
+
+    def _tick(self):
+        if not self.may_run(self._tick):
+            return
+        self._timeline.after(self._setup.tick_s, self._tick)
+        self.replica.tick(self.now)
+        if not self._archiving and (batches := self.replica.unarchived()):
+            self._archiving = True
+            self._store(batches, is_page=False)
+        self.settle()
+        self.cluster.checks.ticked(self)
+        self.tenant.tick()
+
+    def _send_frame(self):
+        if not self.may_run(self._send_frame):
+            return
+        self._framing = False
+        if (taken := self.replica.take_frame(self.now)) is not None:
+            frame, targets = taken
+            self.cluster.checks.framed(self, frame)
+            self.cluster.network.send(self.me, targets, frame)
+        self.settle()
+
+    def _disk_delay_s(self):
+        return (self._setup.fsync_s + self.node.disk_delay_s) * (0.2 + self._random())
+
+    def _written(self):
+        if not self.may_run(self._written):
+            return
+        if self.node.disk_failures:
+            self._timeline.after(self._setup.tick_s, self._written)
+            return
+        write, self.writing = self.writing, None
+        self._disk.append(write)
+        if write.frees_older:
+            self._disk.drop_older()
+            self.cluster.tally["compactions"] += 1
+        self.cluster.checks.synced(self, write.standing)
+        self.replica.synced(self.now, write)
+        if len(self._disk.segments[-1]) > self._setup.segment_records:
+            self.replica.compact()
+        self.settle()
+
+    def _store(self, batches, is_page):
+        self._timeline.after(self._disk_delay_s() * 3, self._stored, batches, is_page)
+
+    def _stored(self, batches, is_page):
+        if not self.may_run(self._stored, batches, is_page):
+            return
+        if self.node.disk_failures:
+            self._timeline.after(self._setup.tick_s, self._stored, batches, is_page)
+            return
+        self._archiving = self._archiving and is_page
+        for shard, rows, through in batches:
+            self._disk.archive.store(shard, rows, through)
+            self.replica.archived(shard, through)
+        self.settle()
+
+    def _read_page(self, request):
+        if not self.may_run(self._read_page, request):
+            return
+        archive, shard = self._disk.archive, request.shard
+        indexes = sorted(index for index in archive.rows[shard] if index > request.after)
+        taken = indexes[: self._setup.page_rows]
+        through = taken[-1] if len(taken) < len(indexes) else archive.through[shard]
+        page = Page(shard, request.after, through, [archive.rows[shard][index] for index in taken])
+        self.cluster.network.send(self.me, (request.node,), page)

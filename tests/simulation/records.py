@@ -1,0 +1,83 @@
+"""The cheap workload: made-up records and reads, put straight to whoever thinks it is the owner."""
+
+from itertools import count
+
+from keelhaul.jobs.ledger import steps_done
+from keelhaul.jobs.records import Accepted, Deleted, Failed, RetrySpent, StepDone
+from keelhaul.replication.outbox import Confirmed, Lost
+
+
+class RecordWorkload:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._random = cluster.random
+        self._numbers = count()
+        # Traffic is uneven, so that one shard's log is long and gets trimmed often.
+        self._busiest = self._random.randrange(cluster.size)
+        self.active = cluster.setup.requests_per_s > 0
+        if self.active:
+            cluster.timeline.after(0, self._request)
+
+    def attach(self, process):
+        return _Reads(process)
+
+    def committed(self, shard, entry):
+        pass
+
+    def is_done(self):
+        return True
+
+    def write(self, process, shard):
+        record = self._record(process.replica.shards[shard].ledger.live)
+        process.replica.propose(process.now, shard, record)
+        process.settle()
+
+    def _request(self):
+        if not self.active:
+            return
+        cluster, random = self._cluster, self._random
+        cluster.timeline.after(random.expovariate(cluster.setup.requests_per_s), self._request)
+        shard = self._busiest if random.random() < 0.6 else random.randrange(cluster.size)
+        for process in cluster.owners(shard):
+            if random.random() < 0.25:
+                process.tenant.read(shard)
+            else:
+                for _ in range(random.choice((1, 1, 3))):
+                    self.write(process, shard)
+
+    def _record(self, live):
+        """Some repeat or contradict one still in flight, which the ledger must shrug off."""
+        unique, roll = b"%d" % next(self._numbers), self._random.random()
+        if not live or roll < 0.25:
+            return Accepted(unique, unique.decode(), "tenant", 0.0, unique)
+        slot = self._random.choice(list(live))
+        if roll < 0.8:
+            return StepDone(slot, steps_done(live[slot]), roll < 0.6, unique)
+        if roll < 0.9:
+            return Failed(slot, "cancelled", unique.decode())
+        return RetrySpent(slot) if roll < 0.95 else Deleted(unique)
+
+
+class _Reads:
+    def __init__(self, process):
+        self._process = process
+        self._checks = process.cluster.checks
+        # By shard: the stamp that each read waits to see passed, and the commits before it began.
+        self._waiting = {}
+
+    def read(self, shard):
+        stamp = self._process.replica.ask_confirmation()
+        self._waiting.setdefault(shard, []).append((stamp, len(self._checks.committed[shard])))
+        self._process.settle()
+
+    def handle(self, event):
+        if type(event) is Lost:
+            self._waiting.pop(event.shard, None)
+        elif type(event) is Confirmed:
+            waiting = self._waiting.get(event.shard)
+            while waiting and waiting[0][0] < event.stamp:
+                shard = self._process.replica.shards[event.shard]
+                self._checks.check_read(shard, waiting.pop(0)[1])
+
+    def tick(self):
+        pass

@@ -1,0 +1,52 @@
+"""One seeded schedule: a cluster, a storm of faults under load, and an ending."""
+
+from random import Random
+
+from simulation import endings
+from simulation.cluster import Cluster
+from simulation.records import RecordWorkload
+from simulation.setup import draw_setup
+from simulation.storm import Storm
+
+WORKLOADS = {"records": RecordWorkload}
+_ENDINGS = {
+    endings.all_recover: 9,
+    endings.minority_stays_faulty: 7,
+    endings.nobody_is_unseated: 2,
+    endings.waits_rather_than_loses: 2,
+}
+
+
+def run_schedule(size, seed, workload="records", trace=None):
+    """Raises on any broken property. The same arguments always give the same run."""
+    random = Random(f"{workload} {size} {seed}")
+    setup = draw_setup(random, size)
+    (ending,) = random.choices(list(_ENDINGS), list(_ENDINGS.values()))
+    if trace is not None:
+        trace(setup)
+    cluster = Cluster(setup, random, WORKLOADS[workload], trace)
+    storm = Storm(cluster, loses_any_disks=ending is endings.waits_rather_than_loses)
+    try:
+        cluster.timeline.run(random.uniform(3, 8) * setup.limits.silence_s)
+        storm.end()
+        cluster.note(f"ending: {ending.__name__}")
+        ending(cluster)
+        for process in cluster.running():
+            for shard in process.replica.shards:
+                cluster.checks.check_copy(process, shard)
+    finally:
+        if trace is not None:
+            for process in cluster.running():
+                trace(_describe(process))
+    return cluster
+
+
+def _describe(process):
+    replica = process.replica
+    state = replica.recovery.waiting_for if replica.recovery else "up" if replica.up else "saving"
+    shards = "".join(
+        f"\n  shard {s.number}: term {s.term} position {s.log.position} commit {s.commit} "
+        f"archived {s.archived} owner {replica.owner_of(s.number)}"
+        for s in replica.shards
+    )
+    return f"node {process.me}: {state}, fit {replica.fit}, congested {replica.congested}{shards}"
