@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 import uuid
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -13,6 +14,7 @@ from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import NodeLink, Nodes
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.verdict import SeenJob, decode_job, grade_job
+from keelhaul.sim.servers.record import digest
 
 # A node answers within 10 s plus the request's own wait.
 _SUBMIT_TIMEOUT = aiohttp.ClientTimeout(total=12)
@@ -41,7 +43,7 @@ _SETBACKS = (_Refused, aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 
 class Customer:
     def __init__(self, plan: LoadPlan, nodes: Nodes, ledger: Ledger, started_at: float) -> None:
-        self._world = plan.world()
+        self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
         self._read = self._read_events if plan.follow == "events" else self._poll
 
@@ -50,23 +52,39 @@ class Customer:
         self._note(Event.OFFERED, due_s)
         event = Event.UNANSWERED
         try:
-            event, job = await self._submit(request)
+            event, job, node = await self._submit(request)
         finally:
             self._note(event, due_s)
         if job is None:
             return
+        watch = partial(
+            self._watch, job, node if self._sticky else None, digest(request.input), due_s
+        )
         try:
-            ended = job if job.ended else await self._await_end(job.id)
+            if self._waiters == 1:
+                first, others = await watch(), []
+            else:
+                first, *others = await asyncio.gather(*(watch() for _ in range(self._waiters)))
         except asyncio.CancelledError:
             self._note(Event.UNFINISHED, due_s)
             raise
-        if ended is None:
+        if first is None or None in others:
             self._ledger.notes.tell(f"{job.id} was acknowledged and then not found")
             self._note(Event.LOST, due_s)
+        elif any(other != first for other in others):
+            self._ledger.notes.tell(f"{job.id} ended differently for two clients")
+            self._note(Event.BROKEN, due_s)
         else:
-            self._grade(request, ended, due_s)
+            self._grade(request, first, due_s)
 
-    async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None]:
+    async def _watch(
+        self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
+    ) -> SeenJob | None:
+        ended = job if job.ended else await self._await_end(job.id, home)
+        self._ledger.add(Event.NOTIFIED, due_s, self._since(due_s), job=int(input_digest, 16))
+        return ended
+
+    async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None, NodeLink | None]:
         body = msgspec.json.encode(request)
         headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
@@ -78,21 +96,21 @@ class Customer:
                     f"{node.url}/v1/jobs", data=body, headers=headers, timeout=_SUBMIT_TIMEOUT
                 ) as reply:
                     await _require_success(node, reply)
-                    return Event.ACKNOWLEDGED, decode_job(await reply.read())
+                    return Event.ACKNOWLEDGED, decode_job(await reply.read()), node
             except _SETBACKS as error:
                 if isinstance(error, _Refused) and error.code == "busy":
-                    return Event.BUSY, None
+                    return Event.BUSY, None, None
                 if isinstance(error, _Refused) and error.status < 500:
                     self._ledger.notes.count(f"rejected: {error}")
-                    return Event.REJECTED, None
+                    return Event.REJECTED, None, None
                 tries += 1
                 await self._back_off("submit", node, error, tries)
-        return Event.UNANSWERED, None
+        return Event.UNANSWERED, None, None
 
-    async def _await_end(self, job_id: str) -> SeenJob | None:
+    async def _await_end(self, job_id: str, home: NodeLink | None) -> SeenJob | None:
         tries = 0
         while True:
-            node = self._nodes.next()
+            node = home or self._nodes.next()
             try:
                 if (job := await self._read(node, job_id)).ended:
                     return job

@@ -25,6 +25,8 @@ class Event(enum.IntEnum):
     LOST = 7
     BROKEN = 8
     UNFINISHED = 9
+    # Each client that waited for a job has heard of its end.
+    NOTIFIED = 10
 
 
 # `after_s` counts from `due_s`, when the job was meant to be offered.
@@ -36,6 +38,8 @@ ROW = np.dtype(
         ("steps", "u1"),
         ("right", "?"),
         ("on_time", "?"),
+        # The digest of the input, which the servers' records know the job by.
+        ("job", "u8"),
     ]
 )
 Rows = NDArray[np.void]
@@ -58,7 +62,7 @@ class Notes(msgspec.Struct):
 class Ledger:
     def __init__(self, folder: Path, process: int) -> None:
         self._path = folder / f"{process}.rows"
-        self._pending: list[tuple[int, float, float, int, bool, bool]] = []
+        self._pending: list[tuple[int, float, float, int, bool, bool, int]] = []
         self.notes = Notes()
 
     def exists(self) -> bool:
@@ -72,8 +76,9 @@ class Ledger:
         steps: int = 0,
         right: bool = False,
         on_time: bool = False,
+        job: int = 0,
     ) -> None:
-        self._pending.append((event, due_s, after_s, steps, right, on_time))
+        self._pending.append((event, due_s, after_s, steps, right, on_time, job))
 
     def flush(self) -> None:
         with self._path.open("ab") as file:

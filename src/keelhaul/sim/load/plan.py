@@ -36,6 +36,10 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     warmup_s: float = 0.0
     interval_s: float = 10.0
     follow: Literal["poll", "events"] = "poll"
+    # Clients that wait for each job, each at the next node in turn.
+    waiters: int = 1
+    # Wait at the node that acknowledged the job, for a system whose nodes share nothing cheaply.
+    sticky: bool = False
     processes: int | None = None
     # These replace the world's own variety.
     steps: int | None = None
@@ -48,7 +52,7 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
         return WORLDS[self.world_name].faster(self.speed)
 
     def process_count(self) -> int:
-        in_flight = self.jobs_per_s * _USUAL_JOB_S / self.speed
+        in_flight = self.jobs_per_s * self.waiters * _USUAL_JOB_S / self.speed
         needed = max(self.jobs_per_s / _JOBS_PER_S_A_PROCESS, in_flight / _CONNECTIONS_A_PROCESS)
         return self.processes or min(math.ceil(needed), _MOST_PROCESSES)
 

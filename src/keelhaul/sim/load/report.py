@@ -44,6 +44,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     broken: int
     # Still running when the run stopped waiting.
     unfinished: int
+    # Answers to clients that waited for a job's end.
+    notified: int
     steps: int
     # Of all jobs offered, the share that did not come back both right and on time.
     miss_rate: float | None

@@ -13,7 +13,7 @@ import msgspec
 
 from keelhaul.local.processes import Child, StartError
 from keelhaul.sim.load import worker
-from keelhaul.sim.load.ledger import Ledger, read_notes, read_rows
+from keelhaul.sim.load.ledger import Ledger, Rows, read_notes, read_rows
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.report import Report, Summary, build_report, summarize
 
@@ -71,13 +71,16 @@ class LoadRun:
             self.wait_until(min(until_s, (self.elapsed_s // every_s + 1) * every_s))
             yield self.elapsed_s
 
+    def rows(self) -> Rows:
+        return read_rows(self._folder)
+
     def so_far(self) -> Summary:
-        return summarize(read_rows(self._folder))
+        return summarize(self.rows())
 
     def report(self) -> Report:
         """Waits for the end."""
         self.wait_until(math.inf)
-        return build_report(self.plan, read_rows(self._folder), read_notes(self._folder))
+        return build_report(self.plan, self.rows(), read_notes(self._folder))
 
 
 def run_load(plan: LoadPlan) -> Report:

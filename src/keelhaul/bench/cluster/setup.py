@@ -1,0 +1,72 @@
+"""What is measured, and on what."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from keelhaul.config.schema import Cluster
+from keelhaul.sim.load.report import Spread
+from keelhaul.sim.servers.spec import USUAL_LOAD, PoolSpec
+from keelhaul.sim.stage import Stage, staged
+
+Figures = dict[str, float | None]
+MIB = 1 << 20
+
+
+def p99_ms(times: Spread | None) -> float | None:
+    return None if times is None else 1000 * times.p99
+
+
+@dataclass(frozen=True)
+class System:
+    """Anything that takes `node --config FILE --name NAME --data DIR` and serves the job API."""
+
+    name: str
+    command: Sequence[str]
+    # A peer's nodes are mere processes, as many as it needs, and each is asked for its own jobs.
+    peer_processes: int | None = None
+
+
+@dataclass(frozen=True)
+class Setup:
+    nodes: int = 12
+    workers: int | None = None
+    servers: int = 600
+    # Packed, so that the servers leave the machine to the nodes.
+    servers_per_process: int = 25
+    speed: float = 1.0
+    slots: int | None = None
+    tokens_per_chunk: int = 16
+    # The share of the pool's capacity for usual jobs that is offered.
+    load: float = USUAL_LOAD
+    # Further fields of `LoadPlan`.
+    jobs: dict[str, Any] = field(default_factory=dict)
+    warmup_s: float = 40.0
+    measure_s: float = 30.0
+    drain_s: float = 300.0
+    retained: int = 200_000
+    seed: int = 1
+
+    @contextmanager
+    def staged(self, system: System, folder: Path, *, record: bool = False) -> Iterator[Stage]:
+        spec = PoolSpec.sized(
+            self.servers,
+            servers_per_process=self.servers_per_process,
+            speed=self.speed,
+            slots=self.slots,
+            tokens_per_chunk=self.tokens_per_chunk,
+            record_dir=folder / "records" if record else None,
+        )
+        nodes, cluster = system.peer_processes or self.nodes, Cluster(workers=self.workers)
+        with staged(folder, spec, nodes, command=system.command, cluster=cluster) as stage:
+            try:
+                yield stage
+            finally:
+                if system.peer_processes:
+                    stage.cluster.stop(timeout_s=10)
+
+
+class WrongResult(Exception):
+    """The system lost or spoiled a job, so its speed is of no interest."""

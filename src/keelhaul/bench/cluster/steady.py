@@ -1,0 +1,127 @@
+"""Cost and latency under a steady load, or none."""
+
+import time
+from pathlib import Path
+
+from keelhaul.bench.cluster import meter
+from keelhaul.bench.cluster.meter import Reading
+from keelhaul.bench.cluster.setup import Figures, Setup, System, WrongResult, p99_ms
+from keelhaul.bench.cluster.steps import SeenSteps
+from keelhaul.sim.load.ledger import Event, Rows
+from keelhaul.sim.load.report import Report, Spread, spread
+from keelhaul.sim.load.run import LoadRun
+from keelhaul.sim.servers.record import read_records
+
+_SETTLE_S = 10.0
+# The last reading comes this long before the offers stop, so that it sees the full load.
+_MARGIN_S = 0.5
+
+
+def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
+    with setup.staged(system, folder, record=True) as stage:
+        plan = stage.plan(
+            jobs_per_s=stage.pool.spec.jobs_per_s(setup.load),
+            duration_s=setup.warmup_s + setup.measure_s + _MARGIN_S,
+            warmup_s=setup.warmup_s,
+            drain_s=setup.drain_s,
+            seed=setup.seed,
+            sticky=system.peer_processes is not None,
+            **setup.jobs,
+        )
+        with LoadRun(plan) as run:
+            began_at = time.time() - run.elapsed_s
+            run.wait_until(setup.warmup_s / 2)
+            elections_before = meter.elections(stage)
+            run.wait_until(setup.warmup_s)
+            first = meter.read(stage, run.children)
+            run.wait_until(setup.warmup_s + setup.measure_s)
+            last, midway = meter.read(stage, run.children), run.so_far()
+            report, rows = run.report(), run.rows()
+        meter.require_right(stage, report)
+        elections, disk_bytes = meter.elections(stage), meter.disk_bytes(stage)
+    seen = SeenSteps(read_records(folder / "records"))
+    figures: Figures = {
+        "jobs_offered_a_second": plan.jobs_per_s,
+        **_cost(seen, first, last),
+        **_milliseconds("acknowledgement", report.warm.acknowledgement_s),
+        **_milliseconds("step_gap", spread(seen.gaps_between(first.at, last.at))),
+        **_milliseconds("last_token_to_client", _notices(seen, rows, began_at, first.at, last.at)),
+        **_milliseconds("busy_reply", report.warm.busy_reply_s),
+        "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
+        **_outcomes(report),
+    }
+    if elections is not None and elections_before is not None:
+        figures["elections"] = elections - elections_before
+    if not system.peer_processes:
+        figures["largest_node_mib"] = last.largest_node_mib
+        figures["disk_kb_a_job"] = disk_bytes / 1000 / report.total.acknowledged
+    return figures
+
+
+def measure_idle(setup: Setup, system: System, folder: Path) -> Figures:
+    with setup.staged(system, folder) as stage:
+        time.sleep(min(_SETTLE_S, setup.warmup_s))
+        first = meter.read(stage)
+        time.sleep(setup.measure_s)
+        last = meter.read(stage)
+        stage.cluster.wait_ready(timeout_s=0)
+    return {
+        "cores": (last.cpu_s - first.cpu_s) / (last.at - first.at),
+        "largest_node_mib": last.largest_node_mib,
+    }
+
+
+def _cost(seen: SeenSteps, first: Reading, last: Reading) -> Figures:
+    seconds, steps = last.at - first.at, seen.finished_between(first.at, last.at)
+    if not steps:
+        raise WrongResult("No step finished while the cost was measured.")
+    by_program = {
+        f"cpu_ms_a_step_in_{name}": 1000 * (cpu_s - first.cpu_s_by_program.get(name, 0)) / steps
+        for name, cpu_s in last.cpu_s_by_program.items()
+    }
+    return {
+        "steps_a_second": steps / seconds,
+        "requests_a_step": seen.requests_between(first.at, last.at) / steps,
+        "cpu_ms_a_step": 1000 * (last.cpu_s - first.cpu_s) / steps,
+        **(by_program if len(by_program) > 1 else {}),
+        "cores": (last.cpu_s - first.cpu_s) / seconds,
+        "servers_cores": (last.servers_cpu_s - first.servers_cpu_s) / seconds,
+        "generator_cores": (last.generator_cpu_s - first.generator_cpu_s) / seconds,
+        "network_kb_a_step": (last.network_bytes - first.network_bytes) / 1000 / steps,
+    }
+
+
+def _notices(
+    seen: SeenSteps, rows: Rows, began_at: float, start: float, end: float
+) -> Spread | None:
+    """How long after a job's last token each of its waiters knew. This includes the commit."""
+    last_token = seen.last_token_by_job()
+    notified = rows[rows["event"] == Event.NOTIFIED][["job", "due_s", "after_s"]].tolist()
+    return spread(
+        [
+            began_at + due_s + after_s - last_token[job]
+            for job, due_s, after_s in notified
+            if start <= last_token.get(job, 0.0) < end
+        ]
+    )
+
+
+def _outcomes(report: Report) -> Figures:
+    total, warm = report.total, report.warm
+    return {
+        "jobs_verified": total.completed,
+        "jobs_busy": total.busy,
+        "jobs_failed": total.failed + total.rejected + total.unanswered,
+        "jobs_unfinished": total.unfinished,
+        "requests_repeated": sum(n for cause, n in report.causes.items() if "repeated" in cause),
+        # Jobs that were not waited for count as misses, so a short drain raises this.
+        "miss_rate": warm.miss_rate,
+        "share_on_time": warm.share_on_time,
+        "generator_lag_p99_ms": p99_ms(warm.lag_s),
+    }
+
+
+def _milliseconds(name: str, times: Spread | None) -> Figures:
+    if times is None:
+        return {}
+    return {f"{name}_p50_ms": 1000 * times.p50, f"{name}_p99_ms": 1000 * times.p99}

@@ -1,0 +1,49 @@
+"""Steps as the model servers saw them, with no word from the scheduler."""
+
+import math
+from collections.abc import Iterable
+
+from keelhaul.sim.servers.record import Exchange
+
+
+class SeenSteps:
+    def __init__(self, exchanges: Iterable[Exchange]) -> None:
+        self._first_asked: dict[tuple[str, int], float] = {}
+        self._last_answered: dict[tuple[str, int], float] = {}
+        self._requests: list[float] = []
+        answers = []
+        for exchange in exchanges:
+            step = exchange.job, exchange.step
+            self._requests.append(exchange.started)
+            self._first_asked[step] = min(exchange.started, self._first_asked.get(step, math.inf))
+            if exchange.outcome in ("stop", "length"):
+                answers.append((step, exchange.ended))
+        for step, ended in answers:
+            # An answer that came after the job had moved on was not the one waited for.
+            if ended <= self._first_asked.get(_next(step), math.inf):
+                self._last_answered[step] = max(ended, self._last_answered.get(step, 0.0))
+
+    def finished_between(self, start: float, end: float) -> int:
+        """A step counts once, however many attempts it took."""
+        return sum(start <= at < end for at in self._last_answered.values())
+
+    def requests_between(self, start: float, end: float) -> int:
+        return sum(start <= at < end for at in self._requests)
+
+    def gaps_between(self, start: float, end: float) -> list[float]:
+        """From a step's last token to the next step's request, with any wait for a slot."""
+        return [
+            self._first_asked[_next(step)] - at
+            for step, at in self._last_answered.items()
+            if start <= at < end and _next(step) in self._first_asked
+        ]
+
+    def last_token_by_job(self) -> dict[int, float]:
+        ends: dict[int, float] = {}
+        for (job, _), at in self._last_answered.items():
+            ends[int(job, 16)] = max(at, ends.get(int(job, 16), 0.0))
+        return ends
+
+
+def _next(step: tuple[str, int]) -> tuple[str, int]:
+    return step[0], step[1] + 1
