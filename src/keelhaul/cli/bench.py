@@ -3,6 +3,7 @@
 import click
 
 from keelhaul.bench.routing.command import routing, tune
+from keelhaul.cli import _bench_cluster
 
 
 @click.group()
@@ -12,3 +13,4 @@ def command() -> None:
 
 command.add_command(routing)
 command.add_command(tune)
+command.add_command(_bench_cluster.command)
