@@ -34,6 +34,8 @@ _DEFAULT_DEADLINE_S = 60.0
 class Run(Task):
     shard: int = 0
     slot: bytes = b""
+    # False until the job's acceptance is committed.
+    accepted: bool = False
     # The step that is on its way through the log.
     proposed: StepResult | None = None
     # The record that ends the job is on its way, so no other may follow.
@@ -64,6 +66,13 @@ class Cell:
             run.ending = True
             self._router.drop(now, run)
             self._replica.propose(now, run.shard, Failed(run.slot, code, message))
+
+    def brief_new_router(self, now: float, culprit: Task | None) -> None:
+        for run in self.runs.values():
+            if run is culprit:
+                self.fail(now, run, "internal_error", "Routing this job raised an error.")
+            elif run.accepted and not run.ending and run.proposed is None:
+                self._router.advance(now, run)
 
     def handle(self, now: float, event: Event) -> None:
         if isinstance(event, Applied):
@@ -128,6 +137,7 @@ class Cell:
             return
         last = False
         if isinstance(record, Accepted):
+            run.accepted = True
             tally.jobs_accepted += 1
         elif (result := run.proposed) is not None:
             run.results.append(result)
@@ -157,6 +167,7 @@ class Cell:
                 job.retries_spent,
                 number,
                 slot,
+                accepted=True,
             )
             self._router.advance(now, run)
 

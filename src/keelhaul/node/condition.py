@@ -11,19 +11,24 @@ _NO_MAJORITY = "No majority of the nodes is in reach."
 class Condition:
     def __init__(self, replica: Replica, names: tuple[str, ...]) -> None:
         self.stopped = False
+        self.out_of_step = set(range(len(names)))
         self._replica = replica
         self._names = names
         # On the waking clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
         self._owned_at = [-_OUTAGE_S] * len(names)
 
-    def tick(self) -> None:
+    def tick(self) -> bool:
+        """Whether a shard has just fallen out of step, so that waiting on its jobs is futile."""
         replica, waking_s = self._replica, self._replica.roster.waking_s
         if replica.has_majority:
             self._majority_at = waking_s
         for number, shard in enumerate(replica.shards):
             if replica.elections.following[number] == shard.log.last.term > 0:
                 self._owned_at[number] = waking_s
+        before = self.out_of_step
+        self.out_of_step = {n for n, at in enumerate(self._owned_at) if waking_s - at >= _OUTAGE_S}
+        return not self.out_of_step <= before
 
     def unusable(self) -> str | None:
         """Why every request must be refused, if so."""
@@ -46,8 +51,7 @@ class Condition:
             return cause
         if replica.leaving:
             return "This node is handing its work over."
-        since = replica.roster.waking_s - _OUTAGE_S
-        if behind := sum(at <= since for at in self._owned_at):
+        if behind := len(self.out_of_step):
             return f"This node is not in step with the owners of {behind} shards."
         return None
 

@@ -10,6 +10,7 @@ from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
+from keelhaul.node.condition import Condition
 from keelhaul.node.local_jobs import LocalJobs
 from keelhaul.node.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
 from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read, Submit
@@ -22,11 +23,14 @@ _COMMIT_NEWS_S = 0.05
 
 
 class Front:
-    def __init__(self, replica: Replica, jobs: LocalJobs, owners: OwnerCalls) -> None:
+    def __init__(
+        self, replica: Replica, jobs: LocalJobs, owners: OwnerCalls, condition: Condition
+    ) -> None:
         self.closing = False
         self._replica = replica
         self._jobs = jobs
         self._owners = owners
+        self._condition = condition
         self._now = asyncio.get_running_loop().time
 
     async def submit(self, submit: Submit, request: JobRequest | None) -> tuple[Rendered, bool]:
@@ -136,7 +140,11 @@ class Front:
 
     def _keeps_waiting(self, shard: int, read: Read) -> bool:
         history = self._jobs.live(shard, read.slot)
-        if history is None or not _is_asked_for(history, read) or self._owners.unusable():
+        if (
+            history is None
+            or not _is_asked_for(history, read)
+            or shard in self._condition.out_of_step
+        ):
             return False
         after = read.after_version
         return after is None or version_after(steps_done(history)) <= after

@@ -100,7 +100,7 @@ class Owner:
     async def _find(
         self, shard: int, term: int, slot: bytes, *, on_disk: bool
     ) -> list[Entry] | None:
-        if slot in self._cell.runs and self._jobs.live(shard, slot) is None:
+        if (run := self._cell.runs.get(slot)) is not None and not run.accepted:
             # An earlier request proposed this job, and gave up waiting for it.
             await self._settle(shard, term, NOT_OWNER)
         history = await self._jobs.find(shard, slot, on_disk=on_disk)

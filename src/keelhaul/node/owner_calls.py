@@ -63,7 +63,7 @@ class OwnerCalls:
         self._jobs = jobs
         self._mesh = mesh
         self._calls = calls
-        self.unusable = unusable
+        self._unusable = unusable
         self._terms = list(replica.elections.following)
         self._pending: list[set[asyncio.Future[msgspec.Raw]]] = [set() for _ in replica.shards]
         self._next_confirmation: dict[int, asyncio.Task[int | None]] = {}
@@ -82,7 +82,7 @@ class OwnerCalls:
 
     async def try_once(self, request: OwnerRequest, doubt: Doubt) -> Any:
         replica, doubted = self._replica, doubt.raised
-        if (cause := self.unusable()) is not None:
+        if (cause := self._unusable()) is not None:
             raise unavailable(cause)
         node = replica.owner_of(request.shard) if replica.up else None
         link = None if node is None else self._mesh.outgoing.get(node)
@@ -117,7 +117,7 @@ class OwnerCalls:
     async def catch_up(self, shard: int) -> None:
         """Return once this replica has all that was committed before the call."""
         while True:
-            if (cause := self.unusable()) is not None:
+            if (cause := self._unusable()) is not None:
                 raise unavailable(cause)
             if (confirmation := self._next_confirmation.get(shard)) is None:
                 confirmation = asyncio.create_task(self._confirm(shard))

@@ -8,6 +8,7 @@ import resource
 import signal
 import socket
 import sys
+import traceback
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import api_context, rehearse_peer_handshake
+from keelhaul.jobs.problem import Problem
 from keelhaul.node.formation import Formation, open_identity
 from keelhaul.node.identity import CannotStart, Identity, changed_nodes, node_names, worker_folder
 from keelhaul.node.service import NodeService
@@ -82,9 +84,15 @@ def _tune_process() -> None:
 
 
 def _stop_on_bug(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """An exception that escaped a callback may have left a core half updated."""
+    """An exception that escaped replication or the node may have left state half updated.
+
+    Any other, such as from parsing a stranger's bytes, must not be a way to stop the node.
+    """
     error = context.get("exception")
-    if error is None or isinstance(error, OSError):
+    frames = traceback.walk_tb(error.__traceback__) if error else ()
+    modules = [frame.f_globals.get("__name__", "") for frame, _ in frames]
+    ours = any(module.startswith(("keelhaul.node.", "keelhaul.replication.")) for module in modules)
+    if not ours or isinstance(error, Problem):
         _log.warning(context["message"], exc_info=error)
         return
     _log.critical("stopping on an internal error", exc_info=error)

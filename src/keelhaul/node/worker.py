@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import logging
-import random
 import time
 from collections.abc import Coroutine
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 
@@ -27,6 +26,7 @@ from keelhaul.node.local_jobs import LocalJobs
 from keelhaul.node.model_calls import ModelCalls
 from keelhaul.node.owner import Owner
 from keelhaul.node.owner_calls import OwnerCalls
+from keelhaul.node.router_guard import RouterGuard
 from keelhaul.node.worker_disk import WorkerDisk
 from keelhaul.replication import limits
 from keelhaul.replication.messages import Message
@@ -42,6 +42,7 @@ _GOSSIP_S = 1.0
 _SAVE_LEARNING_S = 30.0
 _HAND_OVER_S = 4.0
 _REPORT_S = 1.0
+_ROUTER_PAUSE_S = 0.5
 
 
 class ArchiveDamaged(Exception):
@@ -59,7 +60,8 @@ class Worker:
         self._tasks = asyncio.TaskGroup()
         self._running = False
         self._replica = replica = disk.replica
-        self._router = router = create_router(random.getrandbits(32))
+        self._guard = RouterGuard(create_router, lambda t: self._spawn(self._replace_router(t)))
+        self._router = router = cast(routing.Router, self._guard)
         self.condition = Condition(replica, identity.nodes)
         self.peers = peers = LanePeers(
             identity,
@@ -81,11 +83,7 @@ class Worker:
         self._owners = OwnerCalls(
             replica, self._owner, jobs, peers.mesh, peers.calls, self.condition.unusable
         )
-        self.front = Front(replica, jobs, self._owners)
-        self.configure(config)
-        if disk.learned is not None:
-            with contextlib.suppress(ValueError):
-                router.restore(disk.learned)
+        self.front = Front(replica, jobs, self._owners, self.condition)
 
     def configure(self, config: Config) -> None:
         self._config = config
@@ -99,6 +97,9 @@ class Worker:
         try:
             async with self._tasks:
                 self._running = True
+                self.configure(self._config)
+                if self._disk.learned:
+                    self._router.restore(self._disk.learned)
                 for loop in self.peers.run, self._archiver.run, self._tick, self._keep_house:
                     self._spawn(loop())
                 await asyncio.Future()
@@ -194,25 +195,33 @@ class Worker:
             _log.info("gave up a shard", extra={"shard": event.shard})
             self._holding.update(now, self._cell.shards)
 
+    async def _replace_router(self, culprit: routing.Task | None) -> None:
+        self._models.close_all()
+        # The pause keeps a fault that recurs from flooding the servers with restarted steps.
+        await asyncio.sleep(_ROUTER_PAUSE_S)
+        self._guard.replace()
+        self.configure(self._config)
+        self._cell.brief_new_router(self._now(), culprit)
+        self._pump()
+
     async def _send_page(self, wanted: ReadPage) -> None:
         if (page := await self._archiver.read_page(wanted.shard, wanted.after)) is not None:
             self.peers.mesh.send([wanted.node], _encode(page))
 
     async def _tick(self) -> None:
-        replica, route_at, usable = self._replica, 0.0, False
+        replica, route_at = self._replica, 0.0
         while True:
             now = self._now()
             troubled = self._space.low or self._commits.slow(now) or self._archiver.failure
             replica.able = not (troubled or self._holding.blind(now))
             replica.tick(now)
-            self.condition.tick()
+            if self.condition.tick():
+                self._jobs.wake_jobs()
             self._pump()
             if now >= route_at:
                 route_at = now + routing.TICK_S - limits.TICK_S / 2
                 self._cell.tick(now, self._config.cluster.retention_s)
                 self._pump()
-            if usable != (usable := self.condition.unusable() is None):
-                self._jobs.wake_jobs()
             await asyncio.sleep(limits.TICK_S)
 
     async def _keep_house(self) -> None:
