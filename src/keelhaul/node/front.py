@@ -102,7 +102,7 @@ class Front:
             await self._jobs.changed.wait(read.slot, _COMMIT_NEWS_S)
         while True:
             # The wait comes before the confirmation, so a long poll usually needs none.
-            if self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
+            while self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
                 if self.closing:
                     raise unavailable("This node is stopping.")
                 await signals.wait(read.slot, left_s)

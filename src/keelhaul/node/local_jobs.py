@@ -59,9 +59,9 @@ class LocalJobs:
         if isinstance(event, Applied):
             if self.changed.waiting or self.ended.waiting:
                 self._wake_jobs(event.entries)
-        elif isinstance(event, Replaced | Lost):
+        elif isinstance(event, Replaced):
             self.wake_jobs()
-        elif not isinstance(event, Confirmed):
+        elif not isinstance(event, Confirmed | Lost):
             return
         if self.progressed.waiting:
             self.progressed.wake(event.shard)

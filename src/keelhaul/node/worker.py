@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import shutil
 import time
 from collections.abc import Coroutine
 from typing import Any, cast
@@ -240,6 +241,8 @@ class Worker:
             # Only while the others are a majority without it, since it then counts for nothing.
             if self._archiver.damaged and len(replica.roster.voters()) >= replica.roster.quorum:
                 raise ArchiveDamaged
+            for path in self._disk.take_leftovers(short_of_space=self._space.low):
+                await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
             if now >= save_at:
                 save_at = now + _SAVE_LEARNING_S
                 self._spawn(self._save_learning())

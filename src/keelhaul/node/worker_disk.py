@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from keelhaul.node.identity import Identity
+from keelhaul.node.identity import CannotStart, Identity
 from keelhaul.replication.replica import Replica
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import Damaged
@@ -23,6 +23,17 @@ class WorkerDisk:
     replica: Replica
     # The router's saved state. It can be learned again, so damage only discards it.
     learned: bytes | None
+    # Damaged files that were set aside, and that peers can make redundant.
+    leftovers: list[Path]
+
+    def take_leftovers(self, *, short_of_space: bool) -> list[Path]:
+        """Those that may go now. They hold the text of jobs that may since have been deleted."""
+        replica = self.replica
+        others_suffice = len(replica.roster.voters()) >= replica.roster.quorum
+        if not (replica.up or (short_of_space and others_suffice)):
+            return []
+        taken, self.leftovers = self.leftovers, []
+        return taken
 
 
 def open_worker_disk(
@@ -34,6 +45,11 @@ def open_worker_disk(
         archive = Archive(folder / "archive")
         archived = archive.archived()
     except Damaged as error:
+        if len(identity.nodes) == 1 and not vouched:
+            raise CannotStart(
+                f"{error}. This is the only copy: restore a backup, or start with --vouch to go "
+                "on without the ended jobs"
+            ) from error
         _log.error("the archive is damaged, and is set aside", extra={"cause": str(error)})
         set_aside(folder / "archive")
         archive, archived = Archive(folder / "archive"), {}
@@ -49,7 +65,10 @@ def open_worker_disk(
         learned = read_checked(folder / "learned")
     except Damaged:
         learned = None
-    return WorkerDisk(folder, archive, log, replica, learned)
+    leftovers = [*folder.parent.glob(f"{folder.name}.damaged-*"), *folder.glob("*.damaged-*")]
+    leftovers += folder.glob("log/*.damaged-*")
+    only_copy = vouched or len(identity.nodes) == 1
+    return WorkerDisk(folder, archive, log, replica, learned, [] if only_copy else leftovers)
 
 
 def _clock_id() -> str:
