@@ -7,13 +7,15 @@ from keelhaul.bench.routing.cases import CASES, Case
 from keelhaul.bench.routing.rivals.base import Knob, Settings
 from keelhaul.bench.routing.runner import Runner
 from keelhaul.bench.routing.stored import Stored
-from keelhaul.bench.routing.trial import BOUND, TUNABLE, Place, Trial, throughputs
+from keelhaul.bench.routing.trial import BOUND, TUNABLE, Place, Trial, ground_of, throughputs
 
 TUNING_SEED = 0
 ON_TIME_AT_CAPACITY = 0.95
 # A smaller pool and a shorter run make each try less than half as dear.
 _TUNING_SCALE = 1 / 20
 _WORTH_A_MOVE = 0.001
+# One step that is no worse than this does not end a walk.
+_NOISE = 0.004
 # Outside these cases, a rival this far behind the best keeps the settings of the case before.
 _ALWAYS_TUNED = ("steady-70", "overload")
 _HOPELESS = 0.04
@@ -79,12 +81,15 @@ def descend(
     for name, knob in knobs.items():
         origin = min(range(len(knob.values)), key=lambda n: abs(knob.values[n] - best[name]))
         for direction in (knob.values[origin + 1 :], knob.values[:origin][::-1]):
-            moved = False
+            moved = excused = False
             for value in direction:
                 found = miss(best | {name: value})
-                if found > least - _WORTH_A_MOVE:
+                if found < least - _WORTH_A_MOVE:
+                    best, least, moved = best | {name: value}, found, True
+                elif found > least + _NOISE or found == least or excused:
                     break
-                best, least, moved = best | {name: value}, found, True
+                else:
+                    excused = True
             if moved:
                 break
     return best, least
@@ -103,7 +108,10 @@ def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Seque
     def begin(router: str) -> tuple[Settings, float]:
         start = {name: knob.start for name, knob in TUNABLE[router].knobs.items()}
         start |= settings_for(stored, case, router)
-        return start, miss(router, start)
+        openings = TUNABLE[router].openings if case == "steady-70" else ()
+        tries = [start, *(start | opening for opening in openings)]
+        misses = runner.map(lambda settings: miss(router, settings), tries)
+        return tries[misses.index(min(misses))], min(misses)
 
     starts = dict(zip(routers, runner.map(begin, routers), strict=True))
     leader = min((found for name, (_, found) in starts.items() if name != BOUND), default=1.0)
@@ -124,9 +132,14 @@ def _knobs_that_matter(place: Place, router: str, case: str) -> dict[str, Knob]:
     if len(throughputs(place)) < 3:
         knobs.pop("fill_middle", None)
         knobs.pop("to_strongest", None)
-    if CASES[case].load <= 0.7 and case.startswith("steady"):
-        # Nothing queues here.
-        knobs.pop("patience", None)
-    elif "patience" in knobs:
-        knobs = {"patience": knobs.pop("patience"), **knobs}
-    return knobs
+    if ground_of(place).world.score_separation is None:
+        for name in ("escalated", "to_strongest", "keep_last"):
+            knobs.pop(name, None)
+    if router == BOUND:
+        return knobs
+    patience = knobs.pop("patience")
+    if case != "steady-70":
+        # A rival's form is settled once; its amounts are tuned for each case.
+        knobs = {name: knob for name, knob in knobs.items() if len(knob.values) > 4}
+    calm = CASES[case].load <= 0.7 and case.startswith("steady")
+    return knobs if calm else {"patience": patience, **knobs}

@@ -34,6 +34,8 @@ class Rival(Policy):
         # The predicted queueing at which a job is refused, as a share of its deadline.
         "patience": Knob(0.05, (0.001, 0.005, 0.02, 0.05, 0.1, 0.2, 0.4, 100)),
     }
+    # Far-apart settings that tuning tries first, because one knob at a time gets stuck.
+    openings: ClassVar[Sequence[Settings]] = ()
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell)

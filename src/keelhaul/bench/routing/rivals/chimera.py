@@ -34,6 +34,12 @@ class ChimeraStep(Rival):
         "seconds_per_token": Knob(0.005, _AGEINGS),
         **Rival.knobs,
     }
+    openings: ClassVar = (
+        {"slack": 1, "margin": 0.02, "own_time": 0, "reserve_whole_job": 1},
+        {"slack": 6, "margin": 0.05, "own_time": 0, "reserve_whole_job": 0},
+        {"slack": 2, "margin": 0.05, "own_time": 1, "reserve_whole_job": 1},
+        {"slack": 4, "margin": 0.1, "own_time": 1, "reserve_whole_job": 0},
+    )
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell, brief)
@@ -87,6 +93,7 @@ class FirstVersion(Rival):
         "seconds_per_token": Knob(0.005, _AGEINGS),
         **Rival.knobs,
     }
+    openings: ClassVar = ({"slack": 1.5, "margin": 0.02}, {"slack": 6, "margin": 0.1})
     exploration = 0.01
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:

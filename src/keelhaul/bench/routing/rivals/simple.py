@@ -7,7 +7,7 @@ from itertools import accumulate
 from typing import ClassVar
 from zlib import crc32
 
-from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, occupancy
+from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, Settings, occupancy
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.work import Choice, Draft, Step
 
@@ -48,6 +48,10 @@ class FixedSplit(Rival):
         "whole_jobs": Knob(0, (0, 1)),
         **Rival.knobs,
     }
+    openings: ClassVar[Sequence[Settings]] = (
+        {"fill_middle": 1.0, "fill_top": 1.0},
+        {"fill_middle": 0.9, "fill_top": 0.5},
+    )
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         if self.settings["whole_jobs"]:
@@ -82,7 +86,7 @@ class Cascade(FixedSplit):
     """Starts cheap, and asks a stronger model when the score is among that model's lowest.
 
     It is kinder than the textbook's: a share of steps may start higher, a full model is passed
-    over, and the draft more likely to be right is kept.
+    over, and the draft more likely to be right may be kept.
     """
 
     knobs: ClassVar = {
@@ -90,8 +94,15 @@ class Cascade(FixedSplit):
         "fill_middle": Knob(0.35, _FILLS),
         "fill_top": Knob(0, _FILLS),
         "to_strongest": Knob(1, (0, 1)),
+        "keep_last": Knob(0, (0, 1)),
         **Rival.knobs,
     }
+    openings: ClassVar = (
+        {"escalated": 0.2, "fill_middle": 0, "fill_top": 0, "to_strongest": 0},
+        {"escalated": 0.2, "fill_middle": 0.5, "fill_top": 0.2, "to_strongest": 0},
+        {"escalated": 0.1, "fill_middle": 0.8, "fill_top": 0.35, "to_strongest": 1},
+        {"escalated": 0.02, "fill_middle": 0.9, "fill_top": 0.8, "to_strongest": 1},
+    )
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell, brief)
@@ -108,3 +119,6 @@ class Cascade(FixedSplit):
             return None
         free = [choice for choice in choices if choice.tier.rank > rank and choice.tier.open]
         return free[-1 if self.settings["to_strongest"] else 0] if free else None
+
+    def best_draft(self, step: Step) -> Draft:
+        return step.drafts[-1] if self.settings["keep_last"] else super().best_draft(step)
