@@ -51,6 +51,7 @@ def model_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ModelL
 
 def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
     slots = sum(part.slots for part in parts)
+    measured = [part for part in parts if part.tokens_per_s]
     return ModelLoad(
         name=name,
         slots=slots,
@@ -58,7 +59,7 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
         waiting=sum(part.waiting for part in parts),
         reserved_tokens=sum(part.reserved_tokens for part in parts),
         price=sum(part.price * part.slots for part in parts) / max(slots, 1),
-        tokens_per_s=sum(part.tokens_per_s * part.slots for part in parts) / max(slots, 1),
+        tokens_per_s=sum(part.tokens_per_s for part in measured) / max(len(measured), 1),
         scored=any(part.scored for part in parts),
     )
 

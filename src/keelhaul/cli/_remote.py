@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import io
 import re
 import ssl
 import sys
@@ -53,6 +54,8 @@ def remote(
                 async with AsyncClient(url, key=key, patience_s=patience, tls=tls) as client:
                     await action(client, **rest)
 
+            if isinstance(sys.stdout, io.TextIOWrapper):
+                sys.stdout.reconfigure(encoding="utf-8")
             try:
                 asyncio.run(connected())
             except (KeelhaulError, ValueError, ssl.SSLError) as error:
@@ -104,4 +107,4 @@ def print_job(job: Job, as_json: bool) -> None:
         return
     click.echo(headline(job), err=job.output is not None)
     if job.output is not None:
-        click.echo(harmless(job.output) if sys.stdout.isatty() else job.output.encode())
+        click.echo(harmless(job.output) if sys.stdout.isatty() else job.output, color=True)

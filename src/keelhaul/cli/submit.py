@@ -91,7 +91,9 @@ class _Batch:
         ) as progress:
             progress.add_task("Jobs", total=self._count)
             await asyncio.gather(*(self._work(progress) for _ in range(concurrency)))
-        click.echo(f"{self._count - self._failures} of {self._count} jobs succeeded.", err=True)
+        click.echo(
+            f"{self._count} jobs, of which {self._failures} failed or were refused.", err=True
+        )
         return not self._failures
 
     async def _work(self, progress: Progress) -> None:

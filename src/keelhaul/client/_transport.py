@@ -1,6 +1,7 @@
 """Getting one request answered by whichever node can: fail-over, back-off and doubt."""
 
 import asyncio
+import logging
 import random
 import ssl
 import time
@@ -22,6 +23,9 @@ from keelhaul.client._errors import (
     error_for,
 )
 
+log = logging.getLogger("keelhaul.client")
+
+_NOTICE_EVERY_S = 10.0
 _CONNECT_S = 3.0
 # A node answers within 10 s plus the request's own wait, so after this it is paused or gone.
 _ANSWER_S = 11.0
@@ -44,6 +48,7 @@ class Transport:
         self.current = random.randrange(len(self.urls))
         self._headers = {"Authorization": f"Bearer {key}"} if key else {}
         self._tls = tls
+        self._quiet_until = 0.0
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -108,6 +113,12 @@ class Transport:
             except _FAILURES as failure:
                 await tries.failed(failure)
 
+    def note_delay(self, cause: str) -> None:
+        """Say why a call is taking long, once for all the calls that meet the same trouble."""
+        if (now := time.monotonic()) >= self._quiet_until:
+            self._quiet_until = now + _NOTICE_EVERY_S
+            log.warning("%s. Trying again for up to %g s.", cause.rstrip("."), self.patience_s)
+
     def _open(self) -> aiohttp.ClientSession:
         if self._session is None:
             # With a limit, submissions would queue behind long polls.
@@ -151,7 +162,7 @@ class _Tries:
         self.in_doubt |= self._changes_state and not did_nothing
         if self._give_up_at is None:
             self._give_up_at = now + transport.patience_s
-        url = self.next_url()
+        cause = f"{self.next_url()}: {str(failure) or 'no answer in time'}"
         if isinstance(failure, Busy):
             pause_s = failure.retry_after_s
         else:
@@ -163,11 +174,11 @@ class _Tries:
             told_s = failure.retry_after_s if isinstance(failure, ApiError) else 0.0
             pause_s = max(told_s, 0.1 * 2 ** min(rounds, 5) * random.uniform(0.5, 1))
         if now + pause_s > self._give_up_at:
-            raise self._verdict(url, failure)
+            raise self._verdict(f"The last try was at {cause}", failure)
+        transport.note_delay(cause)
         await asyncio.sleep(pause_s)
 
-    def _verdict(self, url: str, failure: Exception) -> KeelhaulError:
-        cause = f"The last try was at {url}: {str(failure) or 'no answer in time'}"
+    def _verdict(self, cause: str, failure: Exception) -> KeelhaulError:
         if self.in_doubt:
             return OutcomeUnknown(cause, self._key)
         return failure if isinstance(failure, Busy) else Unavailable(f"No node answered. {cause}")
