@@ -1,0 +1,62 @@
+from collections import Counter
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from keelhaul.config.schema import Model
+from keelhaul.node.shares import Deal, default_workers
+
+
+def pool(*sizes):
+    return [
+        Model(f"m{m}", tuple(f"http://m{m}-{s}" for s in range(servers)), slots=slots)
+        for m, (servers, slots) in enumerate(sizes)
+    ]
+
+
+QUILLMARK = pool((360, 24), (180, 32), (60, 32))
+sizes = st.lists(st.tuples(st.integers(1, 40), st.integers(1, 64)), min_size=1, max_size=3)
+
+
+@settings(derandomize=True, max_examples=150, deadline=None)
+@given(sizes, st.integers(1, 12), st.randoms(use_true_random=False), st.floats(0, 1))
+def test_every_cell_holds_every_live_model_and_no_slot_twice(sizes, shards, random, death_rate):
+    models = pool(*sizes)
+    down = {url for model in models for url in model.servers if random.random() < death_rate}
+    deal = Deal(models, shards, 0, 1)
+    shares = [deal.slots({cell}, down) for cell in range(deal.cells)]
+    held = sum(map(Counter, shares), Counter())
+    for model in models:
+        live = set(model.servers) - down
+        assert not live or all(any(share.get(url) for url in live) for share in shares)
+        if len(live) * model.slots >= 2 * deal.cells:
+            assert all(held[url] == model.slots for url in model.servers)
+
+
+def test_a_small_pool_is_one_queue_and_a_large_one_is_spread_over_every_node():
+    assert Deal(pool((1, 1), (1, 1), (1, 1)), 3, 0, 1).cells == 1
+    deal = Deal(QUILLMARK, 12, 0, 1)
+    assert [len(deal.slots({cell}, ())) for cell in range(deal.cells)] == [50] * 12
+
+
+def test_a_cell_that_loses_its_large_servers_is_made_up_by_the_others():
+    deal = Deal(QUILLMARK, 12, 0, 1)
+    large = set(QUILLMARK[2].servers)
+    down = deal.home({0}) & large
+    slots = [sum(deal.slots({c}, down).get(url, 0) for url in large - down) for c in range(12)]
+    assert min(slots) >= 0.88 * 55 * 32 / 12
+
+
+def test_lanes_divide_the_pool_and_a_draining_server_gets_no_slots():
+    model = Model("m", tuple(f"http://s{n}" for n in range(9)), draining=("http://s0",))
+    held = Counter()
+    for lane in range(4):
+        deal = Deal([model], 3, lane, 4)
+        held.update(deal.slots(range(deal.cells), ()))
+    assert dict(held) == {url: 0 if url in model.draining else 16 for url in model.servers}
+
+
+def test_workers_grow_with_the_pool_as_far_as_the_cores_go():
+    assert default_workers(QUILLMARK, 12, 8) == 1
+    ten_times = pool((3600, 24), (1800, 32), (600, 32))
+    assert [default_workers(ten_times, 12, cores) for cores in (0, 2, 8)] == [1, 2, 8]

@@ -1,0 +1,118 @@
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+
+from keelhaul.jobs.problem import Problem, busy
+from keelhaul.local.ports import free_ports
+from keelhaul.peers.calls import CallMessage, Calls, Interrupted
+from keelhaul.peers.link import FORMAT, framed
+from keelhaul.peers.mesh import Mesh, Security
+
+SECRET = b"sixteen-or-more-characters"
+
+
+class Ask(msgspec.Struct):
+    text: str
+
+
+class End:
+    def __init__(self, number, ports, secret):
+        self.abandoned = asyncio.Event()
+        self.calls = Calls(self.serve)
+        other = {1 - number: ("127.0.0.1", ports[1 - number])}
+        greeting = f"private greeting {number}".encode()
+        self.mesh = Mesh(lambda: other, greeting, Security(secret, None, None), self)
+        self.task = asyncio.create_task(self.mesh.run("127.0.0.1", ports[number]))
+
+    async def serve(self, raw):
+        text = msgspec.msgpack.decode(raw, type=Ask).text
+        if text == "refuse":
+            raise busy("Full.", 2.0, over_share=True)
+        if text == "hang":
+            try:
+                await asyncio.Future()
+            finally:
+                self.abandoned.set()
+        return text.upper()
+
+    def identify(self, greeting):
+        return int(greeting[-1:])
+
+    def received(self, link, message):
+        self.calls.received(link, msgspec.msgpack.decode(message, type=CallMessage))
+
+    def disconnected(self, link):
+        self.calls.disconnected(link)
+
+    async def ask(self, text):
+        await until(lambda: self.mesh.outgoing)
+        return msgspec.msgpack.decode(await self.calls.call(self.mesh.outgoing[1], Ask(text)))
+
+
+async def until(check):
+    async with asyncio.timeout(20):
+        while not check():
+            await asyncio.sleep(0.01)
+
+
+@contextlib.asynccontextmanager
+async def pair(second_secret=SECRET):
+    ports = free_ports(2)
+    ends = End(0, ports, SECRET), End(1, ports, second_secret)
+    try:
+        yield *ends, ports
+    finally:
+        for end in ends:
+            end.task.cancel()
+        await asyncio.gather(*(end.task for end in ends), return_exceptions=True)
+
+
+async def test_calls_of_any_size_get_their_own_replies_and_refusals():
+    async with pair() as (first, _, _):
+        texts = ["a", "b" * 5_000_000, "c" * 70_000, "d"]
+        assert await asyncio.gather(*map(first.ask, texts)) == [text.upper() for text in texts]
+        with pytest.raises(Problem) as refusal:
+            await first.ask("refuse")
+        assert (refusal.value.status, refusal.value.retry_after_s) == (429, 2.0)
+
+
+async def test_a_caller_that_gives_up_frees_the_peer():
+    async with pair() as (first, second, _):
+        asking = asyncio.create_task(first.ask("hang"))
+        await first.ask("after it")
+        asking.cancel()
+        await until(second.abandoned.is_set)
+
+
+async def test_a_broken_connection_leaves_the_outcome_open():
+    async with pair() as (first, second, _):
+        asking = asyncio.create_task(first.ask("hang"))
+        await first.ask("after it")
+        second.task.cancel()
+        with pytest.raises(Interrupted):
+            await asking
+
+
+async def test_a_peer_with_another_secret_is_never_joined_and_the_cause_is_named():
+    async with pair(b"another-secret-altogether") as (first, second, _):
+        await until(lambda: first.mesh.refusals.get(1))
+        assert "secret" in first.mesh.refusals[1]
+        assert not first.mesh.outgoing
+        assert not second.mesh.outgoing
+
+
+@pytest.mark.parametrize(
+    "sent", [b"GET / HTTP/1.1\r\n\r\n", framed(FORMAT + b"n" * 16) + framed(b"p" * 32 + b"0")]
+)
+async def test_a_stranger_gets_only_a_nonce(sent):
+    async with pair() as (first, _, ports):
+        await first.ask("up")
+        reader, writer = await asyncio.open_connection("127.0.0.1", ports[0])
+        heard = await reader.readexactly(4 + len(FORMAT) + 16)
+        writer.write(sent)
+        with contextlib.suppress(ConnectionError):
+            heard += await reader.read()
+        writer.close()
+        assert len(heard) == 4 + len(FORMAT) + 16
