@@ -81,7 +81,7 @@ def polled(period_s):
                     poller.register(self.descriptor, select.EPOLLIN)
 
             def close(self):
-                if self.is_open and self.descriptor is not None:
+                if not self._closed and self.descriptor is not None:
                     poller.unregister(self.descriptor)
                 super().close()
 

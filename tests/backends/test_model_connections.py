@@ -3,6 +3,8 @@
 import asyncio
 import socket
 import ssl
+import struct
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -169,3 +171,51 @@ async def test_ipv6(harness):
     async with ScriptedServer(answering("Hi"), host="::1") as server:
         assert (await harness.run(server.url)).text == "Hi"
     assert server.requests[0].headers["host"] == f"[::1]:{server.port}"
+
+
+async def test_sending_in_the_same_turn_as_a_reset_of_the_idle_connection(harness):
+    loop = asyncio.get_running_loop()
+    sent = loop.create_future()
+    trigger, watched = socket.socketpair()
+    with socket.create_server(("127.0.0.1", 0)) as listener, trigger, watched:
+        listener.setblocking(False)
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}/v1"
+
+        async def answer(attempt, text):
+            accepted, _ = await loop.sock_accept(listener)
+            await loop.sock_recv(accepted, 1 << 16)
+            accepted.sendall(b"".join(answering(text)))
+            assert (await harness.outcome(attempt)).text == text
+            return accepted
+
+        def send():
+            loop.remove_reader(watched)
+            sent.set_result(harness.send(url))
+
+        loop.add_reader(watched, send)
+        idle = await answer(harness.send(url), "one")
+        idle.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        idle.close()
+        trigger.send(b"now")  # so the loop wakes to the reset, and then at once to this
+        (await answer(await asyncio.wait_for(sent, 10), "two")).close()
+
+
+async def test_a_host_name_is_not_looked_up_for_every_connection(harness, monkeypatch):
+    real, hosts = harness.client._pool.loop, []
+
+    async def create_connection(factory, host, port, **options):
+        hosts.append(host)
+        return await real.create_connection(factory, host, port, **options)
+
+    names = ("time", "call_later", "create_task")
+    spy = SimpleNamespace(
+        create_connection=create_connection, **{n: getattr(real, n) for n in names}
+    )
+    monkeypatch.setattr(harness.client._pool, "loop", spy)
+    async with ScriptedServer([CLOSE]) as server:
+        url = f"http://localhost:{server.port}/v1"
+        for _ in range(2):
+            await harness.run(url)
+    for _ in range(2):
+        assert (await harness.run(url))[0] is Fault.UNREACHABLE
+    assert hosts == ["localhost", "127.0.0.1", "127.0.0.1", "localhost"]

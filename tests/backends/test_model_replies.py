@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+import re
 
+import msgspec
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from support.scripted_server import (
     CLOSE,
@@ -26,6 +28,7 @@ from support.scripted_server import (
 )
 
 from keelhaul.backends.answer import MAX_EVENT_BYTES, MAX_OUTPUT_BYTES, Answer
+from keelhaul.backends.faults import AttemptError, brief
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -202,3 +205,39 @@ def test_text_is_unchanged_however_it_is_split(words, units, read_size, line_end
         answer.read(buffer)
     answer.read_last(buffer)
     assert answer.completion().text == text
+
+
+JUNK = st.recursive(
+    st.sampled_from([None, True, 0, -1, 10**400, 0.5, math.nan, math.inf, "", "x", "\ud83d"]),
+    lambda inner: (
+        st.lists(inner, max_size=2)
+        | st.dictionaries(st.sampled_from(["message", "error", "completion_tokens"]), inner)
+    ),
+    max_leaves=4,
+)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.sampled_from(["content", "reason", "logprob", "usage", "quality_score", "error", "delta"]),
+    JUNK | st.integers(1, 1000).map(lambda depth: f"NESTED{depth}"),
+    st.sampled_from(["field", "logprobs"]),
+)
+@example("reason", "\ud83d", "field")
+def test_junk_in_any_field_gives_a_fault_or_a_storable_answer(field, junk, quality):
+    """Any other exception would stop the node."""
+    value = {"content": "Hi", "reason": "stop", "logprob": -1, field: junk}
+    choice = {
+        "delta": value.get("delta", {"content": value["content"]}),
+        "finish_reason": value["reason"],
+        "logprobs": {"content": [{"logprob": value["logprob"]}]},
+    }
+    wire = event({"choices": [choice], field: junk})
+    wire = re.sub(rb'"NESTED(\d+)"', lambda n: b"[" * int(n[1]) + b"]" * int(n[1]), wire)
+    answer = Answer(Model(name="small", servers=(), quality=quality))
+    try:
+        answer.read(bytearray(wire))
+        outcome = answer.completion()
+    except AttemptError as error:
+        outcome = brief(str(error), None)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(outcome), type=type(outcome)) == outcome

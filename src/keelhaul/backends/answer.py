@@ -108,6 +108,8 @@ class Answer:
         reason = self.finish_reason
         if reason is None:
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
+        if not reason.isprintable():
+            raise AttemptError(Fault.BROKEN, "the stream held a malformed finish_reason")
         if reason in _NOT_AN_ENDING:
             raise AttemptError(Fault.BROKEN, f"the server ended the stream with {reason}")
         text = "".join(self._pieces)

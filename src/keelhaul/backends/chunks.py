@@ -39,6 +39,7 @@ class Chunk(msgspec.Struct, gc=False):
 
 
 _decode_lines = msgspec.json.Decoder(Chunk).decode_lines
+_MALFORMED = (msgspec.DecodeError, ValueError, RecursionError)
 _LINE_END = re.compile(rb"\r\n|\r(?!\Z)")
 _DONE = b"data: [DONE]\n\n"
 
@@ -64,7 +65,7 @@ def decode_events(events: bytearray) -> tuple[list[Chunk], bool]:
         lines = events[5 : -len(_DONE)] if done else events[5:]
         try:
             return _decode_lines(lines.replace(b"\ndata:", b"\n")), done
-        except (ValueError, RecursionError):
+        except _MALFORMED:
             pass
     return _decode_each(events)
 
@@ -92,6 +93,6 @@ def _decode_leniently(data: bytes) -> Chunk:
     """Unlike msgspec, `json` takes NaN, and half of a surrogate pair whose rest comes later."""
     try:
         return msgspec.convert(json.loads(data), Chunk)
-    except (ValueError, RecursionError):
+    except _MALFORMED:
         # Skipping it could leave a hole in the text.
         raise AttemptError(Fault.BROKEN, "the stream held a malformed chunk") from None

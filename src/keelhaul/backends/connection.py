@@ -29,15 +29,20 @@ class Connection(asyncio.Protocol):
         self.status = 0
         self.heard_at = 0.0  # 0 until the first byte of this response
         self.eager = True
-        self.is_open = True
         # httptools calls this for each piece of the body, and so runs no Python code for it.
         self.on_body = self.body.extend
         self._time = loop.time
         self._reader: Reader | None = None
+        self._closed = False
         self._complete = False
         self._keep_alive = False
         self._batched_descriptor: int | None = None
         self._parser = httptools.HttpResponseParser(self)
+
+    @property
+    def is_open(self) -> bool:
+        # A reset closes the transport a turn before `connection_lost`, and a write would raise.
+        return not self._closed and not self._transport.is_closing()
 
     def send(self, request: bytes, reader: Reader) -> None:
         self.body.clear()
@@ -51,13 +56,13 @@ class Connection(asyncio.Protocol):
     def close(self) -> None:
         """The reader hears no more."""
         self._reader = None
-        if self.is_open:
-            self.is_open = False
+        if not self._closed:
+            self._closed = True
             self._transport.abort()
 
     def batch(self) -> None:
         """Stop waking for each chunk, if the server will close at the end. Not for TLS."""
-        if self._keep_alive or self._transport.is_closing():
+        if self._keep_alive or not self.is_open:
             return
         with contextlib.suppress(OSError):
             sock = self._transport.get_extra_info("socket")
@@ -67,7 +72,7 @@ class Connection(asyncio.Protocol):
     def collect(self) -> None:
         """Read what the kernel has held back. Ends and errors still come through the loop."""
         # Once the transport closes, the number may already belong to another file.
-        if self._batched_descriptor is None or self._transport.is_closing():
+        if self._batched_descriptor is None or not self.is_open:
             return
         try:
             data = os.read(self._batched_descriptor, LOW_WATER_BYTES)

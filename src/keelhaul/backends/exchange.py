@@ -67,7 +67,7 @@ class Exchange(abc.ABC):
     async def _connect(self) -> None:
         try:
             connection = await self._pool.connect(self._origin)
-        except (OSError, UnicodeError) as error:
+        except (OSError, ValueError) as error:
             self._connecting = None
             self.on_unreachable(f"cannot connect: {_connect_cause(error)}")
             return

@@ -2,10 +2,14 @@
 
 import json
 import re
+import reprlib
 
 from keelhaul.routing.interface import Fault
 
 MAX_MESSAGE_CHARS = 240
+
+_SHALLOW = reprlib.Repr()
+_SHALLOW.maxstring = MAX_MESSAGE_CHARS
 
 # Each server words it differently, and llama.cpp sometimes sends it with a 500.
 _CONTEXT_OVERFLOW = re.compile(
@@ -66,7 +70,11 @@ def _wording(error: object) -> str:
     if isinstance(error, dict) and isinstance(error.get("error"), dict | str):
         error = error["error"]
     if not isinstance(error, dict):
-        return str(error)
-    sentence = error.get("message") or error.get("detail") or error
+        return _as_text(error)
+    sentence = _as_text(error.get("message") or error.get("detail") or error)
     labels = [error[name] for name in ("type", "code") if isinstance(error.get(name), str)]
-    return f"{sentence} ({', '.join(labels)})" if labels else str(sentence)
+    return f"{sentence} ({', '.join(labels)})" if labels else sentence
+
+
+def _as_text(value: object) -> str:
+    return value if isinstance(value, str) else _SHALLOW.repr(value)

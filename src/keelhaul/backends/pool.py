@@ -12,6 +12,9 @@ from keelhaul.backends.connection import Connection
 IDLE_S = 3.0
 MAX_IDLE_PER_ORIGIN = 512
 CONNECT_TIMEOUT_S = 5.0
+# A batched stream has a connection of its own, which must not mean a name lookup for every step.
+ADDRESS_KEPT_S = 30.0
+MAX_ROUTES = 16_384
 
 
 class Origin(NamedTuple):
@@ -31,7 +34,7 @@ class Route(NamedTuple):
         return b"%b%bContent-Length: %d\r\n\r\n%b" % (self.head, close, len(body), body)
 
 
-@functools.lru_cache(maxsize=16_384)
+@functools.lru_cache(maxsize=MAX_ROUTES)
 def route(method: str, base: str, suffix: str, api_key: str | None) -> Route:
     parts = urlsplit(base.rstrip("/") + suffix if suffix else base)
     secure = parts.scheme == "https"
@@ -54,6 +57,7 @@ class Pool:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
+        self._addresses: dict[Origin, tuple[float, str]] = {}
         self._expiry: asyncio.TimerHandle | None = None
 
     @functools.cached_property
@@ -71,13 +75,26 @@ class Pool:
 
     async def connect(self, origin: Origin) -> Connection:
         """Raises OSError, of which TimeoutError is one."""
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            _, connection = await self.loop.create_connection(
-                lambda: Connection(self.loop),
-                origin.host,
-                origin.port,
-                ssl=self._tls if origin.secure else None,
-            )
+        now = self.loop.time()
+        fresh_until, address = self._addresses.get(origin, (0.0, ""))
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                transport, connection = await self.loop.create_connection(
+                    lambda: Connection(self.loop),
+                    address if now < fresh_until else origin.host,
+                    origin.port,
+                    ssl=self._tls if origin.secure else None,
+                    server_hostname=origin.host if origin.secure else None,
+                )
+        except BaseException:
+            self._addresses.pop(origin, None)
+            raise
+        if now >= fresh_until and connection.is_open:
+            if len(self._addresses) >= MAX_ROUTES:
+                self._addresses.clear()
+            peer = transport.get_extra_info("peername")
+            if peer and peer[0] != origin.host and "%" not in origin.host:
+                self._addresses[origin] = (now + ADDRESS_KEPT_S, peer[0])
         return connection
 
     def keep(self, origin: Origin, connection: Connection) -> None:
