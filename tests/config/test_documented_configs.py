@@ -28,6 +28,9 @@ def test_the_example_loads(name, tmp_path, monkeypatch):
     text = EXAMPLES[name]
     for variable in re.findall(r'"env:(\w+)"', text):
         monkeypatch.setenv(variable, f"a-long-value-for-{variable}")
+    for secret in re.findall(r'"file:(.+)"', text):
+        (tmp_path / secret).parent.mkdir(exist_ok=True)
+        (tmp_path / secret).write_text(f"a-long-value-for-{secret}")
     text += "".join(f"\n{table}\n{keys}" for table, keys in REQUIRED.items() if table not in text)
     (tmp_path / "keelhaul.toml").write_text(text)
     assert load_config(tmp_path / "keelhaul.toml").models

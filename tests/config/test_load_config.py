@@ -43,6 +43,11 @@ def test_every_secret_can_come_from_the_environment(load, monkeypatch):
     assert (config.keys[0].token, config.models[0].api_key) == ("token", "key")
 
 
+def test_a_secret_can_come_from_a_file_beside_the_config(load, tmp_path):
+    (tmp_path / "small.key").write_text("\ufeffkey\r\n")
+    assert load(MINIMAL + 'api_key = "file:small.key"').models[0].api_key == "key"
+
+
 def test_paths_are_relative_to_the_file(load, tmp_path):
     tls = load(MINIMAL + '[tls]\ncertificate = "tls/c.pem"\nprivate_key = "/etc/k.pem"').tls
     assert (tls.certificate, tls.private_key) == (str(tmp_path / "tls/c.pem"), "/etc/k.pem")
@@ -100,6 +105,7 @@ def test_accepted_addresses(load, content):
         (MINIMAL + '[cluster]\nsecret = "short"', "must be 16 characters or more"),
         (MINIMAL + 'api_key = "env:NOT_SET_HERE"', "variable NOT_SET_HERE is not set"),
         (MINIMAL + 'api_key = "a\\r\\nX: b"', "models[0].api_key: must be printable"),
+        (MINIMAL + 'api_key = "file:absent.key"', "absent.key cannot be read: No such file"),
         (PUBLIC, "cluster.secret: is required, because 0.0.0.0:7400"),
         (PUBLIC + SECRET, "keys: at least one is required"),
         (MINIMAL.replace("http://", ""), "must be an http:// or https:// URL"),

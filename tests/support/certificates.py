@@ -1,13 +1,25 @@
-"""Throwaway certificates for loopback, made as the operations guide makes them."""
+"""Throwaway certificates for loopback."""
 
 import subprocess
 
+LOOPBACK = "IP:127.0.0.1,DNS:localhost"
 
-def self_signed(folder, name="node", names="IP:127.0.0.1,DNS:localhost"):
-    """Returns the certificate's path and the key's."""
+
+def self_signed(folder, name="node", names=LOOPBACK):
+    """Returns the certificate's path and the key's. It can also serve as an authority."""
+    return _certificate(folder, name, names)
+
+
+def signed_by(authority, folder, name="node"):
+    certificate, key = authority
+    leaf = ["-addext", "basicConstraints=CA:FALSE"]
+    return _certificate(folder, name, LOOPBACK, "-CA", certificate, "-CAkey", key, *leaf)
+
+
+def _certificate(folder, name, names, *options):
     certificate, key = folder / f"{name}.pem", folder / f"{name}.key"
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1"
-    details = ["-subj", f"/CN={name}", "-addext", f"subjectAltName={names}"]
+    details = ["-subj", f"/CN={name}", "-addext", f"subjectAltName={names}", *options]
     outputs = ["-keyout", key, "-out", certificate]
     subprocess.run([*command.split(), *details, *outputs], check=True, capture_output=True)
     return certificate, key

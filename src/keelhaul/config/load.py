@@ -18,7 +18,6 @@ from keelhaul.config.schema import Config
 __all__ = ["ConfigError", "load_config"]
 
 MAX_FILE_BYTES = 16 << 20
-_ENV_PREFIX = "env:"
 _TOML_WORDS = {
     "`int`": "a whole number",
     "`float`": "a number",
@@ -30,12 +29,13 @@ _TOML_WORDS = {
 
 def load_config(path: Path) -> Config:
     """Read and check the file. Secrets come back resolved and paths absolute."""
+    folder = path.absolute().parent
     try:
-        document = _read(path)
+        document = _parse(_read_text(path))
         _refuse_unknown_names(document, type_info(Config), "")
         _convert(document)  # so that the next two steps can rely on the shapes
-        _resolve_secrets(document)
-        _resolve_paths(document, path.absolute().parent)
+        _resolve_secrets(document, folder)
+        _resolve_paths(document, folder)
         config = _convert(document)
         check_rules(config)
     except ConfigError as error:
@@ -43,7 +43,7 @@ def load_config(path: Path) -> Config:
     return config
 
 
-def _read(path: Path) -> dict[str, Any]:
+def _read_text(path: Path) -> str:
     try:
         with path.open("rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
@@ -52,11 +52,15 @@ def _read(path: Path) -> dict[str, Any]:
     if len(content) > MAX_FILE_BYTES:
         raise ConfigError(f"is larger than {MAX_FILE_BYTES >> 20} MiB")
     try:
-        text = content.decode("utf-8-sig")
-        return tomllib.loads(text)
+        return content.decode("utf-8-sig")
     except UnicodeDecodeError as error:
         line = content.count(b"\n", 0, error.start) + 1
-        raise ConfigError(f"line {line} is not UTF-8; save the file as UTF-8") from None
+        raise ConfigError(f"is not UTF-8 at line {line}; save the file as UTF-8") from None
+
+
+def _parse(text: str) -> dict[str, Any]:
+    try:
+        return tomllib.loads(text)
     except (tomllib.TOMLDecodeError, RecursionError) as error:
         raise ConfigError(f"is not valid TOML: {error}{_culprit(text, str(error))}") from None
 
@@ -126,25 +130,40 @@ def _keys_by_heading() -> dict[str, set[str]]:
     return headings
 
 
-def _resolve_secrets(document: dict[str, Any]) -> None:
-    _resolve_secret(document.get("cluster", {}), "cluster", "secret")
-    for index, key in enumerate(document.get("keys", ())):
-        _resolve_secret(key, f"keys[{index}]", "token")
-    for index, model in enumerate(document["models"]):
-        _resolve_secret(model, f"models[{index}]", "api_key")
+def _resolve_secrets(document: dict[str, Any], folder: Path) -> None:
+    places = [
+        (document.get("cluster", {}), "cluster", "secret"),
+        *[(key, f"keys[{i}]", "token") for i, key in enumerate(document.get("keys", ()))],
+        *[(model, f"models[{i}]", "api_key") for i, model in enumerate(document["models"])],
+    ]
+    for table, table_key, name in places:
+        if name in table:
+            try:
+                table[name] = _secret(table[name], folder)
+            except ConfigError as error:
+                raise ConfigError(f"{table_key}.{name}: {error}") from None
 
 
-def _resolve_secret(table: dict[str, Any], table_key: str, name: str) -> None:
-    written = table.get(name, "")
-    if not written.startswith(_ENV_PREFIX):
-        return
-    variable = written.removeprefix(_ENV_PREFIX).strip()
-    # An environment file saved on Windows leaves a carriage return at the end of each value.
-    value = os.environ.get(variable, "").strip()
-    if not value:
-        state = "empty" if variable in os.environ else "not set"
-        raise ConfigError(f"{table_key}.{name}: the environment variable {variable} is {state}")
-    table[name] = value
+def _secret(written: str, folder: Path) -> str:
+    """Unlike the environment, a file can change under a running node, so keys can rotate."""
+    if written.startswith("env:"):
+        variable = written.removeprefix("env:").strip()
+        source = f"the environment variable {variable}"
+        if variable not in os.environ:
+            raise ConfigError(f"{source} is not set")
+        value = os.environ[variable]
+    elif written.startswith("file:"):
+        source = str(folder / os.path.expanduser(written.removeprefix("file:").strip()))
+        try:
+            value = _read_text(Path(source))
+        except ConfigError as error:
+            raise ConfigError(f"{source} {error}") from None
+    else:
+        return written
+    # Files end in a newline, and environment files saved on Windows leave a carriage return.
+    if not value.strip():
+        raise ConfigError(f"{source} is empty")
+    return value.strip()
 
 
 def _resolve_paths(document: dict[str, Any], folder: Path) -> None:

@@ -1,0 +1,74 @@
+"""Servers and keys change on SIGHUP, in a running cluster."""
+
+import json
+
+from msgspec.structs import replace
+from support.local_cluster import eventually, running_cluster
+
+from keelhaul.client import Client
+from keelhaul.config.schema import Cluster, Key
+from keelhaul.local.fetch import fetch
+from keelhaul.local.layout import write_config
+
+STEPS = [{"instruction": "Answer.", "max_tokens": 20}] * 2
+SECRET = Cluster(secret="sixteen-or-more-characters")
+
+
+def apply(cluster, **changes):
+    write_config(cluster.config_path, replace(cluster.config, **changes))
+    cluster.reload()
+
+
+def states_everywhere(cluster, expected):
+    def states(url):
+        status, body = fetch(f"{url}/v1/pool")
+        return status == 200 and {s["url"]: s["state"] for s in json.loads(body)["servers"]}
+
+    eventually(lambda: all(states(url) == expected for url in cluster.urls))
+
+
+def servers_used(cluster, pool):
+    before = pool.control.counters()
+    with Client(cluster.urls) as client:
+        jobs = [client.submit(f"Question {n}", STEPS) for n in range(30)]
+        assert {client.wait(job.id).status for job in jobs} == {"completed"}
+    return {
+        url for url, now in pool.control.counters().items() if now.requests > before[url].requests
+    }
+
+
+def test_servers_are_removed_added_and_drained(tmp_path):
+    with running_cluster(tmp_path, counts=(2, 1, 1)) as (cluster, pool):
+        model = cluster.config.models[0]
+        old, new = model.servers
+        apply(cluster, models=(replace(model, servers=(old,)),))
+        states_everywhere(cluster, {old: "up"})
+        assert servers_used(cluster, pool) == {old}
+
+        apply(cluster, models=(model,))
+        states_everywhere(cluster, {old: "up", new: "up"})
+        assert servers_used(cluster, pool) == {old, new}
+
+        apply(cluster, models=(replace(model, draining=(old,)),))
+        states_everywhere(cluster, {old: "draining", new: "up"})
+        assert servers_used(cluster, pool) == {new}
+
+
+def test_keys_rotate_and_a_bad_file_changes_nothing(tmp_path):
+    old, new = Key(token="old"), Key(token="new")
+    with running_cluster(tmp_path, settings={"cluster": SECRET, "keys": (old,)}) as (cluster, _):
+
+        def statuses(key):
+            return {fetch(f"{url}/v1/cluster", token=key.token)[0] for url in cluster.urls}
+
+        assert (statuses(old), statuses(new)) == ({200}, {401})
+        apply(cluster, keys=(old, new))
+        eventually(lambda: statuses(new) == {200})
+        assert statuses(old) == {200}
+        apply(cluster, keys=(new,))
+        eventually(lambda: statuses(old) == {401})
+
+        cluster.config_path.write_text(cluster.config_path.read_text().replace("token", "tokn"))
+        cluster.reload()
+        eventually(lambda: all("tokn" in cluster.log(n).read_text() for n in cluster.names))
+        assert (statuses(old), statuses(new)) == ({401}, {200})
