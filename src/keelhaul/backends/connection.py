@@ -41,7 +41,7 @@ class Connection(asyncio.Protocol):
 
     @property
     def is_open(self) -> bool:
-        # A reset closes the transport a turn before `connection_lost`, and a write would raise.
+        # A reset closes the transport a turn before `connection_lost` says so.
         return not self._closed and not self._transport.is_closing()
 
     def send(self, request: bytes, reader: Reader) -> None:
