@@ -115,6 +115,7 @@ BREACHES = [
         [call("submit", 98, **UNAVAILABLE), Attempt("j", "s1", 98.5, 99, [])],
     ),
     ("one_job_a_key", [call("submit", 100, view(id="job_9"), node="b", status=202)]),
+    ("refusal_creates_nothing", {"submit": call("submit", 100, view(), status=200)}),
     ("one_job_a_key", [call("submit", 102, **BUSY)]),
     ("one_job_a_key", [call("submit", 102, status=422, code="key_reused")]),
     ("one_job_a_key", [call("submit_other_body", 102, view("x"))]),
@@ -193,6 +194,12 @@ ALLOWED = {
     "404 after deletion": {
         "audit": call("audit", 300, status=404),
         "": call("delete", 110, status=204),
+    },
+    "a held-up submit that starts a deleted job afresh": {
+        "audit": call("audit", 300, status=404),
+        "delete": call("delete", 105, status=204),
+        "held up": call("submit", 100, view(id="job_2"), status=202, took=8),
+        "again": Attempt("j", "s1", 109, 110, ["z"]),
     },
     "a time-out on time": failing_job("timed_out", 102.1, timeout_s=2),
     "a time-out held up by an outage": failing_job(

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from keelhaul.chaos.checks.timeline import Timeline
 from keelhaul.chaos.record import (
     FORMAT,
+    UNANSWERED,
     UNSENT,
     Attempt,
     Call,
@@ -51,9 +52,10 @@ class Job:
 
     @cached_property
     def sightings(self) -> list[tuple[Call, View]]:
-        """Every reply that showed the job to its own tenant."""
+        """Every reply that showed its own tenant the job that was first acknowledged."""
         own = (c for c in self.calls if not c.operation.startswith("foreign"))
-        return [(call, call.view) for call in own if call.view]
+        shown = [(call, call.view) for call in own if call.view]
+        return [(call, view) for call, view in shown if view.id == shown[0][1].id]
 
     @cached_property
     def acknowledgement(self) -> Call | None:
@@ -83,6 +85,13 @@ class Job:
             sources = (a.start - CLOCK_SKEW_S for a in self.attempts if a.output in committed)
             earliest_end = max(earliest_end, max(sources, default=0.0))
         return at >= earliest_end + retention_s
+
+    def may_be_reborn(self, at: float, retention_s: float) -> bool:
+        """Whether a submit that was held up could have found the key free again by then."""
+        return any(
+            call.status in (UNANSWERED, 504) or self.may_be_erased(call.answered, retention_s)
+            for call in self.possible_creators + self.made("submit_other_body")
+        ) and self.may_be_erased(at, retention_s)
 
     def violation(self, at: float, what: str) -> Violation:
         return Violation(at, self.offer.marker, what)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from keelhaul.chaos.checks.history import History, Violation, describe
+from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Violation, describe
 
 
 def committed_once(history: History) -> Iterator[Violation]:
@@ -26,7 +26,9 @@ def sees_only_committed(history: History) -> Iterator[Violation]:
         chains += [] if job.ending else [attempt.earlier for attempt in job.attempts]
         committed = job.ending[1].outputs if job.ending else max(chains, key=len, default=[])
         for attempt in job.attempts:
-            if attempt.earlier != committed[: attempt.step]:
+            if attempt.earlier != committed[: attempt.step] and not job.may_be_reborn(
+                attempt.start + CLOCK_SKEW_S, history.run.retention_s
+            ):
                 yield job.violation(
                     attempt.start,
                     f"step {attempt.step} at {attempt.server} saw {attempt.earlier}, "

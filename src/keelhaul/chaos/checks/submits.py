@@ -42,6 +42,12 @@ def refusal_creates_nothing(history: History) -> Iterator[Violation]:
         if job.attempts and job.attempts[0].start < earliest - CLOCK_SKEW_S:
             replies = ", ".join(describe(c) for c in job.submits if c.sent < earliest)
             yield job.violation(job.attempts[0].start, f"ran on a server after only: {replies}")
+        # 200 says that the job was there already, so some other submit must have created it.
+        elif (first := job.acknowledgement) and all(
+            call.status == 200 for call in job.possible_creators if call.sent <= first.answered
+        ):
+            replies = ", ".join(map(describe, job.submits))
+            yield job.violation(first.sent, f"existed after only: {replies}")
 
 
 def one_job_a_key(history: History) -> Iterator[Violation]:
