@@ -47,13 +47,14 @@ async def test_status_warns_of_a_missing_signal_and_a_filling_disk(api):
     tally = Tally(steps_committed={"small": 3})
     api.service.worker_reports = [
         report("a", models=[load(30, 1.0, False)], tally=tally, disk_full_in_s=5 * 3600),
-        report("b", models=[load(10, 5.0, False)]),
+        report("b", models=[load(10, 5.0, False)], disk_full_in_s=2 * 86_400),
     ]
     status = (await api.ask("GET", "/v1/status")).data
     assert (status["models"][0]["slots"], status["models"][0]["price"]) == (40, 2.0)
     warnings = " ".join(status["warnings"])
     assert "node a fills in 5 hours" in warnings and "small has no quality signal" in warnings
     assert "large" not in warnings
+    assert status["nodes"][1]["load"]["disk_full_in_s"] is None, "retention comes first"
 
 
 async def scrape(api):

@@ -42,7 +42,7 @@ async def status(call: Call) -> web.Response:
     nodes = []
     for state in states:
         workers = [report for report in reports if report.node == state.name]
-        load = node_total(workers) if workers else None
+        load = node_total(service.config, workers) if workers else None
         nodes.append(NodeStatus(state.name, state.state, state.detail, load))
     summary = ClusterStatus(
         node=service.name,

@@ -60,7 +60,7 @@ async def scrape(call: Call) -> web.Response:
         _peers(await service.nodes()),
         _servers(server_totals(service.config, reports)),
         *_models(model_totals(service.config, reports)),
-        *(_node(node_total(reports)) if reports else ()),
+        *(_node(node_total(service.config, reports)) if reports else ()),
         *_counters(reports),
         *_histograms(reports),
     ]

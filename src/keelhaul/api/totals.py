@@ -64,7 +64,7 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
     )
 
 
-def node_total(workers: Sequence[WorkerReport]) -> NodeLoad:
+def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
     forecasts = [w.disk_full_in_s for w in workers if w.disk_full_in_s is not None]
     return NodeLoad(
         workers=len(workers),
@@ -72,7 +72,8 @@ def node_total(workers: Sequence[WorkerReport]) -> NodeLoad:
         jobs_in_flight=sum(worker.jobs_in_flight for worker in workers),
         cpu_s=sum(worker.cpu_s for worker in workers),
         disk_free_bytes=min(worker.disk_free_bytes for worker in workers),
-        disk_full_in_s=min(forecasts, default=None),
+        # Growth stops when old jobs start to expire, so a later date never comes.
+        disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
         tally=add_up([worker.tally for worker in workers]),
     )
 

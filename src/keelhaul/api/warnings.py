@@ -1,15 +1,13 @@
 """What an operator should know about a cluster, in words."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.config.schema import Config
 
-_DISK_NOTICE_S = 7 * 86_400
-
 
 def find_warnings(config: Config, status: ClusterStatus) -> list[str]:
-    found = [warning for node in status.nodes for warning in _about_node(node)]
+    found = _about_nodes(status.nodes)
     if not status.majority:
         return [f"Node {status.node} reaches no majority, so it reports only itself.", *found]
     steps: Counter[str] = Counter()
@@ -30,15 +28,26 @@ def find_warnings(config: Config, status: ClusterStatus) -> list[str]:
     return found
 
 
-def _about_node(node: NodeStatus) -> list[str]:
+def _about_nodes(nodes: list[NodeStatus]) -> list[str]:
+    alike = defaultdict(list)
+    for node in nodes:
+        if node.state != "up" or node.detail:
+            alike[node.state, node.detail].append(node.name)
     found = []
-    if node.state != "up" or node.detail:
-        found.append(f"Node {node.name} is {node.state}. {node.detail}".strip())
-    full_in_s = node.load.disk_full_in_s if node.load else None
-    if full_in_s is not None and full_in_s < _DISK_NOTICE_S:
+    for (state, detail), names in alike.items():
+        subject = f"Node {names[0]} is" if len(names) == 1 else f"Nodes {', '.join(names)} are"
+        found.append(f"{subject} {state}. {detail}".strip())
+    filling = [
+        (node.load.disk_full_in_s, node.name)
+        for node in nodes
+        if node.load is not None and node.load.disk_full_in_s is not None
+    ]
+    if filling:
+        full_in_s, name = min(filling)
+        others = f", the first of {len(filling)}" if len(filling) > 1 else ""
         found.append(
-            f"At this rate the disk of node {node.name} fills in {spoken(full_in_s)}, and new jobs "
-            "are then refused. Add space or lower `retention_s`."
+            f"At this rate the disk of node {name} fills in {spoken(full_in_s)}{others}. Full disks "
+            "mean busy replies: add space or lower `retention_s`."
         )
     return found
 

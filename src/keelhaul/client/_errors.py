@@ -6,7 +6,7 @@ KeelhaulError
 │   ├── Denied           fix the key
 │   ├── NotFound
 │   └── Busy             still overloaded when patience ran out; nothing was created
-├── Unavailable          no node could answer; nothing was changed
+├── Unavailable          no node could answer; the request that failed changed nothing
 ├── OutcomeUnknown       it may have been saved; repeat it with `idempotency_key`
 ├── JobFailed            `run` only; has `job`
 └── WaitTimeout          the job goes on; has `job`

@@ -73,7 +73,7 @@ const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${q
 
 function describe(decision) {
   const { reason, model, server, outcome, started_s, ended_s } = decision;
-  const why = reason === "first" ? "First attempt" : `Another attempt (${reason.replace("_", " ")})`;
+  const why = reason === "first" ? "First attempt" : `Attempt (${reason.replace("_", " ")})`;
   return `${why} on ${model} at ${server}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.`;
 }
 
