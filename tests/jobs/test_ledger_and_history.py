@@ -4,10 +4,10 @@ import pytest
 
 from keelhaul.jobs.history import JobState, history_of, pack_request, pack_result, same_request
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.naming import new_job_id, slot_of_id, slot_of_key
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.node.naming import new_job_id, slot_of_id, slot_of_key
 
 SLOT = b"s" * 16
 REQUEST = JobRequest("why?", (StepRequest("a", "plan"), StepRequest("b", "solve")))

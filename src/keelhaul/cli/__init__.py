@@ -1,9 +1,13 @@
 """The `keelhaul` command."""
 
 import importlib
+import os
 import pkgutil
 
 import click
+
+# Our arrays are small, and a pool of threads in each of many processes only costs.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 
 class _Commands(click.Group):

@@ -1,12 +1,12 @@
 """`keelhaul node`."""
 
+import signal
+import sys
 from pathlib import Path
 
 import click
 
 from keelhaul.config.error import ConfigError
-from keelhaul.node.identity import CannotStart
-from keelhaul.node.process import Options, run_node
 from keelhaul.storage.errors import StorageError
 
 
@@ -25,6 +25,12 @@ def command(config: Path, name: str, data: Path, vouch: bool, worker: int) -> No
 
     SIGHUP rereads the file. SIGTERM hands the node's work over, then exits.
     """
+    # Signals may come during the slow imports, before the node has handlers of its own.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    from keelhaul.node.identity import CannotStart
+    from keelhaul.node.process import Options, run_node
+
     try:
         run_node(Options(config, name, data, vouch, worker))
     except (ConfigError, CannotStart, StorageError, OSError) as error:

@@ -3,11 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import ParamSpec, TypeVar
 
-from keelhaul.jobs.problem import unavailable
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
+from keelhaul.node.disk_thread import DiskThread
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica
 from keelhaul.storage.archive import Archive
@@ -28,9 +29,10 @@ class Archiver:
         self.failure = ""
         self._replica = replica
         self._pump = pump
-        self._writer = ThreadPoolExecutor(1, "archive")
-        self._readers = ThreadPoolExecutor(2, "archive-reader")
-        self._pager = ThreadPoolExecutor(1, "archive-pager")
+        self._writer = DiskThread("archive")
+        # Two, so that no submission waits behind a listing or a peer's catch-up.
+        self._finder = DiskThread("archive-finder")
+        self._scanner = DiskThread("archive-scanner")
 
     async def run(self) -> None:
         """Move ended jobs to the archive and expired ones out of it, until cancelled."""
@@ -41,32 +43,34 @@ class Archiver:
             expiries = [(s.number, s.ledger.expired_through_s) for s in self._replica.shards]
             await self._write(self._expire, expiries)
 
-    async def read(self, call: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        try:
-            return await asyncio.wrap_future(self._readers.submit(call, *args, **kwargs))
-        except (OSError, Damaged) as error:
-            self._note(error)
-            raise unavailable("This node cannot read its disk.") from error
+    async def find(self, slot: bytes) -> Row | None:
+        return await self._read(self._finder, partial(self.archive.find, slot))
+
+    async def scan(self, call: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> _T:
+        return await self._read(self._scanner, partial(call, *args, **kwargs))
 
     async def read_page(self, shard: int, after: int) -> Page | None:
-        loop = asyncio.get_running_loop()
         try:
-            page = await loop.run_in_executor(
-                self._pager, self.archive.page, shard, after, _PAGE_BYTES
-            )
-        except (OSError, Damaged) as error:
-            self._note(error)
+            rows, through = await self.scan(self.archive.page, shard, after, _PAGE_BYTES)
+        except Problem:
             return None
-        return Page(shard, after, page[1], page[0])
+        return Page(shard, after, through, rows)
 
     async def store_page(self, page: Page) -> None:
         while not await self._store([(page.shard, page.rows, page.through)]):
             await asyncio.sleep(_STORE_EVERY_S)
 
     async def close(self) -> None:
-        for executor in self._readers, self._pager, self._writer:
-            await asyncio.to_thread(executor.shutdown)
+        for thread in self._finder, self._scanner, self._writer:
+            await thread.close()
         await asyncio.to_thread(self.archive.close)
+
+    async def _read(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
+        try:
+            return await thread.run(call)
+        except (OSError, Damaged) as error:
+            self._note(error)
+            raise unavailable("This node cannot read its disk.") from error
 
     async def _store(self, batches: list[tuple[int, list[Row], int]]) -> bool:
         if stored := await self._write(self.archive.store, batches):
@@ -78,7 +82,7 @@ class Archiver:
 
     async def _write(self, call: Callable[[_T], None], argument: _T) -> bool:
         try:
-            await asyncio.get_running_loop().run_in_executor(self._writer, call, argument)
+            await self._writer.run(partial(call, argument))
         except (OSError, Damaged) as error:
             self._note(error)
             self.failure = f"The archive cannot be written: {error}."

@@ -1,6 +1,9 @@
 """Whether a worker can serve, and if not, why."""
 
+from collections.abc import Mapping
+
 from keelhaul.api.service import NodeState
+from keelhaul.node.identity import describe_refusals
 from keelhaul.replication.replica import Replica
 
 # A fail-over or a hiccup is shorter than this, and requests wait it out.
@@ -9,11 +12,14 @@ _NO_MAJORITY = "No majority of the nodes is in reach."
 
 
 class Condition:
-    def __init__(self, replica: Replica, names: tuple[str, ...]) -> None:
+    def __init__(
+        self, replica: Replica, names: tuple[str, ...], refusals: Mapping[int, str]
+    ) -> None:
         self.stopped = False
         self.out_of_step = set(range(len(names)))
         self._replica = replica
         self._names = names
+        self._refusals = refusals
         # On the waking clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
         self._owned_at = [-_OUTAGE_S] * len(names)
@@ -36,7 +42,8 @@ class Condition:
         if self.stopped:
             return "This node is stopping."
         if replica.recovery is not None:
-            return f"This node is recovering, and waits for {replica.recovery.waiting_for}."
+            causes = describe_refusals(self._refusals, self._names)
+            return f"This node is recovering{causes}. It waits for {replica.recovery.waiting_for}."
         if not replica.has_majority and replica.roster.waking_s - self._majority_at >= _OUTAGE_S:
             return _NO_MAJORITY
         return None
@@ -55,7 +62,7 @@ class Condition:
             return f"This node is not in step with the owners of {behind} shards."
         return None
 
-    def nodes(self, refusals: dict[int, str], own_trouble: str) -> list[NodeState]:
+    def nodes(self, own_trouble: str) -> list[NodeState]:
         replica = self._replica
         reached = replica.roster.in_reach()
         states = []
@@ -64,7 +71,7 @@ class Condition:
                 detail = self.unready() or own_trouble
                 states.append(NodeState(name, "up" if replica.up else "recovering", detail))
             elif node not in reached:
-                states.append(NodeState(name, "down", refusals.get(node, "")))
+                states.append(NodeState(name, "down", self._refusals.get(node, "")))
             else:
                 recovering = reached[node].standing.recovering
                 states.append(NodeState(name, "recovering" if recovering else "up"))

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 from collections import Counter
+from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
@@ -15,7 +16,8 @@ from keelhaul.node.identity import (
     Charter,
     Greeting,
     Identity,
-    changed_nodes,
+    check_settings,
+    describe_refusals,
     node_names,
     peer_address,
     peer_security,
@@ -55,17 +57,14 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
             )
     elif identity.name != name:
         raise CannotStart(f"{data} belongs to node {identity.name!r}, not {name!r}")
-    elif identity.nodes != node_names(config):
-        raise CannotStart(changed_nodes(identity.nodes, node_names(config)))
-    elif config.cluster.workers not in (None, workers := identity.charter.workers):
-        raise CannotStart(f"cluster.workers was fixed at {workers} when this cluster formed")
+    check_settings(identity, config)
     if identity.charter is None:
         identity.save(data)
     return identity
 
 
 class Formation:
-    def __init__(self, data: Path, identity: Identity, config: Config) -> None:
+    def __init__(self, data: Path, identity: Identity, config: Callable[[], Config]) -> None:
         self.waiting_for = "the other nodes"
         self._data = data
         self._identity = identity
@@ -78,17 +77,15 @@ class Formation:
         return {name: peer for name, (at, peer) in self._heard.items() if at > since}
 
     async def run(self) -> Identity:
-        own, config = self._identity, self._config
-        others = {
-            number: peer_address(config, name, 0)
-            for number, name in enumerate(own.nodes)
-            if name != own.name
-        }
+        own, config, said = self._identity, self._config(), ""
         greeting = msgspec.msgpack.encode(Greeting(own, 0))
-        mesh = Mesh(lambda: others, greeting, peer_security(config), self)
+        mesh = Mesh(self._addresses, greeting, peer_security(config), self)
         async with asyncio.TaskGroup() as tasks:
             listening = tasks.create_task(mesh.run(*peer_address(config, own.name, 0)))
             while (charter := self._choose(mesh)) is None:
+                if self.waiting_for != said:
+                    said = self.waiting_for
+                    _log.info("waiting for %s", said)
                 await asyncio.sleep(_POLL_S)
             listening.cancel()
         return await asyncio.to_thread(self._join, charter)
@@ -104,6 +101,11 @@ class Formation:
     def disconnected(self, link: Link) -> None:
         """Nobody is welcome yet, so nobody leaves."""
 
+    def _addresses(self) -> dict[int, tuple[str, int]]:
+        own = self._identity
+        others = {number: name for number, name in enumerate(own.nodes) if name != own.name}
+        return {number: peer_address(self._config(), name, 0) for number, name in others.items()}
+
     def _choose(self, mesh: Mesh) -> Charter | None:
         own, peers = self._identity, self.heard_from
         charters = Counter(peer.charter for peer in peers.values() if peer.charter is not None)
@@ -114,19 +116,19 @@ class Formation:
         if charters:
             self.waiting_for = "more nodes of the existing cluster, since this disk is empty"
         elif missing:
-            causes = "".join(
-                f"; {own.nodes[node]}: {cause}" for node, cause in mesh.refusals.items() if cause
-            )
+            causes = describe_refusals(mesh.refusals, own.nodes)
             self.waiting_for = f"{', '.join(missing)}, to form a new cluster{causes}"
         elif any(node.orphaned for node in (own, *peers.values())):
             self.waiting_for = "the operator: no node has an identity file, yet some have data"
-        elif own.number == 0:
+        elif own.number != 0:
+            self.waiting_for = f"{own.nodes[0]} to form the cluster"
+        else:
             founders = tuple(node.disk_id for node in (own, *peers.values()))
             return Charter(os.urandom(16), self._workers(), founders)
         return None
 
     def _workers(self) -> int:
-        config = self._config
+        config = self._config()
         if config.cluster.workers is not None:
             return config.cluster.workers
         peers = sorted(split_address(node.peer) for node in config.nodes)

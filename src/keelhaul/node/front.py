@@ -5,13 +5,13 @@ import time
 
 from keelhaul.jobs.history import JobState, same_request, unpack_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
-from keelhaul.jobs.naming import new_job_id, redraw_shard, shard_of
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
 from keelhaul.node.condition import Condition
 from keelhaul.node.local_jobs import LocalJobs
+from keelhaul.node.naming import new_job_id, redraw_shard, shard_of
 from keelhaul.node.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
 from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read, Submit
 from keelhaul.replication.replica import Replica
@@ -127,7 +127,7 @@ class Front:
 
     async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
         shard = self._replica.shards[number]
-        fresh = self._replica.up and shard.clock(self._now()) - shard.current_at_s < _FRESH_S
+        fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
         ended = fresh and self._jobs.live(number, read.slot) is None
         if ended and (history := await self._find(read)) is not None:
             return history

@@ -3,10 +3,11 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 
+from keelhaul.node.disk_thread import DiskThread
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica, Write
 from keelhaul.storage.log import WriteAheadLog
@@ -43,8 +44,8 @@ class GroupCommit:
         self._tally = tally
         self._pump = pump
         self._loop = asyncio.get_running_loop()
-        self._disk = ThreadPoolExecutor(1, "log")
-        self._janitor = ThreadPoolExecutor(1, "log-janitor")
+        self._disk = DiskThread("log")
+        self._janitor = DiskThread("log-janitor")
         self._cycle_s = min(_CYCLE_S_A_NODE * replica.roster.size, _LONGEST_CYCLE_S)
         self._cycled_at = 0.0
         self._timer: asyncio.Handle | None = None
@@ -56,6 +57,7 @@ class GroupCommit:
         self._closed = False
 
     def slow(self, now: float) -> bool:
+        """Whether a write stalled lately, so that shards should not hurry back."""
         if self._writing_since is not None and now - self._writing_since > _SLOW_WRITE_S:
             self._slow_until = now + _SLOW_WRITE_MEMORY_S
         return now < self._slow_until or bool(self.failure)
@@ -83,8 +85,8 @@ class GroupCommit:
 
     async def close(self) -> None:
         self._closed = True
-        await asyncio.to_thread(self._disk.shutdown)
-        await asyncio.to_thread(self._janitor.shutdown)
+        await self._disk.close()
+        await self._janitor.close()
         self._wal.close()
 
     def _cycle(self) -> None:
@@ -106,26 +108,24 @@ class GroupCommit:
 
     def _start(self, write: Write) -> None:
         if not self._closed:
-            self._disk.submit(self._write, write)
+            written = self._disk.run(partial(self._write, write))
+            written.add_done_callback(partial(self._written, write))
 
     def _write(self, write: Write) -> None:
+        if write.starts_segment:
+            self._wal.roll()
+            write.starts_segment = False
+        self._wal.append(write.payload)
+
+    def _written(self, write: Write, outcome: asyncio.Future[None]) -> None:
         try:
-            if write.starts_segment:
-                self._wal.roll()
-                write.starts_segment = False
-            self._wal.append(write.payload)
+            outcome.result()
         except OSError as error:
-            self._loop.call_soon_threadsafe(self._failed, write, error)
-        else:
-            self._loop.call_soon_threadsafe(self._written, write)
-
-    def _failed(self, write: Write, error: OSError) -> None:
-        if not self.failure:
-            _log.error("cannot write the log; retrying", extra={"cause": str(error)})
-        self.failure = f"The log cannot be written: {error.strerror}."
-        self._loop.call_later(_RETRY_S, self._start, write)
-
-    def _written(self, write: Write) -> None:
+            if not self.failure:
+                _log.error("cannot write the log; retrying", extra={"cause": str(error)})
+            self.failure = f"The log cannot be written: {error.strerror}."
+            self._loop.call_later(_RETRY_S, self._start, write)
+            return
         if self._closed or self._writing_since is None:
             return
         now = self._loop.time()
@@ -134,7 +134,7 @@ class GroupCommit:
         if write.frees_older:
             self._compacting = False
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
-            self._janitor.submit(self._wal.drop_older)
+            self._janitor.run(self._wal.drop_older)
         self._replica.synced(now, write)
         self._send_frame(now)
         self._pump()

@@ -1,6 +1,7 @@
 """Whose disk a data folder is, and how a worker introduces itself to its peers."""
 
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -71,12 +72,20 @@ def read_identity(data: Path) -> Identity | None:
     return msgspec.msgpack.decode(saved, type=Identity)
 
 
-def changed_nodes(before: tuple[str, ...], after: tuple[str, ...]) -> str:
-    return (
-        f"this cluster was formed with the nodes {', '.join(before)}, but the file lists "
-        f"{', '.join(after)}. To replace a machine, keep its name and change its addresses. To "
-        "change the number of nodes, form a new cluster on empty folders and move clients to it"
-    )
+def check_settings(identity: Identity, config: Config) -> None:
+    """Refuse a file that differs in what was fixed when the cluster formed."""
+    if (listed := node_names(config)) != identity.nodes:
+        raise CannotStart(
+            f"this cluster was formed with the nodes {', '.join(identity.nodes)}, but the file "
+            f"lists {', '.join(listed)}. To replace a machine, keep its name and change its "
+            "addresses. To change the number of nodes, form a new cluster on empty folders and "
+            "move clients to it"
+        )
+    charter = identity.charter
+    if charter is not None and config.cluster.workers not in (None, charter.workers):
+        raise CannotStart(
+            f"cluster.workers was fixed at {charter.workers} when this cluster formed"
+        )
 
 
 def read_greeting(encoded: bytes, own: Identity) -> Greeting:
@@ -84,6 +93,10 @@ def read_greeting(encoded: bytes, own: Identity) -> Greeting:
     if greeting.identity.nodes != own.nodes:
         raise Unwelcome(f"it has another list of nodes: {', '.join(greeting.identity.nodes)}")
     return greeting
+
+
+def describe_refusals(refusals: Mapping[int, str], nodes: tuple[str, ...]) -> str:
+    return "".join(f"; {name}: {refusals[n]}" for n, name in enumerate(nodes) if refusals.get(n))
 
 
 def peer_address(config: Config, name: str, lane: int) -> tuple[str, int]:

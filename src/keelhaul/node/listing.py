@@ -5,9 +5,9 @@ import heapq
 from collections.abc import Iterable, Iterator
 
 from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
-from keelhaul.jobs.naming import slot_of_id
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.node.archiver import Archiver
+from keelhaul.node.naming import slot_of_id
 from keelhaul.node.owner_calls import OwnerCalls, in_time
 from keelhaul.node.requests import ListJobs
 from keelhaul.replication.replica import Replica
@@ -40,7 +40,7 @@ async def list_jobs(
         stored: list[JobSummary] = []
         before = query.before
         while len(stored) < query.limit:
-            page = await archiver.read(
+            page = await archiver.scan(
                 archiver.archive.summaries, query.tenant, failed, before, _PAGE, expired
             )
             stored += [job for job in page if slot_of_id(job.id) not in superseded]

@@ -80,7 +80,7 @@ class LocalJobs:
             return history
         row = ledger.newest_row.get(slot)
         if row is None and on_disk and ledger.rows_after:
-            row = await self._archiver.read(self._archiver.archive.find, slot)
+            row = await self._archiver.find(slot)
         if row is None or not row.records or row.ended_s <= ledger.expired_through_s:
             return None
         return history_of(row)

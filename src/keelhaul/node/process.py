@@ -22,7 +22,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import api_context, rehearse_peer_handshake
 from keelhaul.jobs.problem import Problem
 from keelhaul.node.formation import Formation, open_identity
-from keelhaul.node.identity import CannotStart, Identity, changed_nodes, node_names, worker_folder
+from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names, worker_folder
 from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
 from keelhaul.node.worker import ArchiveDamaged, Worker
@@ -44,7 +44,6 @@ class Options:
 
 def run_node(options: Options) -> None:
     """Run until SIGTERM or SIGINT."""
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
     config = load_config(options.config)
     rehearse_peer_handshake(config)
     if options.name not in node_names(config):
@@ -58,7 +57,7 @@ def run_node(options: Options) -> None:
     else:
         exit_with_parent()
     identity = open_identity(options.data, options.name, config)
-    configure_logging(options.name)
+    configure_logging(f"{options.name}/{options.lane}" if options.lane else options.name)
     _tune_process()
     uvloop.run(_Process(options, config, identity).run())
 
@@ -103,6 +102,7 @@ class _Process:
     def __init__(self, options: Options, config: Config, identity: Identity) -> None:
         self._options = options
         self._identity = identity
+        self._started_with = config
         self._service = NodeService(options.name, options.lane, config)
         self._siblings = Siblings()
         self._stop = asyncio.Event()
@@ -113,6 +113,7 @@ class _Process:
         loop.add_signal_handler(signal.SIGTERM, self._stop.set)
         loop.add_signal_handler(signal.SIGINT, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload)
+        self._reload(quietly=True)
         api = await start_api(service, reuse_port=True, tls=api_context(service.config))
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -133,7 +134,7 @@ class _Process:
     async def _work(self, tasks: asyncio.TaskGroup) -> None:
         options, service = self._options, self._service
         if self._identity.charter is None:
-            service.formation = Formation(options.data, self._identity, service.config)
+            service.formation = Formation(options.data, self._identity, lambda: service.config)
             self._identity = await service.formation.run()
         service.charter = charter = self._identity.charter
         if options.lane == 0 and charter is not None and not self._stop.is_set():
@@ -162,20 +163,31 @@ class _Process:
             *(["--vouch"] if options.vouch else []),
         ]
 
-    def _reload(self) -> None:
+    def _reload(self, *, quietly: bool = False) -> None:
         service = self._service
         try:
             config = load_config(self._options.config)
-            if node_names(config) != self._identity.nodes:
-                raise CannotStart(changed_nodes(self._identity.nodes, node_names(config)))
+            check_settings(self._identity, config)
         except (ConfigError, CannotStart) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
             return
+        if stale := _need_restart(self._started_with, config, service.name):
+            _log.warning("these settings change only at a restart", extra={"settings": stale})
         service.config = config
         if service.worker is not None:
             service.worker.configure(config)
         self._siblings.signal(signal.SIGHUP)
-        _log.info("reloaded the settings")
+        if not quietly:
+            _log.info("reloaded the settings")
+
+
+def _need_restart(old: Config, new: Config, name: str) -> list[str]:
+    def fixed(config: Config) -> dict[str, object]:
+        own = next(node for node in config.nodes if node.name == name)
+        secret = config.cluster.secret
+        return {"cluster.secret": secret, "tls": config.tls, "api": own.api, "peer": own.peer}
+
+    return [key for key, value in fixed(new).items() if value != fixed(old)[key]]
 
 
 def _first(error: BaseException) -> BaseException:

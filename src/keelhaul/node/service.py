@@ -8,7 +8,6 @@ import msgspec
 from keelhaul.api.service import NodeState, WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.jobs.history import pack_request
-from keelhaul.jobs.naming import lane_of, random_slot, slot_of_id, slot_of_key
 from keelhaul.jobs.problem import Problem, not_found, outcome_unknown, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
@@ -16,6 +15,7 @@ from keelhaul.node import requests
 from keelhaul.node.formation import Formation
 from keelhaul.node.identity import Charter
 from keelhaul.node.listing import newest
+from keelhaul.node.naming import lane_of, random_slot, slot_of_id, slot_of_key
 from keelhaul.node.owner_calls import PATIENCE_S
 from keelhaul.node.worker import Worker
 from keelhaul.peers.calls import Interrupted

@@ -63,7 +63,6 @@ class Worker:
         self._replica = replica = disk.replica
         self._guard = RouterGuard(create_router, lambda t: self._spawn(self._replace_router(t)))
         self._router = router = cast(routing.Router, self._guard)
-        self.condition = Condition(replica, identity.nodes)
         self.peers = peers = LanePeers(
             identity,
             lane,
@@ -73,6 +72,7 @@ class Worker:
             on_message=self._received,
             on_disconnect=self._disconnected,
         )
+        self.condition = Condition(replica, identity.nodes, peers.mesh.refusals)
         self._space = DiskSpace(disk.folder)
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
         self._archiver = Archiver(disk.archive, replica, self._pump)
@@ -265,7 +265,7 @@ class Worker:
         return self._disk_trouble() or ("This node reaches no model server." if blind else "")
 
     def _nodes(self) -> list[NodeState]:
-        return self.condition.nodes(self.peers.mesh.refusals, self._trouble())
+        return self.condition.nodes(self._trouble())
 
     def _report(self) -> WorkerReport:
         now = self._now()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import socket
 import ssl
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -122,6 +123,8 @@ class Mesh:
                 )
         except ssl.SSLError as error:
             return f"TLS failed: {error}"
+        except socket.gaierror as error:
+            return f"its host name does not resolve: {error.strerror}"
         await ended.wait()
         if link.challenged and not link.proven:
             return link.refusal or "it hung up on the proof; check that the cluster secrets match"
