@@ -46,8 +46,8 @@ def _about_nodes(nodes: list[NodeStatus]) -> list[str]:
         full_in_s, name = min(filling)
         others = f", the first of {len(filling)}" if len(filling) > 1 else ""
         found.append(
-            f"At this rate the disk of node {name} fills in {spoken(full_in_s)}{others}. Full disks "
-            "mean busy replies: add space or lower `retention_s`."
+            f"At this rate the disk of node {name} fills in {spoken(full_in_s)}{others}. "
+            "Full disks mean busy replies: add space or lower `retention_s`."
         )
     return found
 
