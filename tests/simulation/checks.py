@@ -37,12 +37,13 @@ class Checks:
         for shard in process.replica.shards:
             self.check_copy(process, shard)
 
-    def framed(self, process, frame):
-        for append in frame.appends:
-            shard, term = append.shard, append.term
+    def note_owner(self, process):
+        for shard, ownership in process.replica.elections.owned.items():
+            term = ownership.shard.term
             if term not in self._owners[shard]:
                 self._owners[shard][term] = process
-                self._leads_s[shard][term] = append.clock_s - self._cluster.timeline.now
+                clock_s = ownership.shard.clock(process.now)
+                self._leads_s[shard][term] = clock_s - self._cluster.timeline.now
                 self._cluster.note("election", f"shard {shard} term {term} node {process.me}")
             require(self._owners[shard][term] is process, "one owner a term", shard, term)
 
@@ -80,6 +81,10 @@ class Checks:
                 self.check_copy(process, shards[event.shard])
             elif type(event) is Gained:
                 self._check_gained(shards[event.shard])
+
+    def real_time(self, shard, entry):
+        """When a committed entry was proposed."""
+        return entry.time_s - self._leads_s[shard][entry.term]
 
     def check_read(self, shard, committed_at_start):
         self._cluster.tally["confirmed reads"] += 1

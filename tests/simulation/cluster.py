@@ -54,6 +54,12 @@ class Cluster:
         if self._trace is not None:
             self._trace(f"{self.timeline.now:8.4f} {what} {' '.join(map(str, details))}")
 
+    def close(self):
+        for node in self.nodes:
+            if node.process is not None:
+                node.process.stop()
+        self.workload.close()
+
     def running(self):
         return [n.process for n in self.nodes if n.process is not None and n.process.running]
 
@@ -77,8 +83,8 @@ class Cluster:
         """Peers see its connections close, and a write under way may or may not have landed."""
         if self._stop(node, "kill"):
             for link in self.links_from([node], self.nodes):
-                if not link.cuts and not link.stalls:
-                    self.network.notify(link)
+                if (peer := self.nodes[link.target].process) is not None:
+                    self.network.carry(link.sender, link.target, peer.disconnect, (link.sender,))
 
     def cut_power(self, node):
         """As a kill, but peers are told nothing and the monotonic clock gets a new origin."""
@@ -113,7 +119,7 @@ class Cluster:
         if process is None:
             return False
         self.note(how, node.number)
-        process.alive, process.backlog = False, None
+        process.stop()
         if process.writing is not None and not node.disk_failures and self.random.random() < 0.3:
             node.disk.append(process.writing)
             self.checks.synced(process, process.writing.standing)

@@ -21,6 +21,10 @@ class Archive:
         self.rows[shard].update((row.index, row) for row in rows)
         self.through[shard] = max(self.through[shard], through)
 
+    def find(self, slot):
+        rows = [row for rows in self.rows for row in rows.values() if row.slot == slot]
+        return max(rows, key=lambda row: row.index, default=None)
+
     def __copy__(self):
         twin = Archive(0)
         twin.rows, twin.through = [dict(rows) for rows in self.rows], list(self.through)

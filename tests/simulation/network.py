@@ -36,15 +36,24 @@ class Network:
     def send(self, sender, targets, message):
         if self._encodes:
             message = _decode(_encode(message))
-        links, nodes = self.links[sender], self._cluster.nodes
+        nodes, arguments = self._cluster.nodes, (sender, message)
         for target in targets:
-            link, process = links[target], nodes[target].process
-            if link.cuts or process is None:
-                continue
-            if link.stalls:
-                link.held.append((process, message))
-            else:
-                self._carry(link, process, message)
+            if (process := nodes[target].process) is not None:
+                self.carry(sender, target, process.receive, arguments)
+
+    def carry(self, sender, target, action, arguments):
+        """Run `action` when what is sent now would arrive, if it would."""
+        link = self.links[sender][target]
+        if link.cuts:
+            return
+        if link.stalls:
+            link.held.append((action, arguments))
+            return
+        arrival = self._timeline.now + (self._latency_s + link.delay_s) * (0.2 + self._random())
+        if arrival < link.free_at:
+            arrival = link.free_at
+        link.free_at = arrival
+        self._timeline.at(arrival, action, *arguments)
 
     def cut(self, link, *, noticed):
         link.cuts += 1
@@ -65,8 +74,8 @@ class Network:
         link.stalls -= 1
         if not link.stalls:
             held, link.held = link.held, []
-            for process, message in held:
-                self._carry(link, process, message)
+            for action, arguments in held:
+                self.carry(link.sender, link.target, action, arguments)
 
     def reset(self, link):
         self.cut(link, noticed=True)
@@ -77,10 +86,3 @@ class Network:
         for node, peer in ((link.sender, link.target), (link.target, link.sender)):
             if (process := self._cluster.nodes[node].process) is not None:
                 self._timeline.after(self._latency_s * self._random(), process.disconnect, peer)
-
-    def _carry(self, link, process, message):
-        arrival = self._timeline.now + (self._latency_s + link.delay_s) * (0.2 + self._random())
-        if arrival < link.free_at:
-            arrival = link.free_at
-        link.free_at = arrival
-        self._timeline.at(arrival, process.receive, link.sender, message)

@@ -13,6 +13,7 @@ class Process:
         self.alive = True
         # What arrived while the process was paused; None while it runs.
         self.backlog = None
+        self.pauses = 0
         self.writing = None
         self._timeline, self._setup = cluster.timeline, cluster.setup
         self._random = cluster.random.random
@@ -40,9 +41,14 @@ class Process:
     def running(self):
         return self.alive and self.backlog is None
 
+    def stop(self):
+        self.alive, self.backlog = False, None
+        self.tenant.close()
+
     def pause(self):
         if self.backlog is None:
             self.backlog = []
+            self.pauses += 1
 
     def resume(self):
         backlog, self.backlog = self.backlog or (), None
@@ -56,6 +62,7 @@ class Process:
 
     def disconnect(self, peer):
         if self.may_run(self.disconnect, peer):
+            self.tenant.disconnected(peer)
             self.replica.disconnected(self.now, peer)
             self.settle()
 
@@ -67,14 +74,19 @@ class Process:
 
     def settle(self):
         """Do what the replica asked for in the last call."""
+        if not self.alive:
+            return
         replica = self.replica
+        if replica.wants_write:
+            self.cluster.checks.note_owner(self)
         while events := replica.take_events():
             self.cluster.checks.observe(self, events)
             for event in events:
                 self._perform(event)
+        self.tenant.pump()
         if self.writing is None and replica.wants_write:
             self.writing = replica.take_write()
-            self._timeline.after(self._disk_delay_s(), self._written)
+            self._timeline.after(self.disk_delay_s(), self._written)
         if not self._framing and replica.wants_frame:
             self._framing = True
             self._timeline.after(self._setup.batching_s * self._random(), self._send_frame)
@@ -84,7 +96,7 @@ class Process:
         if kind is SendTo:
             self.cluster.network.send(self.me, (event.node,), event.message)
         elif kind is ReadPage:
-            self._timeline.after(self._disk_delay_s(), self._read_page, event)
+            self._timeline.after(self.disk_delay_s(), self._read_page, event)
         elif kind is StorePage:
             page = event.page
             self.cluster.tally["archive pages"] += 1
@@ -110,11 +122,10 @@ class Process:
         self._framing = False
         if (taken := self.replica.take_frame(self.now)) is not None:
             frame, targets = taken
-            self.cluster.checks.framed(self, frame)
             self.cluster.network.send(self.me, targets, frame)
         self.settle()
 
-    def _disk_delay_s(self):
+    def disk_delay_s(self):
         return (self._setup.fsync_s + self.node.disk_delay_s) * (0.2 + self._random())
 
     def _written(self):
@@ -135,7 +146,7 @@ class Process:
         self.settle()
 
     def _store(self, batches, is_page):
-        self._timeline.after(self._disk_delay_s() * 3, self._stored, batches, is_page)
+        self._timeline.after(self.disk_delay_s() * 3, self._stored, batches, is_page)
 
     def _stored(self, batches, is_page):
         if not self.may_run(self._stored, batches, is_page):

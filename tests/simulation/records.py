@@ -27,6 +27,9 @@ class RecordWorkload:
     def is_done(self):
         return True
 
+    def close(self):
+        pass
+
     def write(self, process, shard):
         record = self._record(process.replica.shards[shard].ledger.live)
         process.replica.propose(process.now, shard, record)
@@ -79,5 +82,10 @@ class _Reads:
                 shard = self._process.replica.shards[event.shard]
                 self._checks.check_read(shard, waiting.pop(0)[1])
 
-    def tick(self):
+    def disconnected(self, peer):
         pass
+
+    def pump(self):
+        pass
+
+    tick = close = pump

@@ -3,12 +3,13 @@
 from random import Random
 
 from simulation import endings
+from simulation.clients import JobWorkload
 from simulation.cluster import Cluster
 from simulation.records import RecordWorkload
 from simulation.setup import draw_setup
 from simulation.storm import Storm
 
-WORKLOADS = {"records": RecordWorkload}
+WORKLOADS = {"records": RecordWorkload, "jobs": JobWorkload}
 _ENDINGS = {
     endings.all_recover: 9,
     endings.minority_stays_faulty: 7,
@@ -38,6 +39,7 @@ def run_schedule(size, seed, workload="records", trace=None):
         if trace is not None:
             for process in cluster.running():
                 trace(_describe(process))
+        cluster.close()
     return cluster
 
 

@@ -28,7 +28,7 @@ class CatchUp:
             return
         if number in self._asked:
             asked, deadline = self._asked[number]
-            if roster.waking_s < deadline and roster.audible(asked):
+            if roster.waking_s < deadline and asked in roster.in_reach():
                 return
         if source in roster.in_reach():
             self._asked[number] = source, roster.waking_s + self._limits.fetch_s

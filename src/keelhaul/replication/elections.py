@@ -123,7 +123,7 @@ class Elections:
         heirs = self._heirs(fit_nodes, intent)
         if intent.fit:
             fit_nodes.add(roster.me)
-        placement = Placement([self._holder(shard) for shard in self._shards], cells, lane)
+        placement = Placement([self._holder(shard, voters) for shard in self._shards], cells, lane)
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
@@ -155,25 +155,27 @@ class Elections:
             return set()
         return {node for node in fit_nodes if self._roster.settled(node)}
 
-    def _holder(self, shard: Shard) -> int | None:
+    def _holder(self, shard: Shard, voters: dict[int, Frame]) -> int | None:
         node, seat = shard.term % self._roster.size, self._seats[shard.number]
         if self.following[shard.number]:
             return node
         winning = self._roster.waking_s - seat.contested_since < self._patience_s(seat)
-        return node if winning else None
+        return node if winning and not self._roster.gone(node, voters) else None
 
     def _review_vacant(
         self, shard: Shard, placement: Placement, voters: dict[int, Frame], fit: set[int]
     ) -> None:
         roster, seat = self._roster, self._seats[shard.number]
-        if self._holder(shard) is not None:
+        if self._holder(shard, voters) is not None:
             seat.vacant_since = math.inf
             return
-        chosen = placement.successor(shard.number, fit) == roster.me
+        # Just after a start of the whole cluster, a shard's own node is probably a moment away.
+        stand_ins = [node for node in fit if not roster.newly_up(node)]
+        chosen = placement.successor(shard.number, fit, stand_ins) == roster.me
         if 1 + sum(not f.following[shard.number] for f in voters.values()) < roster.quorum:
             seat.vacant_since = math.inf
             return
-        if seat.vacant_since == math.inf:
+        if seat.vacant_since == math.inf or roster.newly_up(roster.me):
             seat.vacant_since, seat.jitter = roster.waking_s, self._random.uniform(1, 2)
         wait_s = self._patience_s(seat) * seat.jitter
         if roster.me not in fit:
@@ -216,7 +218,7 @@ class Elections:
             seat.heir = (
                 placement.better_owner(number, roster.me, heirs | {roster.me})
                 if fit
-                else placement.successor(number, heirs or able)
+                else placement.successor(number, heirs or able, heirs or able)
             )
             seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
         heir = seat.heir

@@ -16,13 +16,13 @@ class Placement:
         self._lane = lane
         self._load = Counter(node for node in holders[:cells] if node is not None)
 
-    def successor(self, shard: int, fit: Collection[int]) -> int | None:
+    def successor(self, shard: int, fit: Collection[int], stand_ins: Collection[int]) -> int | None:
         """Who should take a shard that has no usable owner. Call in rising order of shard."""
-        if not fit:
-            return None
         node = self._anchor(shard, fit)
         if node is None:
-            node = self._least_loaded(fit)
+            if not stand_ins:
+                return None
+            node = self._least_loaded(stand_ins)
         self._move(shard, node)
         return node
 

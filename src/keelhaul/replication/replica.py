@@ -148,8 +148,8 @@ class Replica:
     def disconnected(self, now: float, node: int) -> None:
         """A connection with `node` broke, and messages may have been lost."""
         self._catch_up.disconnected(node)
-        peer = self.roster.peers[node]
-        peer.heard_at = peer.answered_at = -math.inf
+        self.roster.disconnected(node)
+        self._outbox.tell_all = True
         self._review(now)
 
     def tick(self, now: float) -> None:
@@ -353,6 +353,7 @@ class Replica:
             self.shards, self._catch_up, self._serial
         ):
             self.recovery = None
+            roster.peers[roster.me].up_since = roster.waking_s
             self._outbox.standing_changed = True
         voters = roster.voters()
         self.has_majority = self.up and 1 + len(voters) >= roster.quorum

@@ -13,6 +13,7 @@ class Peer:
     # These are on the waking clock. `answered_at` is when it last showed that it hears us.
     heard_at: float = -math.inf
     answered_at: float = -math.inf
+    up_since: float = math.inf
     fit_since: float = math.inf
 
 
@@ -43,6 +44,8 @@ class Roster:
             peer.frame is None or frame.heard[me] > peer.frame.heard[me]
         ):
             peer.answered_at = self.waking_s
+        if not frame.standing.recovering and peer.up_since == math.inf:
+            peer.up_since = self.waking_s
         if not frame.fit:
             peer.fit_since = math.inf
         elif peer.fit_since == math.inf or not self.audible(node):
@@ -59,6 +62,18 @@ class Roster:
         self.peers[node] = Peer()
         self.heard[node] = -math.inf
 
+    def disconnected(self, node: int) -> None:
+        peer = self.peers[node]
+        peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
+
+    def gone(self, node: int, voters: dict[int, Frame]) -> bool:
+        """Whether its connections to this node and to all of these have closed."""
+        return (
+            node != self.me
+            and self.heard[node] == -math.inf
+            and all(frame.heard[node] == -math.inf for frame in voters.values())
+        )
+
     def audible(self, node: int) -> bool:
         return self.waking_s - self.peers[node].heard_at < self._limits.silence_s
 
@@ -73,6 +88,9 @@ class Roster:
 
     def voters(self) -> dict[int, Frame]:
         return {n: frame for n, frame in self.in_reach().items() if not frame.standing.recovering}
+
+    def newly_up(self, node: int) -> bool:
+        return self.waking_s - self.peers[node].up_since < self._limits.settle_s
 
     def settled(self, node: int) -> bool:
         return self.waking_s - self.peers[node].fit_since >= self._limits.settle_s

@@ -1,0 +1,147 @@
+"""The dear workload: clients that submit, repeat, read, cancel and delete jobs at any node."""
+
+from contextlib import ExitStack
+from itertools import count
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import msgspec
+import zstandard
+
+from keelhaul.jobs import naming
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.node.requests import Read, Submit
+from simulation.checks import require
+from simulation.promises import Promises
+from simulation.worker import Worker
+
+_TENANT = "acme"
+_ANSWERED_WITHIN_S = 10.0
+
+
+class JobWorkload:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._random = random = cluster.random
+        self._retention_s = random.choice([1.0, 1000.0])
+        self._promises = Promises(cluster, self._retention_s)
+        self._numbers = count()
+        # The slots of the keys that clients use, each with its request.
+        self._keyed = []
+        self._acknowledged = []
+        self._unanswered = 0
+        self._patches = ExitStack()
+        seeded = SimpleNamespace(urandom=random.randbytes)
+        self._patches.enter_context(patch.object(naming, "os", seeded))
+        self.active = cluster.setup.requests_per_s > 0
+        cluster.timeline.after(0, self._request)
+
+    def attach(self, process):
+        return Worker(process, self._promises, self._retention_s)
+
+    def committed(self, shard, entry):
+        self._promises.committed(shard, entry)
+
+    def is_done(self):
+        """Whether every request is answered, every job ended and every reservation released."""
+        if self._unanswered or not all(job.ended for job in self._promises.jobs.values()):
+            return False
+        return not any(
+            load.running or load.reserved_tokens
+            for process in self._cluster.running()
+            for load in process.tenant.router.server_loads(process.now)
+        )
+
+    def close(self):
+        self._patches.close()
+
+    def _request(self):
+        if not self.active:
+            return
+        cluster, random = self._cluster, self._random
+        cluster.timeline.after(random.expovariate(cluster.setup.requests_per_s), self._request)
+        running = cluster.running()
+        # Most clients heed /readyz.
+        processes = [p for p in running if p.replica.has_majority or random.random() < 0.1]
+        if not processes:
+            return
+        worker = random.choice(processes).tenant
+        kinds = [self._submit, self._read, self._cancel, self._delete]
+        (kind,) = random.choices(kinds, [4, 4, 1, 1]) if self._acknowledged else kinds[:1]
+        self._unanswered += 1
+        worker.loop.create_task(self._timed(kind, worker)).add_done_callback(self._answered)
+
+    def _answered(self, task):
+        self._unanswered -= 1
+
+    async def _timed(self, kind, worker):
+        process, began_at = worker.process, self._cluster.timeline.now
+        wait_s = self._random.choice([0, 0, 0.5]) if kind == self._read else 0
+        pauses, outcome = process.pauses, "done"
+        try:
+            await kind(worker.front, wait_s)
+        except Problem as problem:
+            outcome = problem.code
+        took_s = self._cluster.timeline.now - began_at
+        if process.alive and process.pauses == pauses:
+            require(took_s < _ANSWERED_WITHIN_S + wait_s, "every request is answered in time")
+        self._cluster.note(f"{kind.__name__[1:]}: {outcome}", "at node", process.me)
+
+    def _new_request(self):
+        steps = (StepRequest("Go on."),) * self._random.randint(1, 4)
+        timeout_s = self._random.choice([0.3, 1.0, 900.0, 900.0])
+        return JobRequest(f"job {next(self._numbers)}", steps, tenant=_TENANT, timeout_s=timeout_s)
+
+    async def _submit(self, front, wait_s):
+        random, promises, roll = self._random, self._promises, self._random.random()
+        slot, request, keyed = naming.random_slot(), self._new_request(), roll < 0.7
+        if roll < 0.4 and self._keyed:
+            slot, repeat = random.choice(self._keyed[-4:] if roll < 0.3 else self._keyed)
+            request = repeat if roll > 0.05 else request
+        elif keyed:
+            self._keyed.append((slot, request))
+        body = zstandard.compress(msgspec.json.encode(request) + b" " * next(self._numbers))
+        held, began_at = promises.holder(slot), self._cluster.timeline.now
+        least_version = held.version if held else 0
+        try:
+            rendered, _ = await front.submit(Submit(slot, keyed, body), None)
+        except Problem as problem:
+            held_throughout = held is not None and promises.holder(slot) is held
+            if problem.code in ("busy", "unavailable", "key_reused"):
+                promises.refused(body)
+            if held_throughout:
+                require(problem.code != "busy", "busy means that no job has the key")
+                same = held.request == request
+                require(not (same and problem.code == "key_reused"), "a repeat gets its job")
+            raise
+        is_held = held is not None and held.id == rendered.id
+        promises.check_shown(rendered, least_version if is_held else 0, began_at)
+        require(promises.jobs[rendered.id].request == request, "a repeat gets its job")
+        self._acknowledged.append(rendered.id)
+
+    async def _read(self, front, wait_s):
+        await self._on_a_job(front.read, wait_s)
+
+    async def _cancel(self, front, wait_s):
+        job = await self._on_a_job(front.cancel, 0)
+        require(job.ended, "a cancelled job has ended", job.id)
+
+    async def _delete(self, front, wait_s):
+        job = await self._on_a_job(front.delete, 0)
+        require(self._promises.holder(naming.slot_of_id(job.id)) is not job, "a deletion erases")
+
+    async def _on_a_job(self, call, wait_s):
+        recent = self._random.random() < 0.7
+        job_id = self._random.choice(self._acknowledged[-4:] if recent else self._acknowledged)
+        job, slot = self._promises.jobs[job_id], naming.slot_of_id(job_id)
+        least_version, began_at = job.version, self._cluster.timeline.now
+        try:
+            rendered = await call(Read(slot, job_id, _TENANT, wait_s))
+        except Problem as problem:
+            if problem.code == "not_found":
+                require(self._promises.holder(slot) is not job, "404 only for a job that is gone")
+            raise
+        if rendered is not None:
+            self._promises.check_shown(rendered, least_version, began_at)
+        return job

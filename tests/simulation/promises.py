@@ -1,0 +1,131 @@
+"""What clients and model servers are promised, checked against the committed log."""
+
+import math
+from dataclasses import dataclass, field
+from itertools import count
+
+import msgspec
+import zstandard
+
+from keelhaul.jobs.history import unpack_request
+from keelhaul.jobs.records import Accepted, Deleted, Expired, Failed, RetrySpent, StepDone
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import StepResult
+from simulation.checks import require
+
+_ERASED_WITHIN_S = 5.0
+_ROUNDING_S = 1e-6
+
+
+@dataclass
+class CommittedJob:
+    id: str
+    shard: int
+    request: JobRequest
+    # Real times, but for `ended_s`, which is on the shard's clock.
+    stamped_at: float
+    ended_at: float = math.inf
+    ended_s: float = math.inf
+    gone_at: float = math.inf
+    outputs: list = field(default_factory=list)
+    failed: bool = False
+
+    @property
+    def version(self):
+        return 1 + len(self.outputs) + self.failed
+
+    @property
+    def ended(self):
+        return self.ended_at < math.inf
+
+
+class Promises:
+    def __init__(self, cluster, retention_s):
+        self.jobs = {}
+        self._cluster = cluster
+        self._retention_s = retention_s
+        self._by_slot = {}
+        # Each request has a body of its own, so a record shows which request made it.
+        self._accepted_bodies = set()
+        self._refused_bodies = set()
+        # By output: the job and the earlier outputs that its server was shown.
+        self._shown = {}
+        self._numbers = count()
+
+    def holder(self, slot):
+        job = self._by_slot.get(slot)
+        return job if job is not None and job.gone_at == math.inf else None
+
+    def step_requested(self, task):
+        """Returns the output that the server will give."""
+        shown, job = [result.output for result in task.results], self.jobs.get(task.id)
+        holds = job is not None and shown == job.outputs[: len(shown)]
+        require(holds, "a step sees only committed outputs", task.id)
+        output = f"output {next(self._numbers)}"
+        self._shown[output] = task.id, shown
+        return output
+
+    def committed(self, shard, entry):
+        record, stamped_at = entry.record, self._cluster.checks.real_time(shard, entry)
+        if record is None:
+            return
+        if isinstance(record, Expired):
+            self._expired(shard, record.through_s, stamped_at)
+        elif isinstance(record, Accepted):
+            self._accepted(shard, record, stamped_at)
+        elif isinstance(record, Deleted):
+            if (job := self.holder(record.slot)) is not None:
+                require(job.ended, "only ended jobs are erased", job.id)
+                job.gone_at = self._cluster.timeline.now
+        else:
+            self._changed(entry, stamped_at)
+
+    def refused(self, body):
+        require(body not in self._accepted_bodies, "a refused request creates nothing")
+        self._refused_bodies.add(body)
+
+    def check_shown(self, rendered, least_version, began_at):
+        shown, job = msgspec.json.decode(rendered.json), self.jobs.get(rendered.id)
+        require(job is not None, "an acknowledged job is committed", rendered.id)
+        require(shown["version"] >= least_version, "status never moves backward", job.id)
+        outputs = [step["output"] for step in shown["steps"] if step["status"] == "completed"]
+        holds = shown["version"] <= job.version and outputs == job.outputs[: len(outputs)]
+        require(holds, "a read shows committed state only", job.id)
+        require(began_at < job.gone_at + _ERASED_WITHIN_S, "an erased job is not served", job.id)
+
+    def _accepted(self, shard, record, stamped_at):
+        require(self.holder(record.slot) is None, "one job a key", record.job_id)
+        require(record.body not in self._refused_bodies, "a refused request creates nothing")
+        require(record.job_id not in self.jobs, "a job never starts over", record.job_id)
+        self._accepted_bodies.add(record.body)
+        job = CommittedJob(record.job_id, shard, unpack_request(record.body), stamped_at)
+        self.jobs[job.id] = self._by_slot[record.slot] = job
+        self._cluster.tally["jobs accepted"] += 1
+
+    def _changed(self, entry, stamped_at):
+        record = entry.record
+        job = self.holder(record.slot)
+        require(job is not None and not job.ended, "an ended job never changes", record)
+        if isinstance(record, StepDone):
+            result = msgspec.msgpack.decode(zstandard.decompress(record.body), type=StepResult)
+            require(record.step == len(job.outputs), "each step is committed once", job.id)
+            holds = self._shown[result.output] == (job.id, job.outputs)
+            require(holds, "a step sees only committed outputs", job.id)
+            job.outputs.append(result.output)
+            require(record.last == (len(job.outputs) == len(job.request.steps)), "jobs run whole")
+            self._cluster.tally["steps committed"] += 1
+        elif isinstance(record, Failed):
+            job.failed = True
+            early = stamped_at - job.stamped_at < job.request.timeout_s - _ROUNDING_S
+            require(not (record.code == "timed_out" and early), "time-outs are never early", job.id)
+            self._cluster.tally[f"jobs failed: {record.code}"] += 1
+        if not isinstance(record, RetrySpent) and (job.failed or record.last):
+            job.ended_at, job.ended_s = stamped_at, entry.time_s
+
+    def _expired(self, shard, through_s, stamped_at):
+        for job in self.jobs.values():
+            if job.shard == shard and job.ended_s <= through_s and job.gone_at == math.inf:
+                kept_s = stamped_at - job.ended_at
+                require(kept_s > self._retention_s - _ROUNDING_S, "expiry is never early", job.id)
+                job.gone_at = self._cluster.timeline.now
+                self._cluster.tally["jobs expired"] += 1
