@@ -22,7 +22,7 @@ async def test_the_pool_lists_every_server_once(api):
     api.service.worker_reports = [
         report("a", [small(0, "down"), small(1, "down"), *removed]),
         report("a", [small(0, "up", 2, 300)], worker=1),
-        report("a", [small(0, "up", 1, 50)], worker=2),
+        report("c", [small(0, "up", 1, 50)]),
     ]
     pool = (await api.ask("GET", "/v1/pool")).data
     assert [tuple(server.values()) for server in pool["servers"]] == [
@@ -35,7 +35,7 @@ async def test_the_pool_lists_every_server_once(api):
 
 
 async def test_a_minority_refuses_the_pool_but_gives_its_own_status(api):
-    api.service.majority, api.service.not_ready = False, "Waiting for b."
+    api.service.worker_reports, api.service.not_ready = [report("a")], "Waiting for b."
     assert_problem(await api.ask("GET", "/v1/pool"), 503, "unavailable")
     assert_problem(await api.ask("GET", "/readyz"), 503, "unavailable", "Waiting for b.")
     assert (await api.ask("HEAD", "/healthz")).status == 200

@@ -28,7 +28,7 @@ async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
         job = JOB | {"input": MARKUP, "workflow": MARKUP, "tenant": MARKUP}
         await api.ask("POST", "/v1/jobs", json=job, headers={"Authorization": "Bearer operator"})
         servers = [ServerLoad(SERVERS[0], "small", "down", 0, 0)]
-        api.service.worker_reports = [report("a", servers, tally=Tally(jobs_completed=500))]
+        api.service.worker_reports[0] = report("a", servers, tally=Tally(jobs_completed=500))
 
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
         page = await browser.new_page()

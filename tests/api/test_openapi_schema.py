@@ -17,7 +17,7 @@ async def test_schemathesis_finds_no_reply_that_breaks_the_schema(tmp_path):
     (tmp_path / "schemathesis.toml").write_text(SETTINGS)
     async with scripted_api(keys=(Key("operator"),)) as api:
         api.service.automatic = True
-        api.service.worker_reports = [report("a"), report("b", disk_full_in_s=5.0)]
+        api.service.worker_reports = [report("a"), report("c", disk_full_in_s=5.0)]
         run = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "schemathesis.cli", "run", f"{api.url}/openapi.json"),
             *("--header", "Authorization: Bearer operator", "--checks", "all"),

@@ -80,7 +80,7 @@ async def test_a_listing_pages_and_shows_text_as_text(api):
 
 async def test_status_forecasts_the_disk_and_names_a_missing_signal(api):
     tally = Tally(steps_committed={"small": 1})
-    api.service.worker_reports = [report("a", tally=tally, disk_full_in_s=3 * 3600)]
+    api.service.worker_reports[0] = report("a", tally=tally, disk_full_in_s=3 * 3600)
     shown = (await keelhaul(api, "status")).stdout
     assert "3 hours" in shown and "small has no quality signal" in shown and "b is down" in shown
 

@@ -40,7 +40,7 @@ class ScriptedService:
         self.name = "a"
         self.tally = Tally()
         self.config = Config(
-            nodes=(Node("a", f"127.0.0.1:{port}", "127.0.0.1:1"), Node("b", "[::1]:1", "[::1]:2")),
+            nodes=tuple(Node(name, f"127.0.0.1:{port}", "127.0.0.1:1") for name in "abc"),
             models=(Model("small", tuple(SERVERS[:2])), Model("large", (SERVERS[2],))),
             workflows=(
                 Workflow("review", (StepRequest("Plan.", "plan"), StepRequest("Do.", "solve")), 9),
@@ -53,8 +53,7 @@ class ScriptedService:
         self.refusals = []
         self.submit_gate = None
         self.waiters = 0
-        self.worker_reports = [report("a")]
-        self.majority = True
+        self.worker_reports = [report("a"), report("c")]
         self.not_ready = None
         self._changed = asyncio.Event()
 
@@ -160,12 +159,10 @@ class ScriptedService:
         return found[:limit]
 
     async def reports(self, *, whole_cluster):
-        if whole_cluster and not self.majority:
-            raise Problem(503, "unavailable", "No majority.")
         return [r for r in self.worker_reports if whole_cluster or r.node == self.name]
 
     async def nodes(self):
-        return [NodeState("a", "up"), NodeState("b", "down")]
+        return [NodeState("a", "up"), NodeState("b", "down"), NodeState("c", "up")]
 
     async def unready(self):
         return self.not_ready

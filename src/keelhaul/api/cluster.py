@@ -10,7 +10,7 @@ from keelhaul.api.service import Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.api.warnings import find_warnings
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.tally import BUCKETS_S
 
 
@@ -30,7 +30,7 @@ async def members(call: Call) -> web.Response:
 
 
 async def pool(call: Call) -> web.Response:
-    reports = await call.service.reports(whole_cluster=True)
+    reports = await _majority_reports(call.service)
     config, heard = call.service.config, {report.node for report in reports}
     missing = [node.name for node in config.nodes if node.name not in heard]
     return replies.json(Pool(server_totals(config, reports), missing))
@@ -57,9 +57,17 @@ async def status(call: Call) -> web.Response:
     return replies.json(summary)
 
 
+async def _majority_reports(service: Service) -> list[WorkerReport]:
+    reports = await service.reports(whole_cluster=True)
+    # Just after a cut, the node itself does not yet know that it is in a minority.
+    if 2 * len({report.node for report in reports}) <= len(service.config.nodes):
+        raise unavailable("No majority of the nodes answered.")
+    return reports
+
+
 async def _best_reports(service: Service) -> tuple[list[WorkerReport], bool]:
     """An operator needs the status most when the majority is gone."""
     try:
-        return await service.reports(whole_cluster=True), True
+        return await _majority_reports(service), True
     except Problem:
         return await service.reports(whole_cluster=False), False

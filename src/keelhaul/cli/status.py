@@ -42,7 +42,7 @@ def _node_row(node: NodeStatus) -> tuple[object, ...]:
         load.tally.jobs_completed,
         sum(load.tally.jobs_failed.values()),
         f"{load.disk_free_bytes / 2**30:.1f} GiB",
-        "never, at this rate" if load.disk_full_in_s is None else spoken(load.disk_full_in_s),
+        "not foreseen" if load.disk_full_in_s is None else spoken(load.disk_full_in_s),
     )
 
 

@@ -107,7 +107,7 @@ function showNodes({ nodes }) {
     whole(load?.jobs_in_flight),
     load && lately.span_s ? lately.rate(`cpu_s ${name}`).toFixed(2) : "–",
     load ? `${compact(load.disk_free_bytes / 2 ** 30)} GiB` : "–",
-    load?.disk_full_in_s === null ? "never" : seconds(load?.disk_full_in_s),
+    seconds(load?.disk_full_in_s),
   ]);
   byId("nodes").replaceChildren(table(["node", "state", ">jobs", ">cores", ">disk free", ">full in"], rows));
 }
