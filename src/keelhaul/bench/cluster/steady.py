@@ -108,15 +108,16 @@ def _notices(
 
 def _outcomes(report: Report) -> Figures:
     total, warm = report.total, report.warm
+    # After a short drain these would tell more about the drain than about the cluster.
+    waited = warm.unfinished <= 0.002 * warm.acknowledged
     return {
         "jobs_verified": total.completed,
         "jobs_busy": total.busy,
         "jobs_failed": total.failed + total.rejected + total.unanswered,
         "jobs_unfinished": total.unfinished,
         "requests_repeated": sum(n for cause, n in report.causes.items() if "repeated" in cause),
-        # Jobs that were not waited for count as misses, so a short drain raises this.
-        "miss_rate": warm.miss_rate,
-        "share_on_time": warm.share_on_time,
+        "miss_rate": warm.miss_rate if waited else None,
+        "share_on_time": warm.share_on_time if waited else None,
         "generator_lag_p99_ms": p99_ms(warm.lag_s),
     }
 
