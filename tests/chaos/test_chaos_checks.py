@@ -98,7 +98,14 @@ BUSY = {"status": 503, "code": "busy"}
 UNAVAILABLE = {"status": 503, "code": "unavailable"}
 LATE = call("read", 113, view(id="job_2"), job="k")
 
+DELETED_UNSEEN = other_job(
+    call("submit", 100, view(id="job_2"), job="k", status=202),
+    call("delete", 104, job="k", status=204),
+    call("read", 105, job="k", status=404),
+)
+
 BREACHES = [
+    ("never_lost", DELETED_UNSEEN),
     ("did_work", dict.fromkeys(("end", "audit", "grade"))),
     ("never_lost", other_job(call("submit", 100, view(id="job_2"), job="k", status=202))),
     ("never_lost", {"audit": call("audit", 300, **UNAVAILABLE)}),
@@ -201,6 +208,7 @@ ALLOWED = {
         "held up": call("submit", 100, view(id="job_2"), status=202, took=8),
         "again": Attempt("j", "s1", 109, 110, ["z"]),
     },
+    "a deletion that beat the last read": [*DELETED_UNSEEN, Attempt("k", "s1", 102, 103, ["p"], "q")],
     "a time-out on time": failing_job("timed_out", 102.1, timeout_s=2),
     "a time-out held up by an outage": failing_job(
         "timed_out", 170, LATE, Fault("kill", 105, 160, stopped=["b", "c"]), timeout_s=2

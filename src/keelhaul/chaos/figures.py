@@ -32,8 +32,8 @@ class FaultCost(msgspec.Struct):
     at_s: float
     held_s: float
     nodes: list[str]
-    # The longest wait for an acknowledgement, among jobs offered in the fault's first 10 s and
-    # sent only to sound nodes. With no sound node, None.
+    # The longest wait for an acknowledgement or a busy reply, among jobs offered in the fault's
+    # first 10 s and sent only to sound nodes. With no sound node, None.
     stall_s: float | None
     # From the fault's end until its last node was ready.
     ready_s: float | None
@@ -70,9 +70,9 @@ def cost_of(fault: Fault, history: History) -> FaultCost:
     nodes = [node for node in history.run.nodes if node in fault.nodes]
     first = fault.start - fault.slack_s
     stalls = [
-        job.acknowledgement.answered - min(call.sent for call in job.submits)
+        _time_to_verdict_s(job)
         for job in history.offered(first - 0.5, min(first + _STALL_WINDOW_S, fault.end))
-        if job.acknowledgement and not any(call.node in nodes for call in job.submits)
+        if meant_to_finish(job) and not any(call.node in nodes for call in job.submits)
     ]
     ready = [timeline.ready_again(node, fault) - fault.end for node in nodes]
     return FaultCost(
@@ -84,3 +84,8 @@ def cost_of(fault: Fault, history: History) -> FaultCost:
         ready_s=max(ready, default=None),
         next_minute=misses(history.offered(first, first + 60)),
     )
+
+
+def _time_to_verdict_s(job: Job) -> float:
+    verdicts = (call.answered for call in job.submits if call.view or call.code == "busy")
+    return min(verdicts, default=float("inf")) - job.offer.at

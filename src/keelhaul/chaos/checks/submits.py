@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Violation, describe
+from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe
 from keelhaul.chaos.record import UNSENT
 
 
@@ -14,7 +14,8 @@ def never_lost(history: History) -> Iterator[Violation]:
         at = job.acknowledgement.answered
         audits = job.made("audit")
         if not job.ending:
-            yield job.violation(at, f"never seen to end; last: {describe(job.calls[-1])}")
+            if not _erased_unseen(job, history.run.retention_s):
+                yield job.violation(at, f"never seen to end; last: {describe(job.calls[-1])}")
         elif job.ending[1].status == "failed" and not job.ending[1].has_reason:
             yield job.violation(at, "failed without a code and a message")
         elif not audits:
@@ -23,6 +24,13 @@ def never_lost(history: History) -> Iterator[Violation]:
             job.may_be_erased(audits[-1].answered, history.run.retention_s)
         ):
             yield job.violation(at, f"gone after the last fault: {describe(audits[-1])}")
+
+
+def _erased_unseen(job: Job, retention_s: float) -> bool:
+    """Whether the job ran to its last output, and may have been erased before a client looked."""
+    ran = any(attempt.output and attempt.step == job.offer.steps - 1 for attempt in job.attempts)
+    unknown = (call.answered for call in job.calls if call.status == 404)
+    return ran and any(job.may_be_erased(at, retention_s) for at in unknown)
 
 
 def needs_majority(history: History) -> Iterator[Violation]:
