@@ -208,7 +208,10 @@ ALLOWED = {
         "held up": call("submit", 100, view(id="job_2"), status=202, took=8),
         "again": Attempt("j", "s1", 109, 110, ["z"]),
     },
-    "a deletion that beat the last read": [*DELETED_UNSEEN, Attempt("k", "s1", 102, 103, ["p"], "q")],
+    "a deletion that beat the last read": [
+        *DELETED_UNSEEN,
+        Attempt("k", "s1", 102, 103, ["p"], "q"),
+    ],
     "a time-out on time": failing_job("timed_out", 102.1, timeout_s=2),
     "a time-out held up by an outage": failing_job(
         "timed_out", 170, LATE, Fault("kill", 105, 160, stopped=["b", "c"]), timeout_s=2

@@ -129,7 +129,7 @@ class PoolSample(Line):
     busy: dict[str, tuple[int, float]] = {}
     down: list[str] = []
     missing_nodes: list[str] = []
-    # Taken when all work had been over for more than 5 s.
+    # Taken when all work was over. If it showed any, another followed 5 s later.
     final: bool = False
 
 

@@ -40,6 +40,7 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
         jobs_per_s=spec.jobs_per_s(scenario.load),
         seed=seed,
         folder=record,
+        max_tokens=scenario.max_tokens,
         burst=scenario.burst,
         burst_at_s=scenario.warm_s,
     )

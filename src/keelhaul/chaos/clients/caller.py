@@ -98,7 +98,8 @@ class Caller:
         self._writer.write(Probe(node, sent, time.time(), status))
         return status == 200
 
-    async def sample_pool(self, node: str, headers: dict[str, str], final: bool = False) -> None:
+    async def sample_pool(self, node: str, headers: dict[str, str], final: bool = False) -> bool:
+        """Returns whether the pool is idle."""
         sent = time.time()
         status, body = await self._get(node, "/v1/pool", headers, _PATIENCE_S)
         sample = PoolSample(node, sent, time.time(), status, final=final)
@@ -111,6 +112,7 @@ class Caller:
                 if server["state"] == "down":
                     sample.down.append(server["url"])
         self._writer.write(sample)
+        return status == 200 and not sample.busy
 
     async def _get(
         self, node: str, path: str, headers: dict[str, str], timeout_s: float

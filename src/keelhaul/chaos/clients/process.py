@@ -13,8 +13,8 @@ from itertools import cycle
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from keelhaul.chaos.clients.caller import Caller, Request
 from keelhaul.chaos.clients.fleet import Fleet
@@ -55,6 +55,8 @@ class Plan:
     # Extra jobs offered within the second that starts this long after the load does.
     burst: int = 0
     burst_at_s: float = 0.0
+    # Cuts off the tail of long steps, for runs that must end soon.
+    max_tokens: int | None = None
 
     @property
     def processes(self) -> int:
@@ -134,6 +136,9 @@ class _Load:
 
     def _next_job(self) -> tuple[Offer, JobRequest]:
         request = self._traffic.next_job().request
+        if most := self._plan.max_tokens:
+            capped = tuple(replace(step, max_tokens=most) for step in request.steps)
+            request = replace(request, steps=capped)
         role: Role = "wait"
         if self._rng.random() < min(0.5, _SPECIAL_PER_S / self._plan.jobs_per_s):
             [role] = self._rng.choices(list(_SPECIAL_ROLES), list(_SPECIAL_ROLES.values()))
@@ -142,7 +147,7 @@ class _Load:
             # Long enough to be still running if its time-out were late.
             steps = (request.steps * MAX_STEPS)[:MAX_STEPS]
             timeout_s = round(self._rng.uniform(1, 5), 2)
-            request = msgspec.structs.replace(request, steps=steps, timeout_s=timeout_s)
+            request = replace(request, steps=steps, timeout_s=timeout_s)
         marker, tenant = digest(request.input), request.tenant or ""
         steps_asked = len(request.steps)
         return Offer(marker, role, tenant, time.time(), steps_asked, deadline_s, timeout_s), request

@@ -54,7 +54,10 @@ class Recording:
                 await asyncio.sleep(0.05)
             if child.exitcode:
                 raise RuntimeError(f"A client process ended with code {child.exitcode}.")
-        await asyncio.sleep(RELEASE_S)
         caller, headers = Caller(self._plan.urls, self._writer), self._plan.operator_headers
-        await asyncio.gather(*(caller.sample_pool(n, headers, final=True) for n in self._plan.urls))
+        for wait_s in 0, RELEASE_S:
+            await asyncio.sleep(wait_s)
+            samples = (caller.sample_pool(node, headers, final=True) for node in self._plan.urls)
+            if all(await asyncio.gather(*samples)):
+                break
         await caller.close()

@@ -27,6 +27,7 @@ class Scenario:
     warm_s: float = 3.0
     # Jobs offered within one second, on top of the load, when the warm-up ends.
     burst: int = 0
+    max_tokens: int | None = None
 
 
 _full_scale = partial(Scenario, nodes=12, servers=600, speed=1.0)
