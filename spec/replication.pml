@@ -35,6 +35,13 @@
 #define UNSYNCED 1  /* 0 syncs each write at once, except what an owner appends */
 #endif
 
+#ifndef ELECTED
+#define ELECTED 0   /* 1 starts with node 0 as the owner of term 1 */
+#endif
+#ifndef OLD_DISKS
+#define OLD_DISKS 1
+#endif
+
 #define QUORUM (N / 2 + 1)
 #ifdef FEWER_REPORTS
 #define REPORTS ((N + 1) / 2 - 1)
@@ -406,7 +413,7 @@ end:
         if
         :: d_step { restart(me) }
         :: d_step { may_empty(me) -> roll_back(me, EMPTY, 0, 0); restart(me) }
-        :: may_age(me) ->
+        :: OLD_DISKS && may_age(me) ->
             choose(a, node[me].disk_term);
             choose(b, node[me].disk_position);
             d_step {
@@ -434,7 +441,12 @@ init {
         for (b : 1 .. TERMS) {
             choose(candidate[b], (b <= N -> b - 1 : N - 1))
         }
-        for (b : 0 .. N - 1) { run Replica(b) }
+        for (b : 0 .. N - 1) {
+            node[b].term = ELECTED;
+            sync(b);
+            run Replica(b)
+        }
+        if :: ELECTED -> announced[1] = true; take_office(0) :: else fi;
         b = 0
     }
 }

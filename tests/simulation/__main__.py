@@ -2,6 +2,7 @@
 
 PYTHONPATH=tests python -m simulation run 3:1000 5:500 jobs:3:100
 PYTHONPATH=tests python -m simulation replay 5 1234
+PYTHONPATH=tests python -m simulation plant
 """
 
 import os
@@ -9,9 +10,11 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 
 import click
 
+from simulation.planted import BUGS, hunt
 from simulation.schedule import WORKLOADS, run_schedule
 
 _CHUNK = 10
@@ -89,6 +92,22 @@ def run(batches, first_seed, jobs):
     print(f"took {time.monotonic() - began:.0f} s")
     print(f"{sum(count for *_, count in batches) - failed.total()} passed, {failed.total()} failed")
     sys.exit(bool(failed))
+
+
+@main.command()
+@click.argument("names", nargs=-1, type=click.Choice(list(BUGS)), metavar="[BUG]...")
+@click.option("--seeds", default=10_000, help="Schedules to try on each bug before giving up.")
+@click.option("--jobs", default=os.cpu_count(), help="Processes to run at once.")
+def plant(names, seeds, jobs):
+    """Plant each bug in turn, and run schedules until one fails."""
+    names, missed = names or list(BUGS), 0
+    with ProcessPoolExecutor(jobs) as pool:
+        for name, found in zip(names, pool.map(hunt, names, repeat(seeds)), strict=True):
+            missed += found is None
+            outcome = "MISSED" if found is None else "seed {:5}: {}".format(*found)
+            print(f"{name:42} {outcome}", flush=True)
+    print(f"{len(names) - missed} passed, {missed} failed")
+    sys.exit(bool(missed))
 
 
 if __name__ == "__main__":

@@ -8,9 +8,9 @@ from unittest.mock import patch
 import msgspec
 import zstandard
 
-from keelhaul.jobs import naming
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.node import naming
 from keelhaul.node.requests import Read, Submit
 from simulation.checks import require
 from simulation.promises import Promises

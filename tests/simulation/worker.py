@@ -45,7 +45,7 @@ class Worker:
         with self.loop.running():
             self.cell = Cell(replica, self.router, Tally())
             self.calls = Calls(lambda request: owner.serve(_decode_request(request)))
-            self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))))
+            self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
             self._jobs = jobs = LocalJobs(replica, _Archiver(process))
             owner = Owner(replica, self.cell, self.router, jobs, self._disk_trouble, process.settle)
             mesh = SimpleNamespace(outgoing=self._outgoing)
@@ -164,10 +164,10 @@ class _End:
 class _Archiver:
     def __init__(self, process):
         self._process = process
-        self.archive = process.node.disk.archive
+        self._archive = process.node.disk.archive
 
-    async def read(self, call, *arguments):
+    async def find(self, slot):
         await asyncio.sleep(self._process.disk_delay_s() / 2)
-        found = call(*arguments)
+        found = self._archive.find(slot)
         await asyncio.sleep(self._process.disk_delay_s() / 2)
         return found

@@ -316,6 +316,9 @@ class Replica:
             self._merge_incarnations(standing.incarnations)
             if standing.incarnations[node] != roster.incarnations[node]:
                 return
+        if standing.witnessed[roster.me] > self._serial and self.up:
+            # This process was rolled back with its disk, as a resumed snapshot of a machine is.
+            self._reincarnate(roster.incarnations[roster.me], vouched=False)
         before = roster.peers[node].frame
         roster.record(node, frame)
         if standing.terms != self._terms:

@@ -90,6 +90,7 @@ class Shard:
         if theirs <= self.log.position:
             return
         if transfer.index <= self.commit:
+            self._check_same_history(transfer)
             self.extend(self.commit, entries[self.commit - transfer.index :])
         elif transfer.ledger is not None and transfer.ledger.rows_after <= self.archived:
             self.install(transfer)
@@ -111,3 +112,15 @@ class Shard:
         self.log.trim(self.commit, older_than_s, keep_bytes)
         # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
         self.ledger.forget_rows(min(self.archived, self.log.base_index))
+
+    def _check_same_history(self, transfer: Transfer) -> None:
+        """Only a fault past the protocol's limits can fail this, and going on would hide it."""
+        marks = [(transfer.index_term, transfer.index_time_s)]
+        marks += [(entry.term, entry.time_s) for entry in transfer.entries]
+        ours, place = self.log.at(self.commit), self.commit - transfer.index
+        if marks[place : place + 1] != [(ours.term, ours.time_s)]:
+            raise RuntimeError(
+                f"the cluster has gone on without entry {self.commit} of shard {self.number}, "
+                "which this disk holds as committed. Several disks were restored, or vouched for, "
+                "that were older than this one. Keep a copy of this node's folder, then empty it"
+            )

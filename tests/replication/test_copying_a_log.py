@@ -1,0 +1,66 @@
+import math
+from random import Random
+
+import msgspec
+import pytest
+
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Entry
+from keelhaul.replication.messages import NO_SERIAL, Append, Batch, Standing, Transfer
+from keelhaul.replication.outbox import Outbox
+from keelhaul.replication.replica import Replica
+from keelhaul.replication.shard import Shard
+from simulation.script import Script
+
+
+def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
+    cluster = Script(5)
+    cluster.commit(0)
+    cluster.wipe(1)
+    assert cluster.within(1, lambda: len(cluster.replica(1).roster.in_reach()) > 0)
+    # Its Fetch is lost, though it goes on hearing the node that it asked.
+    cluster.nodes[1].process.pause()
+    cluster.wait(0.05)
+    cluster.cut([1], [4], both_ways=False)
+    cluster.nodes[1].process.resume()
+    assert cluster.within(2, lambda: cluster.nodes[1].up)
+
+
+def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
+    shard = Shard(0, 0, Outbox())
+    shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, 0.1), sent_after=99.9)
+    # The new owner's clock resumed from the last entry, 30 s behind the old one's.
+    shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, math.inf), sent_after=100.9)
+    assert 110.0 - shard.current_at == pytest.approx(10.2)
+
+
+def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own():
+    shard = Shard(0, 0, Outbox())
+    shard.extend(0, [Entry(3, 0.0), Entry(3, 1.0)])
+    shard.commit_through(2)
+    with pytest.raises(RuntimeError, match="gone on without entry 2 of shard 0"):
+        shard.adopt(5.0, Transfer(0, 1, 3, 0.0, [Entry(4, 2.0), Entry(4, 3.0)]))
+    assert shard.log.position == (3, 2)
+
+
+def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_replay():
+    abandoned, winning = Entry(3, 2.0), [Entry(3, 1.0), Entry(4, 3.0), Entry(4, 4.0)]
+    checkpoint = Transfer(0, 1, 3, 1.0, [abandoned], LedgerImage({}, [], 1, -1.0, -1.0))
+    rest = [0] * 4
+    standing = Standing(
+        False, False, (1, 9), [0, *rest], [NO_SERIAL] * 5, [3, *rest], [3, *rest], [2, *rest]
+    )
+    payloads = [msgspec.msgpack.encode(Batch([checkpoint], standing, [1, *rest], [0.0] * 5, ""))]
+
+    def start_without_archive():
+        replica = Replica(5, 0, archived={}, random=Random(0))
+        replica.load(0.0, payloads, "boot")
+        replica.start()
+        return replica
+
+    replica = start_without_archive()
+    replica.shards[0].extend(0, winning[:2])
+    replica.shards[0].extend(2, winning[2:])
+    replica.shards[0].commit_through(3)
+    payloads.append(replica.take_write().payload)
+    assert start_without_archive().shards[0].log.after(0) == winning

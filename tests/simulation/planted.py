@@ -1,0 +1,152 @@
+"""Bugs to plant in the production code, to show that the schedules would find them."""
+
+import importlib
+import inspect
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from simulation.schedule import run_schedule
+
+
+@dataclass(frozen=True)
+class Bug:
+    module: str
+    right: str
+    wrong: str
+    size: int = 3
+    workload: str = "records"
+
+
+def _job_bug(module, right, wrong):
+    return Bug(module, right, wrong, workload="jobs")
+
+
+BUGS = {
+    "no recovery": Bug(
+        "replication.recovery", "reachable = self._gather()", "return True; reachable = 0"
+    ),
+    "one report too few": Bug("replication.recovery", "math.ceil(size / 2)", "(size - 1) // 2"),
+    "recovery skips the catch-up": Bug("replication.recovery", "behind += 1", "pass"),
+    "empty disks report": Bug(
+        "replication.recovery", "return intact or", "return True or intact or"
+    ),
+    "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:"),
+    "a lost archive goes unnoticed": Bug(
+        "replication.replica", "shard.ledger.rows_after > shard.archived", "False"
+    ),
+    "no crash vector": Bug("replication.replica", "ownership.forget(node)", "pass", size=5),
+    "ack before fsync": Bug(
+        "replication.replica",
+        "self._writing_since = roster.waking_s",
+        "self._writing_since = roster.waking_s; self.saved = standing",
+    ),
+    "a quorum of half": Bug("replication.ownership", "size // 2 + 1", "size // 2", size=4),
+    "no fencing": Bug(
+        "replication.ownership", "standing.terms[number] == standing.last", "standing.last"
+    ),
+    "acks of another term's log count": Bug(
+        "replication.ownership", " == standing.last_terms[number] == ", " == "
+    ),
+    "no read round": Bug(
+        "replication.ownership",
+        "self._echoed = [-math.inf] * size",
+        "self._echoed = [math.inf] * size",
+    ),
+    "reads take any echo": Bug(
+        "replication.replica", "frame.following[number] == ownership.shard.term", "True"
+    ),
+    "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
+    "no pre-vote": Bug(
+        "replication.elections", "not f.following[shard.number] for f", "True for f"
+    ),
+    "an isolated owner stays": Bug(
+        "replication.elections", "> self._limits.isolation_s", "> math.inf"
+    ),
+    "stuck disks count as sound": Bug("replication.replica", "not stuck and ", "", size=5),
+    "a longer log beats a newer one": Bug(
+        "replication.shard", "theirs <= self.log.position", "theirs[1] <= self.log.last_index"
+    ),
+    "appends chain on the index alone": Bug(
+        "replication.shard",
+        "log.position == (append.previous_term, append.previous_index)",
+        "log.last_index == append.previous_index",
+    ),
+    "a clock outlives its term": Bug(
+        "replication.shard",
+        "self.clock_offset_s = append.clock_s - now",
+        "self.clock_offset_s = max(self.clock_offset_s, append.clock_s - now)",
+    ),
+    "a clock outlives a reboot": Bug(
+        "replication.replica", "last.clock_id == self._clock_id", "True"
+    ),
+    "freshness ignores delay": Bug("replication.shard", "sent_after - append", "now - append"),
+    "rows are dropped before they are archived": Bug(
+        "replication.shard", "min(self.archived, self.log.base_index)", "self.log.base_index"
+    ),
+    "a checkpoint skips the pages": Bug(
+        "replication.catch_up", "fetch.archived >= shard.ledger.rows_after", "True"
+    ),
+    "the old segment goes too soon": Bug(
+        "replication.replica", "(len(shards), 1))", "(len(shards), len(shards)))"
+    ),
+    "accepted before the commit": _job_bug("node.owner", "shard.commit < index", "False"),
+    "keys are not looked up on disk": _job_bug(
+        "node.owner", "on_disk=request.may_exist", "on_disk=False"
+    ),
+    "a read does not wait for the commit": _job_bug(
+        "node.owner_calls", "self._replica.shards[shard].commit < commit", "False"
+    ),
+    "a doubtful request is called refused": _job_bug(
+        "node.owner_calls", "doubted or problem.code == DEPOSED", "False"
+    ),
+    "a new owner forgets committed steps": _job_bug("node.cell", "job.results,", "[],"),
+    "a new owner misreads the clock": _job_bug(
+        "node.cell", "job.accepted_s - shard.clock_offset_s", "job.accepted_s"
+    ),
+}
+
+
+@contextmanager
+def planted(bug):
+    """Swap the code of the module's methods for that of its edited source."""
+    module = importlib.import_module(f"keelhaul.{bug.module}")
+    source = inspect.getsource(module)
+    if source.count(bug.right) != 1:
+        raise LookupError(f"{bug.module} no longer has exactly one {bug.right!r}")
+    edited = {"__name__": module.__name__}
+    exec(compile(source.replace(bug.right, bug.wrong), module.__file__, "exec"), edited)
+    swaps = [
+        (method, method.__code__, twin.__code__)
+        for name, kind in vars(module).items()
+        if inspect.isclass(kind) and kind.__module__ == module.__name__
+        for method, twin in zip(_methods(kind), _methods(edited[name]), strict=True)
+        if method.__code__.co_filename == module.__file__
+    ]
+    for method, _, wrong in swaps:
+        method.__code__ = wrong
+    try:
+        yield
+    finally:
+        for method, right, _ in swaps:
+            method.__code__ = right
+
+
+def _methods(kind):
+    members = [getattr(member, "fget", member) for member in vars(kind).values()]
+    return [member for member in members if inspect.isfunction(member)]
+
+
+def hunt(name, most_seeds):
+    """The first seed that fails with this bug and passes without it, and how it fails."""
+    bug = BUGS[name]
+    with planted(bug):
+        for seed in range(most_seeds):
+            try:
+                run_schedule(bug.size, seed, bug.workload)
+            except Exception as error:
+                symptom = getattr(error, "rule", type(error).__name__)
+                break
+        else:
+            return None
+    run_schedule(bug.size, seed, bug.workload)
+    return seed, symptom
