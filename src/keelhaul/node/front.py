@@ -71,8 +71,11 @@ class Front:
         self, submit: Submit, request: JobRequest, doubt: Doubt
     ) -> tuple[Rendered, bool]:
         slot, tenant = submit.slot, request.tenant or DEFAULT_TENANT
-        record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
+        tries: dict[str, Accepted] = {}
         while True:
+            # An earlier try's job may be erased or expired by now, and its id must not return.
+            record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
+            tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
             accept = Accept(shard, record, submit.keyed or doubt.raised)
             doubted = doubt.raised
@@ -81,11 +84,10 @@ class Front:
             except NotDone:
                 if not (submit.keyed or doubt.raised):
                     slot = redraw_shard(slot)
-                    record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
                 await asyncio.sleep(RETRY_S)
                 continue
-            if job_id == record.job_id:
-                return JobState(record, request, []).render(), True
+            if job_id in tries:
+                return JobState(tries[job_id], request, []).render(), True
             doubt.raised = doubted
             await self._owners.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
