@@ -53,7 +53,7 @@ class LogMember:
             on_disconnect=lambda node: self.feed(self.replica.disconnected, node),
         )
         self.commits = GroupCommit(self.replica, disk.log, self.peers.mesh, Tally(), self.pump)
-        self.archiver = Archiver(disk.archive, self.replica, self.pump)
+        self.archiver = Archiver(disk.archive, self.replica, self.pump, ask_lane=None)
 
     async def run(self):
         await asyncio.gather(self.peers.run(), self.archiver.run(), self.tick())

@@ -16,7 +16,7 @@ from support.disk_faults import files_limited_to, flip_bit
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, database, recent_slots, writer
 from keelhaul.storage.archive.row_files import RowFiles
-from keelhaul.storage.errors import Damaged, UnknownFormat
+from keelhaul.storage.errors import Damaged, DamagedRow, UnknownFormat
 
 ROWS = [job_row(0, index + 1) for index in range(300)]
 
@@ -107,6 +107,20 @@ def test_a_half_copied_commit_needs_the_sqlite_log(tmp_path):
     assert verdict(shutil.copytree(tmp_path, tmp_path / "intact")) == "right"
     flip_bit(tmp_path / "catalog.sqlite-wal", 100)
     assert verdict(tmp_path) == "damaged"
+
+
+def test_a_damaged_row_is_named_and_mended_only_by_its_exact_copy(tmp_path):
+    archive = fill(tmp_path)
+    path = tmp_path / "rows" / "000000000001.rows"
+    flip_bit(path, path.read_bytes().index(b"<text 0-7>"))
+    assert not archive.mend(0, job_row(0, 7, size=99))
+    assert not archive.mend(1, ROWS[6])
+    for read in (lambda: archive.find(ROWS[6].slot), lambda: archive.page(0, 0, 1 << 20)):
+        with pytest.raises(DamagedRow) as damage:
+            read()
+        assert (damage.value.shard, damage.value.index) == (0, 7)
+    assert archive.mend(0, ROWS[6])
+    assert verdict(tmp_path, archive) == "right"
 
 
 def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):

@@ -2,17 +2,20 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import ParamSpec, TypeVar
+
+import msgspec
 
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.node.disk_thread import DiskThread
+from keelhaul.node.requests import CopyRow
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica
 from keelhaul.storage.archive import Archive
-from keelhaul.storage.errors import Damaged
+from keelhaul.storage.errors import Damaged, DamagedRow
 
 _log = logging.getLogger(__name__)
 _STORE_EVERY_S = 1.0
@@ -23,12 +26,19 @@ _T = TypeVar("_T")
 
 
 class Archiver:
-    def __init__(self, archive: Archive, replica: Replica, pump: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        archive: Archive,
+        replica: Replica,
+        pump: Callable[[], None],
+        ask_lane: Callable[[CopyRow], Awaitable[list[msgspec.Raw]]],
+    ) -> None:
         self.archive = archive
         self.damaged = False
         self.failure = ""
         self._replica = replica
         self._pump = pump
+        self._ask_lane = ask_lane
         self._writer = DiskThread("archive")
         # Two, so that no submission waits behind a listing or a peer's catch-up.
         self._finder = DiskThread("archive-finder")
@@ -56,6 +66,15 @@ class Archiver:
             return None
         return Page(shard, after, through, rows)
 
+    async def copy_row(self, wanted: CopyRow) -> list[Row]:
+        """For a peer whose own copy is damaged. Empty if there is no good one here."""
+        read = partial(self.archive.page, wanted.shard, wanted.index - 1, 0)
+        try:
+            rows, _ = await self._scanner.run(read)
+        except (OSError, Damaged):
+            return []
+        return [row for row in rows if row.index == wanted.index]
+
     async def store_page(self, page: Page) -> None:
         while not await self._store([(page.shard, page.rows, page.through)]):
             await asyncio.sleep(_STORE_EVERY_S)
@@ -67,10 +86,29 @@ class Archiver:
 
     async def _read(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
         try:
-            return await thread.run(call)
+            return await self._read_mending(thread, call)
         except (OSError, Damaged) as error:
             self._note(error)
             raise unavailable("This node cannot read its disk.") from error
+
+    async def _read_mending(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
+        mended = set()
+        while True:
+            try:
+                return await thread.run(call)
+            except DamagedRow as damage:
+                wanted = CopyRow(damage.shard, damage.index)
+                if wanted in mended or not await self._mend(wanted):
+                    raise
+                mended.add(wanted)
+                _log.warning("repaired a job from another node", extra={"cause": str(damage)})
+
+    async def _mend(self, wanted: CopyRow) -> bool:
+        for reply in await self._ask_lane(wanted):
+            for row in msgspec.msgpack.decode(reply, type=list[Row]):
+                if await self._writer.run(partial(self.archive.mend, wanted.shard, row)):
+                    return True
+        return False
 
     async def _store(self, batches: list[tuple[int, list[Row], int]]) -> bool:
         if stored := await self._write(self.archive.store, batches):
@@ -97,4 +135,5 @@ class Archiver:
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):
             _log.error("the archive failed", extra={"cause": str(error)})
-        self.damaged |= isinstance(error, Damaged)
+        # One bad row is no reason to give up the rest, which may be a peer's only good copy.
+        self.damaged |= isinstance(error, Damaged) and not isinstance(error, DamagedRow)

@@ -86,5 +86,10 @@ class Health(_Request, frozen=True, tag=17):
     pass
 
 
+class CopyRow(_Request, frozen=True, tag=18):
+    shard: int
+    index: int
+
+
 # For a lane's worker on the node that the client called.
-LaneRequest = Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health
+LaneRequest = Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health | CopyRow

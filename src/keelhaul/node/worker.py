@@ -75,7 +75,7 @@ class Worker:
         self.condition = Condition(replica, identity.nodes, peers.mesh.refusals)
         self._space = DiskSpace(disk.folder)
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
-        self._archiver = Archiver(disk.archive, replica, self._pump)
+        self._archiver = Archiver(disk.archive, replica, self._pump, self._ask_lane)
         self._cell = Cell(replica, router, tally)
         self._holding = Holding(self._now(), router, config, lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
@@ -146,6 +146,8 @@ class Worker:
                 return [self._report(), *(await self._reports() if request.whole_lane else ())]
             case requests.Health():
                 return self.condition.unready() or self._commits.failure or None, self._nodes()
+            case requests.CopyRow():
+                return await self._archiver.copy_row(request)
             case _:
                 return await self._owner.serve(request)
 
@@ -283,9 +285,13 @@ class Worker:
         )
 
     async def _reports(self) -> list[WorkerReport]:
+        answered = await self._ask_lane(requests.Report(False))
+        return [msgspec.msgpack.decode(raw, type=list[WorkerReport])[0] for raw in answered]
+
+    async def _ask_lane(self, request: requests.LaneRequest) -> list[msgspec.Raw]:
         """From this lane's other workers, leaving out those that are slow to answer."""
         links = [self.peers.mesh.outgoing.get(node) for node in self._replica.roster.in_reach()]
-        replies = [self.peers.calls.call(link, requests.Report(False)) for link in links if link]
+        replies = [self.peers.calls.call(link, request) for link in links if link]
         if not replies:
             return []
         try:
@@ -293,5 +299,4 @@ class Worker:
         finally:
             for reply in replies:
                 reply.cancel()
-        answered = [reply.result() for reply in done if reply.exception() is None]
-        return [msgspec.msgpack.decode(raw, type=list[WorkerReport])[0] for raw in answered]
+        return [reply.result() for reply in done if reply.exception() is None]

@@ -9,6 +9,15 @@ class Damaged(StorageError):
     """The bytes on disk are not the bytes that were written."""
 
 
+class DamagedRow(Damaged):
+    """Damage within one row of the archive, which `Archive.mend` can repair from a good copy."""
+
+    def __init__(self, message: str, shard: int, index: int) -> None:
+        super().__init__(message)
+        self.shard = shard
+        self.index = index
+
+
 class UnknownFormat(StorageError):
     """An intact file in a format that this release cannot read. It must be left as it is."""
 

@@ -16,7 +16,7 @@ from keelhaul.storage import files
 from keelhaul.storage.archive import catalog
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX
 from keelhaul.storage.archive.database import Database
-from keelhaul.storage.archive.row_files import Address, read_rows
+from keelhaul.storage.archive.row_files import Address, read_rows, rewrite_row
 from keelhaul.storage.archive.writer import Writer
 from keelhaul.storage.errors import Damaged
 
@@ -92,18 +92,23 @@ class Archive:
             else:
                 self._writer.remove_text()
 
+    def mend(self, shard: int, row: Row) -> bool:
+        """Repairs a `DamagedRow` from a peer's copy. False if this archive never held that."""
+        with self._write_lock:
+            found = self._database.query(catalog.ADDRESS, shard << INDEX_BITS | row.index)
+            return bool(found) and rewrite_row(self._rows_folder, found[0], row)
+
     def find(self, slot: bytes) -> Row | None:
         """The slot's newest row, which may be a deletion."""
 
         def read() -> Row | None:
             # Memory first: an entry leaves it only once the table has it.
             recent_id = self._writer.recent.get(slot)
-            ((row_id, file, start, length, checksum, _),) = self._database.query(
-                catalog.FIND, slot, recent_id
-            )
+            address: Address = self._database.query(catalog.FIND, slot, recent_id)[0][:-1]
+            row_id = address[-1]
             if row_id is None or row_id & LAST_INDEX <= self._expired.get(row_id >> INDEX_BITS, 0):
                 return None
-            return read_rows(self._rows_folder, [(file, start, length, checksum)])[0]
+            return read_rows(self._rows_folder, [address])[0]
 
         return _despite_removals(read)
 
@@ -117,7 +122,7 @@ class Archive:
             start = (shard << INDEX_BITS) + max(after, self._expired.get(shard, 0))
             ((archived, found),) = self._database.query(catalog.PAGE, shard, start, MAX_PAGE_ROWS)
             addresses = msgspec.json.decode(found, type=list[Address])
-            totals = accumulate(length for _, _, length, _ in addresses)
+            totals = accumulate(length for _, _, length, _, _ in addresses)
             count = max(1, len(list(takewhile(lambda total: total <= max_bytes, totals))))
             rows = read_rows(self._rows_folder, addresses[:count])
             is_last = len(rows) == len(addresses) < MAX_PAGE_ROWS

@@ -5,7 +5,8 @@ Reads return one row of JSON, because each row that SQLite hands over takes the 
 
 import msgspec
 
-from keelhaul.storage.archive.row_files import Extent
+# File number, offset and length.
+Extent = tuple[int, int, int]
 
 # A row's id is its shard, then this many bits of its index.
 INDEX_BITS = 48
@@ -58,16 +59,18 @@ REPLACE INTO shards SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(
 
 # The newest row of slot ?1, which may be row ?2.
 FIND = """
-SELECT id, file, start, length, checksum, max(serial) FROM (
+SELECT file, start, length, checksum, id, max(serial) FROM (
     SELECT rows.* FROM slots CROSS JOIN rows USING (id) WHERE slots.slot = ?1
     UNION ALL SELECT * FROM rows WHERE id = ?2
 )
 """
 
+ADDRESS = "SELECT file, start, length, checksum, id FROM rows WHERE id = ?"
+
 # The shard's archived index, and the addresses of up to ?3 of its rows after id ?2.
 PAGE = f"""
 SELECT coalesce((SELECT archived FROM shards WHERE shard = ?1), 0),
-    json_group_array(json_array(file, start, length, checksum) ORDER BY id)
+    json_group_array(json_array(file, start, length, checksum, id) ORDER BY id)
 FROM (
     SELECT * FROM rows WHERE id > ?2 AND id <= (?1 << {INDEX_BITS}) + {LAST_INDEX}
     ORDER BY id LIMIT ?3

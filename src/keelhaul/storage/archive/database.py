@@ -215,7 +215,7 @@ def _translate(error: apsw.Error, folder: Path) -> Exception:
     if isinstance(error, apsw.CorruptError | apsw.NotADBError) or (
         getattr(error, "extendedresult", None) == apsw.SQLITE_IOERR_DATA
     ):
-        return Damaged(f"{path} fails a checksum")
+        return Damaged(f"{path} fails a checksum, or cannot be read")
     if isinstance(error, apsw.FullError):
         return OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
     if isinstance(error, apsw.IOError | apsw.CantOpenError | apsw.ReadOnlyError | apsw.BusyError):

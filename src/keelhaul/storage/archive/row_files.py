@@ -13,13 +13,12 @@ from xxhash import xxh3_64_intdigest
 
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.errors import Damaged
+from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent
+from keelhaul.storage.errors import Damaged, DamagedRow
 
 FILE_BYTES = 32 << 20
-# File number, offset and length.
-Extent = tuple[int, int, int]
-# An extent, and the checksum of the row in it.
-Address = tuple[int, int, int, int]
+# A row's extent (file number, offset and length), its checksum, and its id.
+Address = tuple[int, int, int, int, int]
 
 encode_row = msgspec.msgpack.Encoder().encode
 _decode_row = msgspec.msgpack.Decoder(Row).decode
@@ -51,11 +50,21 @@ def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
     return rows
 
 
+def rewrite_row(folder: Path, address: Address, row: Row) -> bool:
+    """Writes `row` back in its place, if it is exactly what was first written there."""
+    number, offset, _, expected, _ = address
+    if checksum(encoded := encode_row(row)) != expected:
+        return False
+    with files.opened(file_path(folder, number), os.O_WRONLY | os.O_DSYNC) as descriptor:
+        _write_all(descriptor, encoded, offset)
+    return True
+
+
 def _adjacent_runs(addresses: Iterable[Address]) -> list[list[Address]]:
     runs: list[list[Address]] = []
     end = -1
     for address in addresses:
-        _, offset, length, _ = address
+        _, offset, length, _, _ = address
         if offset != end:
             runs.append([])
         runs[-1].append(address)
@@ -66,10 +75,11 @@ def _adjacent_runs(addresses: Iterable[Address]) -> list[list[Address]]:
 def _read_run(descriptor: int, path: Path, run: list[Address]) -> Iterator[Row]:
     start = run[0][1]
     content = memoryview(os.pread(descriptor, sum(address[2] for address in run), start))
-    for _, offset, length, expected in run:
+    for _, offset, length, expected, row_id in run:
         encoded = content[offset - start : offset - start + length]
         if checksum(encoded) != expected:
-            raise Damaged(f"{path} fails a checksum at byte {offset}")
+            message = f"{path} fails a checksum at byte {offset}"
+            raise DamagedRow(message, row_id >> INDEX_BITS, row_id & LAST_INDEX)
         yield _decode_row(encoded)
 
 

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog
-from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, State
+from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent, State
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.recent_slots import CYCLE_ROWS, RecentSlots
-from keelhaul.storage.archive.row_files import FILE_BYTES, Extent, RowFiles, checksum, encode_row
+from keelhaul.storage.archive.row_files import FILE_BYTES, RowFiles, checksum, encode_row
 
 # Entries of `slots` looked at for each row that expires, so that about one in this many is stale.
 _SWEPT_A_ROW = 4
