@@ -62,17 +62,20 @@ class Condition:
             return f"This node is not in step with the owners of {behind} shards."
         return None
 
-    def nodes(self, own_trouble: str) -> list[NodeState]:
+    def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
         replica = self._replica
         reached = replica.roster.in_reach()
         states = []
         for node, name in enumerate(self._names):
             if node == replica.roster.me:
-                detail = self.unready() or own_trouble
-                states.append(NodeState(name, "up" if replica.up else "recovering", detail))
+                states.append(NodeState(name, "up" if replica.up else "recovering", own_trouble))
             elif node not in reached:
-                states.append(NodeState(name, "down", self._refusals.get(node, "")))
+                states.append(
+                    NodeState(name, "down", troubles.get(node) or self._refusals.get(node, ""))
+                )
             else:
                 recovering = reached[node].standing.recovering
-                states.append(NodeState(name, "recovering" if recovering else "up"))
+                states.append(
+                    NodeState(name, "recovering" if recovering else "up", troubles.get(node, ""))
+                )
         return states

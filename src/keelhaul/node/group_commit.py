@@ -74,10 +74,11 @@ class GroupCommit:
                 else self._loop.call_soon(self._cycle)
             )
 
-    def compact_if_due(self, now: float) -> None:
+    def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown = self._wal.segment_bytes - self._compacted_bytes
+        least = _SEGMENT_BYTES // 64 if short_of_space else _SEGMENT_BYTES
         if not self._compacting and (
-            grown > max(_SEGMENT_BYTES, 3 * self._compacted_bytes)
+            grown > max(least, 3 * self._compacted_bytes)
             or (grown > 0 and now - self._compacted_at > _SEGMENT_S)
         ):
             self._compacting = True

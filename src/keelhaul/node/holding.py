@@ -17,7 +17,7 @@ _SENTINELS = 2
 class Gossip(msgspec.Struct, array_like=True, tag=30):
     # Of the servers whose home is the sender.
     down: list[str]
-    disk_low: bool
+    disk_trouble: str
     learned: bytes | None
 
 
@@ -41,16 +41,16 @@ class Holding:
     def blind(self, now: float) -> bool:
         return now - self.reached_at > _BLIND_S
 
-    def full_disks(self) -> int:
-        return sum(gossip.disk_low for _, gossip in self._news.values())
+    def disk_troubles(self) -> dict[int, str]:
+        return {n: news.disk_trouble for n, (_, news) in self._news.items() if news.disk_trouble}
 
     def hear(self, now: float, node: int, gossip: Gossip) -> None:
         self._news[node] = now, gossip
         if gossip.learned is not None:
             self._router.absorb(now, gossip.learned)
 
-    def gossip(self, now: float, *, disk_low: bool) -> Gossip:
-        return Gossip(sorted(self._down_at_home()), disk_low, self._router.share(now))
+    def gossip(self, now: float, disk_trouble: str) -> Gossip:
+        return Gossip(sorted(self._down_at_home()), disk_trouble, self._router.share(now))
 
     def update(self, now: float, shards: set[int]) -> None:
         """Deal again if the shards owned here or the servers that are down have changed."""

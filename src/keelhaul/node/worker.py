@@ -145,7 +145,7 @@ class Worker:
             case requests.Report():
                 return [self._report(), *(await self._reports() if request.whole_lane else ())]
             case requests.Health():
-                return self.condition.unready() or self._commits.failure or None, self._nodes()
+                return self._unready(), self._nodes()
             case requests.CopyRow():
                 return await self._archiver.copy_row(request)
             case _:
@@ -234,11 +234,11 @@ class Worker:
             now = self._now()
             self._models.probe_sentinels(now)
             self._holding.update(now, self._cell.shards)
-            gossip = self._holding.gossip(now, disk_low=self._space.low)
+            gossip = self._holding.gossip(now, self._own_disk_trouble())
             self.peers.mesh.send(self.peers.others, _encode(gossip))
-            self._commits.compact_if_due(now)
+            self._commits.compact_if_due(now, short_of_space=self._space.low)
             self._pump()
-            if said != (state := self.condition.unready() or self._trouble() or "Ready."):
+            if said != (state := self._unready() or self._trouble() or "Ready."):
                 _log.info(said := state)
             # Only while the others are a majority without it, since it then counts for nothing.
             if self._archiver.damaged and len(replica.roster.voters()) >= replica.roster.quorum:
@@ -256,18 +256,29 @@ class Worker:
             path = self._disk.folder / "learned"
             await asyncio.to_thread(write_atomically, path, self._router.save())
 
+    def _unready(self) -> str | None:
+        return self._commits.failure or self.condition.unready()
+
+    def _own_disk_trouble(self) -> str:
+        nearly_full = "A node's disk is nearly full." if self._space.low else ""
+        return self._commits.failure or self._archiver.failure or nearly_full
+
     def _disk_trouble(self) -> str:
+        """Why no new job should be accepted here, if so."""
         roster = self._replica.roster
-        if self._space.low or self._holding.full_disks() > roster.size - roster.quorum:
-            return "The cluster's disks are nearly full."
-        return self._commits.failure or self._archiver.failure
+        too_many = len(self._holding.disk_troubles()) > roster.size - roster.quorum
+        return self._own_disk_trouble() or (
+            "Too many disks are full or failing." if too_many else ""
+        )
 
     def _trouble(self) -> str:
         blind = self._holding.blind(self._now())
         return self._disk_trouble() or ("This node reaches no model server." if blind else "")
 
     def _nodes(self) -> list[NodeState]:
-        return self.condition.nodes(self._trouble())
+        return self.condition.nodes(
+            self._unready() or self._trouble(), self._holding.disk_troubles()
+        )
 
     def _report(self) -> WorkerReport:
         now = self._now()
