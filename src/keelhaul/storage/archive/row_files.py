@@ -97,6 +97,7 @@ class RowFiles:
     def __init__(self, folder: Path, oldest: int, newest: int, end: int) -> None:
         self._folder = folder
         self._sizes = file_sizes(folder)
+        self._first_on_disk = min([oldest, *self._sizes])
         self.used_bytes = sum(self._sizes.values())
         for number in range(oldest, newest + 1):
             if self._sizes.get(number, 0) < (end if number == newest else 1):
@@ -126,7 +127,7 @@ class RowFiles:
 
     def remove(self, before: int, extents: Sequence[Extent]) -> bool:
         """Deletes older files and overwrites the extents. False if a backup has paused that."""
-        dead = [number for number in self._sizes if number < before]
+        dead = range(self._first_on_disk, before)
         if not dead and not extents:
             return True
         with files.opened(self._folder, os.O_RDONLY) as folder:
@@ -136,6 +137,7 @@ class RowFiles:
                 return False
             for number in dead:
                 self.cut(number, 0)
+                self._first_on_disk = number + 1
             for number, in_file in groupby(sorted(extents), itemgetter(0)):
                 if number in self._sizes:
                     with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:
