@@ -3,6 +3,7 @@ from random import Random
 
 import msgspec
 import pytest
+from simulation.script import Script
 
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Entry
@@ -10,7 +11,6 @@ from keelhaul.replication.messages import NO_SERIAL, Append, Batch, Standing, Tr
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.replica import Replica
 from keelhaul.replication.shard import Shard
-from simulation.script import Script
 
 
 def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():

@@ -1,7 +1,6 @@
 from copy import copy, deepcopy
 
 import pytest
-
 from simulation.script import Script
 
 

@@ -1,5 +1,4 @@
 import pytest
-
 from simulation.script import Script
 
 
@@ -37,13 +36,13 @@ def test_a_candidate_that_is_killed_costs_no_wait():
 def test_a_candidate_that_only_others_hear_is_not_opposed():
     cluster = Script(5)
     cluster.cut([0], [1])
-    cluster.wait(3)
+    cluster.wait(1)
     for node in cluster.nodes:
         node.disk_delay_s = 0.1
     before = cluster.tally["election"]
     # Node 1 hears of node 0's candidacy only through the voters, whose slow disks prolong it.
     cluster.replica(0).elections.stand(cluster.replica(0).shards[1])
-    cluster.wait(2)
+    cluster.wait(1.5)
     assert cluster.owner_numbers()[1] == 0
     assert cluster.tally["election"] == before + 1
 
@@ -98,3 +97,29 @@ def test_an_even_split_stops_work_and_healing_resumes_it():
     assert not committed()
     mend()
     assert cluster.within(1, lambda: all_owned(cluster))
+
+
+def test_when_one_link_is_down_shards_move_to_where_both_ends_can_reach_them():
+    cluster = Script(3)
+    mend = cluster.cut([0], [2])
+    assert cluster.within(4, lambda: cluster.owner_numbers() == [1, 1, 1])
+    mend()
+    assert cluster.within(4, lambda: cluster.owner_numbers() == [0, 1, 2])
+
+
+def test_a_node_that_reaches_a_bare_majority_gives_up_its_shard_and_no_other_moves():
+    cluster = Script(5)
+    cluster.cut([4], [0, 1])
+    cluster.wait(6)
+    assert cluster.owner_numbers()[4] in (2, 3)
+    assert cluster.tally["election"] == 6
+
+
+def test_nodes_that_disagree_on_the_number_of_cells_do_not_pass_a_shard_to_and_fro():
+    cluster = Script(3)
+    cluster.replica(2).cells = 1
+    cluster.wait(3)
+    assert cluster.tally["election"] == 3
+    for number in 0, 1:
+        cluster.replica(number).cells = 1
+    assert cluster.within(1, lambda: cluster.owner_numbers() == [0, 0, 0])

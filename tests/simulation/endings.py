@@ -37,10 +37,15 @@ def nobody_is_unseated(cluster):
     if cluster.size < 3:
         return
     node = cluster.random.choice(cluster.nodes)
-    shards = [n for n in range(cluster.size) if n % cluster.setup.cells != node.number]
-    before = [cluster.owners(shard)[0].replica.shards[shard].term for shard in shards]
     links = _lose_links(cluster, node)
+    ends = {end for link in links for end in (link.sender, link.target)}
+    # When one pair of nodes is apart, neither is more at fault than the other.
+    faulty = ends if len(ends) == 2 else {node.number}
+    shards = [n for n in range(cluster.size) if n % cluster.setup.cells not in faulty]
+    before = [cluster.owners(shard)[0].replica.shards[shard].term for shard in shards]
     cluster.timeline.run(3 * cluster.setup.limits.silence_s)
+    healthy = [process for process in cluster.running() if process.me not in faulty]
+    _await(cluster, "a half-connected node holds no shard", lambda: _all_follow(healthy))
     for link in links:
         cluster.network.mend(link)
     cluster.timeline.run(cluster.setup.limits.silence_s)
@@ -98,6 +103,10 @@ def _all_home(cluster):
         for node in cluster.nodes
         for shard in range(cluster.size)
     )
+
+
+def _all_follow(processes):
+    return all(all(process.replica.elections.following) for process in processes)
 
 
 def _can_recover(cluster, healthy):

@@ -30,7 +30,7 @@ BUGS = {
     "empty disks report": Bug(
         "replication.recovery", "return intact or", "return True or intact or"
     ),
-    "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:"),
+    "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
     "a lost archive goes unnoticed": Bug(
         "replication.replica", "shard.ledger.rows_after > shard.archived", "False"
     ),
@@ -41,19 +41,16 @@ BUGS = {
         "self._writing_since = roster.waking_s; self.saved = standing",
     ),
     "a quorum of half": Bug("replication.ownership", "size // 2 + 1", "size // 2", size=4),
-    "no fencing": Bug(
-        "replication.ownership", "standing.terms[number] == standing.last", "standing.last"
-    ),
+    "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number)", "pass"),
     "acks of another term's log count": Bug(
         "replication.ownership", " == standing.last_terms[number] == ", " == "
     ),
-    "no read round": Bug(
+    "no read round": Bug("replication.replica", "return self.roster.stamp", "return -math.inf"),
+    "reads need no majority": Bug(
         "replication.ownership",
-        "self._echoed = [-math.inf] * size",
-        "self._echoed = [math.inf] * size",
-    ),
-    "reads take any echo": Bug(
-        "replication.replica", "frame.following[number] == ownership.shard.term", "True"
+        "sorted(self._echoed)[-self._quorum]",
+        "sorted(self._echoed)[-2]",
+        size=5,
     ),
     "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
     "no pre-vote": Bug(
@@ -63,6 +60,9 @@ BUGS = {
         "replication.elections", "> self._limits.isolation_s", "> math.inf"
     ),
     "stuck disks count as sound": Bug("replication.replica", "not stuck and ", "", size=5),
+    "a half-connected node stays": Bug(
+        "replication.replica", "not roster.half_connected(voters)", "True", size=5
+    ),
     "a longer log beats a newer one": Bug(
         "replication.shard", "theirs <= self.log.position", "theirs[1] <= self.log.last_index"
     ),

@@ -52,7 +52,10 @@ class Process:
 
     def resume(self):
         backlog, self.backlog = self.backlog or (), None
-        for action, arguments in backlog:
+        # A process that wakes may look at its sockets, disk and timers in any order.
+        kinds = list(dict.fromkeys(action for action, _ in backlog))
+        self.cluster.random.shuffle(kinds)
+        for action, arguments in sorted(backlog, key=lambda call: kinds.index(call[0])):
             action(*arguments)
 
     def receive(self, sender, message):

@@ -41,12 +41,18 @@ class RecordWorkload:
         cluster, random = self._cluster, self._random
         cluster.timeline.after(random.expovariate(cluster.setup.requests_per_s), self._request)
         shard = self._busiest if random.random() < 0.6 else random.randrange(cluster.size)
-        for process in cluster.owners(shard):
-            if random.random() < 0.25:
-                process.tenant.read(shard)
-            else:
-                for _ in range(random.choice((1, 1, 3))):
-                    self.write(process, shard)
+        for node in cluster.nodes:
+            if node.process is not None and node.process.replica.serves(shard):
+                self._serve(node.process, shard)
+
+    def _serve(self, process, shard):
+        if not (process.may_run(self._serve, process, shard) and process.replica.serves(shard)):
+            return
+        if self._random.random() < 0.3:
+            process.tenant.read(shard)
+        else:
+            for _ in range(self._random.choice((1, 1, 3))):
+                self.write(process, shard)
 
     def _record(self, live):
         """Some repeat or contradict one still in flight, which the ledger must shrug off."""

@@ -36,8 +36,11 @@ class Setup:
 
 def draw_setup(random, size):
     brisk = random.random() < 0.85
+    limits = BRISK if brisk else Limits()
     limits = replace(
-        BRISK if brisk else Limits(),
+        limits,
+        # An owner that is slow to step down overlaps its successor for longer.
+        isolation_s=limits.isolation_s * random.choice([1, 1, 3]),
         tail_s=random.choice([0.0, 0.1, 0.5, 8.0]),
         tail_bytes=random.choice([100, 1000, 1 << 20]),
         backlog_bytes=random.choice([2000, 1 << 20, 1 << 20]),

@@ -27,6 +27,9 @@ class Storm:
             self._fail_disk,
             self._leave,
             self._disable,
+            self._reconfigure,
+            self._ambush,
+            self._ambush,
         ]
         # A few kinds in each schedule meet each other more often than all kinds would.
         self._kinds = random.choices(every, k=random.choice([2, 4, 8]))
@@ -102,6 +105,42 @@ class Storm:
         backup = self._random.choice(self._backups[node.number])
         self._cluster.restore_disk(node, backup, log=log, archive=archive)
 
+    def _ambush(self, node):
+        """Let only a bare majority, or one fewer, take some entries. Then strike at just those."""
+        cluster, random = self._cluster, self._random
+        others = [other for other in cluster.nodes if other is not node]
+        holders = random.sample(others, max(0, cluster.quorum - random.choice([1, 1, 2])))
+        rest = [other for other in others if other not in holders]
+        self._harm(cluster.links_between([node], rest), "links cut")
+        links = cluster.links_between(holders, rest)
+        self._harm(links, "links cut")
+        cluster.timeline.after(random.uniform(0.05, 0.4), self._spring, node, holders, links)
+
+    def _spring(self, node, holders, links):
+        if not self._raging:
+            return
+        random = self._random
+        for member in holders:
+            random.choice([self._lose_disk, self._lose_disk, self._restore_disk, self._crash])(
+                member
+            )
+            self._restart(member)
+        if random.random() < 0.5:
+            self._harm(self._cluster.links_between([node], holders))
+        else:
+            random.choice([self._pause, self._crash, self._lose_disk])(node)
+        for undo in list(self._undos):
+            if undo[1] == ("links cut", links):
+                self._undo(undo)
+
+    def _reconfigure(self, node):
+        """It reads a new configuration before the others do."""
+        if node.process is not None:
+            replica = node.process.replica
+            replica.cells = self._random.randint(1, self._cluster.size)
+            self._cluster.note("new configuration", node.number, replica.cells, "cells")
+            self._until_later(setattr, replica, "cells", self._cluster.setup.cells)
+
     def _pause(self, node):
         if node.process is not None:
             self._cluster.note("pause", node.number)
@@ -122,13 +161,13 @@ class Storm:
         links = dict.fromkeys(cluster.links_between(near, cluster.nodes))
         self._harm([link for link in links if self._random.random() < 0.4])
 
-    def _harm(self, links):
+    def _harm(self, links, how=None):
         network, roll = self._cluster.network, self._random.random()
-        how = "links cut" if roll < 0.45 else "links stalled" if roll < 0.85 else "links slowed"
+        how = how or self._random.choice(["links cut", "links stalled"] * 3 + ["links slowed"])
         self._cluster.note(how, *(f"{link.sender}>{link.target}" for link in links))
         for link in links:
             if how == "links cut":
-                network.cut(link, noticed=roll < 0.2)
+                network.cut(link, noticed=roll < 0.4)
             elif how == "links stalled":
                 network.stall(link)
             else:

@@ -25,6 +25,7 @@ class Intent(NamedTuple):
     """How this node stands towards owning shards."""
 
     fit: bool
+    can_commit: bool
     # Whether it would own one if no fit node did.
     willing: bool
     leaving: bool
@@ -62,7 +63,7 @@ class Elections:
         # Whether any shard is mid-election or mid-hand-over here, so that each frame matters.
         self.unsettled = False
         self._seats = [_Seat() for _ in shards]
-        self._fit_at = -math.inf
+        self._fit_at = self._could_commit_at = -math.inf
         self._shards = shards
         self._roster = roster
         self._catch_up = catch_up
@@ -120,7 +121,9 @@ class Elections:
         fit_nodes = {node for node, frame in voters.items() if frame.fit}
         if intent.fit:
             self._fit_at = roster.waking_s
-        heirs = self._heirs(fit_nodes, intent)
+        if intent.can_commit:
+            self._could_commit_at = roster.waking_s
+        heirs = self._heirs(voters, cells, intent)
         if intent.fit:
             fit_nodes.add(roster.me)
         placement = Placement([self._holder(shard, voters) for shard in self._shards], cells, lane)
@@ -146,14 +149,22 @@ class Elections:
     def _patience_s(self, seat: _Seat) -> float:
         return self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
 
-    def _heirs(self, fit_nodes: set[int], intent: Intent) -> set[int]:
+    def _heirs(self, voters: dict[int, Frame], cells: int, intent: Intent) -> set[int]:
         """The peers that shards may move to now."""
+        roster = self._roster
+        fit = {node for node, frame in voters.items() if frame.fit}
+        capable = {node for node, frame in voters.items() if frame.can_commit}
         if intent.leaving:
-            return set(fit_nodes)
+            return fit or capable
+        if intent.fit:
+            # A peer that counts other cells would have its own idea of home, and send it back.
+            return {node for node in fit if roster.settled(node) and voters[node].cells == cells}
         # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
-        if not intent.fit and self._roster.waking_s - self._fit_at < self._limits.hand_over_s:
+        if roster.waking_s - self._fit_at < self._limits.hand_over_s:
             return set()
-        return {node for node in fit_nodes if self._roster.settled(node)}
+        if fit or roster.waking_s - self._could_commit_at < self._limits.settle_s:
+            return {node for node in fit if roster.settled(node)}
+        return capable
 
     def _holder(self, shard: Shard, voters: dict[int, Frame]) -> int | None:
         node, seat = shard.term % self._roster.size, self._seats[shard.number]

@@ -53,8 +53,13 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     heard: list[float]
     # By shard: the term of the live owner that the sender follows or is, or 0.
     following: list[int]
-    # Whether the sender should be given shards.
+    # The other nodes that are not up and in the sender's reach.
+    misses: list[int]
+    # How many cells its configuration makes.
+    cells: int
+    # Whether the sender should be given shards, and whether it could commit to them at all.
     fit: bool
+    can_commit: bool
     # False while its disk is stuck or far behind, so that it cannot be counted on to acknowledge.
     saving: bool
     wants_reply: bool

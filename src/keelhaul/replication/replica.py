@@ -84,6 +84,8 @@ class Replica:
         self._terms = [0] * size
         # On the waking clock: when the write that is under way began.
         self._writing_since = math.inf
+        self._misses = self._others
+        self._can_commit = False
         self._wants_reply = False
         self._broadcast_at = -math.inf
         self._to_checkpoint: list[int] = []
@@ -188,7 +190,10 @@ class Replica:
             roster.stamp,
             list(roster.heard),
             list(self.elections.following),
+            self._misses,
+            self.cells,
             self.fit,
+            self._can_commit,
             self._saving,
             self._wants_reply,
             [ownership.next_append(now) for ownership in owned.values()],
@@ -361,10 +366,12 @@ class Replica:
         voters = roster.voters()
         self.has_majority = self.up and 1 + len(voters) >= roster.quorum
         willing = self._saving and not self.leaving
-        can_commit = 1 + sum(frame.saving for frame in voters.values()) >= roster.quorum
-        fit = self.up and can_commit and self.able and willing
+        savers = 1 + sum(frame.saving for frame in voters.values())
+        self._misses = roster.misses(voters)
+        self._can_commit = self.up and willing and savers >= roster.quorum
+        fit = not roster.half_connected(voters) and self._can_commit and self.able
         if fit != self.fit:
             self.fit, self._outbox.tell_all = fit, True
         if self.up:
-            intent = Intent(fit, willing, self.leaving)
+            intent = Intent(fit, self._can_commit, willing, self.leaving)
             self.elections.review(now, self.saved, voters, self.cells, self._lane, intent)
