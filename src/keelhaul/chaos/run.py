@@ -7,9 +7,11 @@ from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
+from keelhaul.chaos.checks import targets
 from keelhaul.chaos.clients.process import Plan
 from keelhaul.chaos.clients.recording import Recording
 from keelhaul.chaos.faults import schedule
+from keelhaul.chaos.faults.footprints import record_footprints
 from keelhaul.chaos.faults.network import Network
 from keelhaul.chaos.faults.stage import RiggedCluster, Stage
 from keelhaul.chaos.record import Writer
@@ -20,6 +22,7 @@ from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
 
 _SERVERS_PER_PROCESS = 25
+_KEEP_ALIVE_S = 6.0
 
 
 async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], None]) -> None:
@@ -58,6 +61,9 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
             cluster.start()
             await asyncio.to_thread(cluster.wait_ready)
             say(f"{len(stage.nodes)} nodes are ready for {plan.jobs_per_s:.0f} jobs a second")
+            at_rest = targets.descriptors_return in scenario.expected
+            if at_rest:
+                await record_footprints(stage)
             async with Recording(plan):
                 await asyncio.sleep(scenario.warm_s)
                 if scenario.script:
@@ -66,6 +72,9 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
                     await schedule.play(stage, faults, scenario.duration_s)
                 await asyncio.sleep(1)
                 say("waiting for the last jobs, then reading every job again")
+            if at_rest:
+                await asyncio.sleep(_KEEP_ALIVE_S)
+                await record_footprints(stage)
 
 
 def _config(scenario: Scenario, spec: PoolSpec) -> Config:

@@ -80,7 +80,7 @@ def levels_off(history: History) -> Iterator[Violation]:
 
 
 def descriptors_return(history: History) -> Iterator[Violation]:
-    """After the faults a node has at most half as many open descriptors again as before them."""
+    """At rest after the load, a node has at most 1.5 times the descriptors that it had before."""
     for node in history.run.nodes:
         first, *_, last = (f for f in history.footprints if f.node == node)
         if last.descriptors > 1.5 * first.descriptors:

@@ -1,14 +1,10 @@
 """What happens in each scenario once the load is running."""
 
 import asyncio
-import time
-
-import psutil
 
 from keelhaul.chaos.faults import kinds, schedule
+from keelhaul.chaos.faults.footprints import record_footprints
 from keelhaul.chaos.faults.stage import Stage
-from keelhaul.chaos.record import Footprint
-from keelhaul.local.fetch import fetch
 from keelhaul.sim.servers.condition import Condition
 
 
@@ -39,14 +35,12 @@ async def calm(_: Stage) -> None:
 
 
 async def abandoned_work(stage: Stage) -> None:
-    await _record_footprints(stage)
     for _ in range(5):
         for fault in "dead", "frozen", "reset", "no_finish_reason":
             urls = stage.rng.sample(stage.servers, len(stage.servers) // 2)
             async with kinds.bad_servers(stage, urls, Condition(fault=fault, share=0.5)):
                 await asyncio.sleep(2)
     await asyncio.sleep(30)
-    await _record_footprints(stage)
 
 
 async def returning_server(stage: Stage) -> None:
@@ -130,24 +124,4 @@ async def soak(stage: Stage) -> None:
     async with kinds.bad_servers(stage, stage.servers, Condition(fault="reset", share=0.05)):
         for _ in range(81):
             await asyncio.sleep(5)
-            await _record_footprints(stage)
-
-
-async def _record_footprints(stage: Stage) -> None:
-    for node in stage.nodes:
-        stage.writer.write(await asyncio.to_thread(_footprint, stage, node))
-
-
-def _footprint(stage: Stage, node: str) -> Footprint:
-    cluster = stage.cluster
-    first = psutil.Process(cluster.children[node].pid)
-    processes = [first, *first.children(recursive=True)]
-    _, metrics = fetch(f"{cluster.url(node)}/metrics", token=cluster.config.keys[0].token)
-    return Footprint(
-        node=node,
-        at=time.time(),
-        memory_bytes=sum(process.memory_info().rss for process in processes),
-        descriptors=sum(process.num_fds() for process in processes),
-        disk_bytes=cluster.machines[node].disk_bytes(),
-        metric_series=sum(not line.startswith(b"#") for line in metrics.splitlines()),
-    )
+            await record_footprints(stage)
