@@ -1,7 +1,6 @@
 """A node's processes. Worker 0 is the first; it forms the cluster and starts the others."""
 
 import asyncio
-import gc
 import logging
 import os
 import resource
@@ -22,6 +21,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import api_context, rehearse_peer_handshake
 from keelhaul.jobs.problem import Problem
 from keelhaul.node.formation import Formation, open_identity
+from keelhaul.node.garbage import collect_garbage
 from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names, worker_folder
 from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
@@ -78,8 +78,6 @@ def _tune_process() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # A disk thread that has finished should not wait 5 ms for its turn to say so.
     sys.setswitchinterval(0.001)
-    gc.freeze()
-    gc.set_threshold(10_000, 20, 50)
 
 
 def _stop_on_bug(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -118,6 +116,7 @@ class _Process:
         try:
             async with asyncio.TaskGroup() as tasks:
                 working = tasks.create_task(self._work(tasks))
+                collecting = tasks.create_task(collect_garbage())
                 await self._stop.wait()
                 self._siblings.stop()
                 if service.worker is not None:
@@ -128,6 +127,7 @@ class _Process:
                 await closing
                 await self._siblings.wait()
                 working.cancel()
+                collecting.cancel()
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
 
