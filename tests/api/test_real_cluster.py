@@ -120,7 +120,7 @@ def run(command, example, cluster, folder):
 
 
 @pytest.mark.skipif(shutil.which("curl") is None, reason="needs curl")
-@pytest.mark.parametrize("page", ["docs/api.md", "docs/client.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/api.md", "docs/client.md"])
 def test_the_shell_examples_run(cluster, tmp_path, page):
     blocks = examples(page, "sh|bash")
     if page == "README.md":

@@ -52,6 +52,8 @@ async def command(
     async def run(number: int) -> Job:
         key = None if idempotency_key is None else f"{idempotency_key}:{number}"
         job = await client.submit(**requests[number - 1], idempotency_key=key)
+        if wait and len(requests) == 1:
+            click.echo(f"Waiting for {job.id}", err=True)
         try:
             return await client.wait(job.id) if wait else job
         except Unavailable as error:

@@ -1,0 +1,76 @@
+# The HTTP layer
+
+## The problem
+
+Every job costs at least a submission and a long poll, and at ten times capacity most requests are
+busy replies. They run on the loop that also replicates, so a slow request delays heartbeats. And a
+client that hangs up must free its waiter, while its submission must not be cut off halfway.
+
+## Which part of aiohttp
+
+Server CPU in µs a request, from `benchmarks/api/request_cost.py`: median (worst) of five alternating
+rounds, in two runs on a machine that was busy with other work.
+
+| request | empty `web.Server` | empty `web.Application` | ours, on `web.Server` |
+| --- | --- | --- | --- |
+| submit, 500 B | 62 (72), 85 (86) | 72 (74), 82 (97) | 85 (93), 92 (105) |
+| submit, 2 KB | 70 (80), 80 (82) | 75 (75), 85 (93) | 110 (116), 118 (128) |
+| busy, 2 KB | 73 (79), 80 (88) | 82 (86), 80 (90) | 117 (126), 120 (129) |
+| wait | 82 (85), 79 (81) | 86 (93), 87 (90) | 99 (103), 93 (97) |
+| submit, 100 KB | 131 (168), 111 (129) | 135 (151), 127 (136) | 791 (830), 747 (755) |
+
+The guess was that `Application` and its router would cost a lot. They cost 10 µs at most, and
+sometimes nothing measurable. The low-level server stays for other reasons: one route table feeds both
+the dispatcher and the OpenAPI schema, and we need our own connection class anyway, to count
+connections and to answer malformed HTTP as a problem. Most of what remains is aiohttp and the kernel.
+Only a server of our own would cut that, and it was not tried.
+
+## Cancelling waiters but not submissions
+
+aiohttp cancels either every handler of a lost connection or none.
+
+- All, with `asyncio.shield` around writes: a second task for each submission, and any new write that
+  forgets the shield is a bug. Not built.
+- None: a client that leaves holds its waiter for up to 300 s. Not built.
+- Chosen: none by default, and a waiting block registers its task under its connection. That table is
+  also the count for the limit on waiters.
+
+One run with 50,000 long polls on 5 nodes, over 2,500 jobs cancelled at 250 a second: all were
+answered, p50 20 ms and p99 32 ms after the cancel was sent. A node grew from 75 to 202 MiB, which is
+13 KiB a waiter.
+
+## A full API says `unavailable`, not `busy`
+
+`busy` promises that no job with the request's key is committed. The HTTP layer cannot know that when
+it turns a connection or a body away, so it says only that this request did nothing.
+
+## Bounding a body's structure
+
+8 MiB of `[],[],` is millions of objects, built on the loop before any check of the decoded value could
+run. So commas and brackets outside strings are counted first, with `bytes` methods. A body under 100 KB
+with at most 64 opening brackets skips the count. The count and the decoding together cost about 6 µs a
+KB of quote-heavy code. That is the worst gap in the table, and it was left: it is under a millisecond
+for a 100 KB job.
+
+## OpenAI's automatic retries
+
+The `openai` package repeats every 5xx and dropped connection twice, and sends no idempotency key (its
+source builds one, but the header's name is unset).
+
+- A key derived from the body would join retries, but also join requests that are equal on purpose, as
+  in best-of-n sampling. Using it only when the retry-count header is above 0 still joins them after a
+  busy reply. That is a wrong answer to save some work, so it was rejected.
+- Chosen: the node makes a key and settles unknown outcomes itself, marks any error that may have left a
+  job with `X-Should-Retry: false`, and cancels the job of a keyless caller who hangs up. A node that
+  dies mid-chat still costs a second job, unless the caller sends a key.
+
+## What outside tests found
+
+- The `openai` package showed only "Error code: 404" for a problem body, because it reads `message`.
+  Problems now repeat `detail` under that name.
+- Schemathesis found that `?status=null` was accepted: lax decoding reads the word as None. The same
+  fault would have listed every tenant's jobs to an operator who asked for the tenant named `null`.
+- With two of three nodes paused, `/v1/pool` gave 200 for the first seconds, until the node noticed that
+  it was alone. It now counts the nodes that answered.
+- The first dashboard warned that a disk would fill in five days, under a retention of one. Growth stops
+  when jobs expire, so forecasts past the retention are dropped.
