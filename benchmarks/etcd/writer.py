@@ -17,11 +17,11 @@ import uvloop
 
 from keelhaul.config.load import load_config
 from keelhaul.jobs.records import Accepted, StepDone
-from keelhaul.node.archiver import Archiver
+from keelhaul.node.disk.archiver import Archiver
+from keelhaul.node.disk.group_commit import GroupCommit
+from keelhaul.node.disk.opening import open_worker_disk
 from keelhaul.node.formation import Formation, open_identity
-from keelhaul.node.group_commit import GroupCommit
 from keelhaul.node.lane_peers import LanePeers
-from keelhaul.node.worker_disk import open_worker_disk
 from keelhaul.replication.limits import TICK_S
 from keelhaul.replication.outbox import Applied, SendTo
 from keelhaul.storage.files import make_private_folder

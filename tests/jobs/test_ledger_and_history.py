@@ -7,7 +7,7 @@ from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.node.naming import new_job_id, slot_of_id, slot_of_key
+from keelhaul.node.serving.naming import new_job_id, slot_of_id, slot_of_key
 
 SLOT = b"s" * 16
 REQUEST = JobRequest("why?", (StepRequest("a", "plan"), StepRequest("b", "solve")))

@@ -1,5 +1,5 @@
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.node.router_guard import RouterGuard
+from keelhaul.node.running.router_guard import RouterGuard
 from keelhaul.routing.interface import Attempt, Refusal, Task
 
 

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelhaul.config.schema import Model
-from keelhaul.node.shares import Deal, default_workers
+from keelhaul.node.running.shares import Deal, default_workers
 
 
 def pool(*sizes):

@@ -10,8 +10,8 @@ import zstandard
 
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.node import naming
 from keelhaul.node.requests import Read, Submit
+from keelhaul.node.serving import naming
 from simulation.checks import require
 from simulation.promises import Promises
 from simulation.worker import Worker

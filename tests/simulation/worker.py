@@ -9,13 +9,13 @@ from types import SimpleNamespace
 import msgspec
 
 from keelhaul.config.schema import Model
-from keelhaul.node.cell import Cell
-from keelhaul.node.condition import Condition
-from keelhaul.node.front import Front
-from keelhaul.node.local_jobs import LocalJobs
-from keelhaul.node.owner import Owner
-from keelhaul.node.owner_calls import OwnerCalls
 from keelhaul.node.requests import OwnerRequest
+from keelhaul.node.running.cell import Cell
+from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.front import Front
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.serving.owner import Owner
+from keelhaul.node.serving.owner_calls import OwnerCalls
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Fault, Send

@@ -25,7 +25,7 @@ from keelhaul.node.identity import (
     read_identity,
     worker_folder,
 )
-from keelhaul.node.shares import default_workers
+from keelhaul.node.running.shares import default_workers
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.replication.replay import founding_batch

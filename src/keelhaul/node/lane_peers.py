@@ -1,19 +1,21 @@
 """A worker's peers: its lane on the other nodes, and the other workers of its own node."""
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 import msgspec
 
 from keelhaul.config.schema import Config
-from keelhaul.node.holding import Gossip
 from keelhaul.node.identity import Greeting, Identity, peer_address, peer_security, read_greeting
 from keelhaul.node.requests import LaneRequest, OwnerRequest
+from keelhaul.node.running.holding import Gossip
 from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.replication.messages import Message
 
+_ASK_ALL_S = 1.0
 _decode = msgspec.msgpack.Decoder(Message | CallMessage | Gossip).decode
 _decode_request = msgspec.msgpack.Decoder(OwnerRequest | LaneRequest).decode
 
@@ -28,6 +30,7 @@ class LanePeers:
         lanes: int,
         config: Callable[[], Config],
         *,
+        in_reach: Callable[[], Iterable[int]],
         serve: Callable[[OwnerRequest | LaneRequest], Awaitable[Any]],
         on_message: Callable[[int, Message | Gossip], None],
         on_disconnect: Callable[[int], None],
@@ -40,6 +43,7 @@ class LanePeers:
         self._lane = lane
         self._lanes = lanes
         self._config = config
+        self._in_reach = in_reach
         self._on_message = on_message
         self._on_disconnect = on_disconnect
 
@@ -48,6 +52,19 @@ class LanePeers:
 
     def sibling(self, lane: int) -> Link | None:
         return self.mesh.outgoing.get(len(self._identity.nodes) + lane)
+
+    async def ask_all(self, request: LaneRequest) -> list[msgspec.Raw]:
+        """The answers of this lane's other workers, leaving out those that are slow."""
+        links = [self.mesh.outgoing.get(node) for node in self._in_reach()]
+        replies = [self.calls.call(link, request) for link in links if link is not None]
+        if not replies:
+            return []
+        try:
+            done, _ = await asyncio.wait(replies, timeout=_ASK_ALL_S)
+        finally:
+            for reply in replies:
+                reply.cancel()
+        return [reply.result() for reply in done if reply.exception() is None]
 
     def identify(self, greeting: bytes) -> int:
         own, hello = self._identity, read_greeting(greeting, self._identity)

@@ -20,13 +20,14 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import api_context, rehearse_peer_handshake
 from keelhaul.jobs.problem import Problem
+from keelhaul.node.disk.keeper import ArchiveDamaged
+from keelhaul.node.disk.opening import open_worker_disk
 from keelhaul.node.formation import Formation, open_identity
 from keelhaul.node.garbage import collect_garbage
 from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names, worker_folder
 from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
-from keelhaul.node.worker import ArchiveDamaged, Worker
-from keelhaul.node.worker_disk import open_worker_disk
+from keelhaul.node.worker import Worker
 from keelhaul.storage.files import lock_folder, make_private_folder, set_aside
 from keelhaul.telemetry.logs import configure_logging
 

@@ -14,9 +14,9 @@ from keelhaul.jobs.view import JobSummary, Rendered, Status
 from keelhaul.node import requests
 from keelhaul.node.formation import Formation
 from keelhaul.node.identity import Charter
-from keelhaul.node.listing import newest
-from keelhaul.node.naming import lane_of, random_slot, slot_of_id, slot_of_key
-from keelhaul.node.owner_calls import PATIENCE_S
+from keelhaul.node.serving.listing import newest
+from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
+from keelhaul.node.serving.owner_calls import PATIENCE_S
 from keelhaul.node.worker import Worker
 from keelhaul.peers.calls import Interrupted
 from keelhaul.telemetry.tally import Tally

@@ -1,40 +1,37 @@
 """One worker process: its replica, its cell, and the timers and sockets that drive them."""
 
 import asyncio
-import contextlib
 import logging
-import shutil
 import time
 from collections.abc import Coroutine
 from typing import Any, cast
 
 import msgspec
 
-from keelhaul.api.service import NodeState, WorkerReport
+from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.node import requests
-from keelhaul.node.archiver import Archiver
-from keelhaul.node.cell import Cell
-from keelhaul.node.condition import Condition
-from keelhaul.node.disk_space import DiskSpace
-from keelhaul.node.front import Front
-from keelhaul.node.group_commit import GroupCommit
-from keelhaul.node.holding import Gossip, Holding
+from keelhaul.node.disk.archiver import Archiver
+from keelhaul.node.disk.group_commit import GroupCommit
+from keelhaul.node.disk.keeper import DiskKeeper
+from keelhaul.node.disk.opening import WorkerDisk
 from keelhaul.node.identity import Identity
 from keelhaul.node.lane_peers import LanePeers
-from keelhaul.node.listing import list_jobs
-from keelhaul.node.local_jobs import LocalJobs
-from keelhaul.node.model_calls import ModelCalls
-from keelhaul.node.owner import Owner
-from keelhaul.node.owner_calls import OwnerCalls
-from keelhaul.node.router_guard import RouterGuard
-from keelhaul.node.worker_disk import WorkerDisk
+from keelhaul.node.running.cell import Cell
+from keelhaul.node.running.holding import Gossip, Holding
+from keelhaul.node.running.model_calls import ModelCalls
+from keelhaul.node.running.router_guard import RouterGuard
+from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.front import Front
+from keelhaul.node.serving.listing import list_jobs
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.serving.owner import Owner
+from keelhaul.node.serving.owner_calls import OwnerCalls
 from keelhaul.replication import limits
 from keelhaul.replication.messages import Message
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.routing import create_router
 from keelhaul.routing import interface as routing
-from keelhaul.storage.files import write_atomically
 from keelhaul.telemetry.tally import Tally
 
 _log = logging.getLogger(__name__)
@@ -42,12 +39,7 @@ _encode = msgspec.msgpack.Encoder().encode
 _GOSSIP_S = 1.0
 _SAVE_LEARNING_S = 30.0
 _HAND_OVER_S = 4.0
-_REPORT_S = 1.0
 _ROUTER_PAUSE_S = 0.5
-
-
-class ArchiveDamaged(Exception):
-    """The worker has stopped so that its archive can be copied again from the peers."""
 
 
 class Worker:
@@ -56,7 +48,7 @@ class Worker:
     ) -> None:
         lanes = identity.charter.workers if identity.charter else 1
         self._identity, self._lane, self._config, self._tally = identity, lane, config, tally
-        self._disk = disk
+        self._learned = disk.learned
         self._now = asyncio.get_running_loop().time
         self._tasks = asyncio.TaskGroup()
         self._running = False
@@ -68,14 +60,15 @@ class Worker:
             lane,
             lanes,
             lambda: self._config,
+            in_reach=replica.roster.in_reach,
             serve=self.serve,
             on_message=self._received,
             on_disconnect=self._disconnected,
         )
         self.condition = Condition(replica, identity.nodes, peers.mesh.refusals)
-        self._space = DiskSpace(disk.folder)
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
-        self._archiver = Archiver(disk.archive, replica, self._pump, self._ask_lane)
+        self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
+        self._keeper = DiskKeeper(disk, self._commits, self._archiver)
         self._cell = Cell(replica, router, tally)
         self._holding = Holding(self._now(), router, config, lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
@@ -99,19 +92,20 @@ class Worker:
             async with self._tasks:
                 self._running = True
                 self.configure(self._config)
-                if self._disk.learned:
-                    self._router.restore(self._disk.learned)
-                for loop in self.peers.run, self._archiver.run, self._tick, self._keep_house:
-                    self._spawn(loop())
+                if self._learned:
+                    self._router.restore(self._learned)
+                for part in self.peers, self._archiver, self._keeper:
+                    self._spawn(part.run())
+                for timer in self._tick, self._gossip, self._keep_learning:
+                    self._spawn(timer())
                 await asyncio.Future()
         finally:
             self._running = False
             self.condition.stopped = True
             self.end_waits()
             await self._models.client.aclose()
-            await self._save_learning()
-            await self._commits.close()
-            await self._archiver.close()
+            await self._keeper.save_learned(self._router.save())
+            await self._keeper.close()
 
     async def hand_over(self) -> None:
         replica = self._replica
@@ -143,9 +137,11 @@ class Worker:
             case requests.ListJobs():
                 return await list_jobs(request, self._replica, self._archiver, self._owners)
             case requests.Report():
-                return [self._report(), *(await self._reports() if request.whole_lane else ())]
+                others = await self._peers_reports() if request.whole_lane else []
+                return [self._report(), *others]
             case requests.Health():
-                return self._unready(), self._nodes()
+                nodes = self.condition.nodes(self._state(), self._holding.disk_troubles())
+                return self._unready(), nodes
             case requests.CopyRow():
                 return await self._archiver.copy_row(request)
             case _:
@@ -215,7 +211,7 @@ class Worker:
         replica, route_at = self._replica, 0.0
         while True:
             now = self._now()
-            troubled = self._space.low or self._commits.slow(now) or self._archiver.failure
+            troubled = self._commits.slow(now) or self._keeper.trouble
             replica.able = not (troubled or self._holding.blind(now))
             replica.tick(now)
             if self.condition.tick():
@@ -227,58 +223,37 @@ class Worker:
                 self._pump()
             await asyncio.sleep(limits.TICK_S)
 
-    async def _keep_house(self) -> None:
-        replica, archive = self._replica, self._disk.archive
-        save_at, said = self._now() + _SAVE_LEARNING_S, ""
+    async def _gossip(self) -> None:
+        said = ""
         while True:
             now = self._now()
             self._models.probe_sentinels(now)
             self._holding.update(now, self._cell.shards)
-            gossip = self._holding.gossip(now, self._own_disk_trouble())
+            gossip = self._holding.gossip(now, self._keeper.trouble)
             self.peers.mesh.send(self.peers.others, _encode(gossip))
-            self._commits.compact_if_due(now, short_of_space=self._space.low)
             self._pump()
-            if said != (state := self._unready() or self._trouble() or "Ready."):
+            if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
-            # Only while the others are a majority without it, since it then counts for nothing.
-            if self._archiver.damaged and len(replica.roster.voters()) >= replica.roster.quorum:
-                raise ArchiveDamaged
-            for path in self._disk.take_leftovers(short_of_space=self._space.low):
-                await asyncio.to_thread(shutil.rmtree, path, ignore_errors=True)
-            if now >= save_at:
-                save_at = now + _SAVE_LEARNING_S
-                self._spawn(self._save_learning())
-            self._space.measure(now, archive.used_bytes, archive.reusable_bytes)
             await asyncio.sleep(_GOSSIP_S)
 
-    async def _save_learning(self) -> None:
-        with contextlib.suppress(OSError):
-            path = self._disk.folder / "learned"
-            await asyncio.to_thread(write_atomically, path, self._router.save())
+    async def _keep_learning(self) -> None:
+        while True:
+            await asyncio.sleep(_SAVE_LEARNING_S)
+            await self._keeper.save_learned(self._router.save())
 
     def _unready(self) -> str | None:
         return self._commits.failure or self.condition.unready()
-
-    def _own_disk_trouble(self) -> str:
-        nearly_full = "A node's disk is nearly full." if self._space.low else ""
-        return self._commits.failure or self._archiver.failure or nearly_full
 
     def _disk_trouble(self) -> str:
         """Why no new job should be accepted here, if so."""
         roster = self._replica.roster
         too_many = len(self._holding.disk_troubles()) > roster.size - roster.quorum
-        return self._own_disk_trouble() or (
-            "Too many disks are full or failing." if too_many else ""
-        )
+        return self._keeper.trouble or ("Too many disks are full or failing." if too_many else "")
 
-    def _trouble(self) -> str:
-        blind = self._holding.blind(self._now())
-        return self._disk_trouble() or ("This node reaches no model server." if blind else "")
-
-    def _nodes(self) -> list[NodeState]:
-        return self.condition.nodes(
-            self._unready() or self._trouble(), self._holding.disk_troubles()
-        )
+    def _state(self) -> str:
+        """What an operator should know first about this worker. Empty if all is well."""
+        blind = "This node reaches no model server." if self._holding.blind(self._now()) else ""
+        return self._unready() or self._disk_trouble() or blind
 
     def _report(self) -> WorkerReport:
         now = self._now()
@@ -291,23 +266,10 @@ class Worker:
             models=self._router.model_loads(now),
             tally=self._tally,
             cpu_s=time.process_time(),
-            disk_free_bytes=self._space.free_bytes,
-            disk_full_in_s=self._space.full_in_s,
+            disk_free_bytes=self._keeper.space.free_bytes,
+            disk_full_in_s=self._keeper.space.full_in_s,
         )
 
-    async def _reports(self) -> list[WorkerReport]:
-        answered = await self._ask_lane(requests.Report(False))
+    async def _peers_reports(self) -> list[WorkerReport]:
+        answered = await self.peers.ask_all(requests.Report(False))
         return [msgspec.msgpack.decode(raw, type=list[WorkerReport])[0] for raw in answered]
-
-    async def _ask_lane(self, request: requests.LaneRequest) -> list[msgspec.Raw]:
-        """From this lane's other workers, leaving out those that are slow to answer."""
-        links = [self.peers.mesh.outgoing.get(node) for node in self._replica.roster.in_reach()]
-        replies = [self.peers.calls.call(link, request) for link in links if link]
-        if not replies:
-            return []
-        try:
-            done, _ = await asyncio.wait(replies, timeout=_REPORT_S)
-        finally:
-            for reply in replies:
-                reply.cancel()
-        return [reply.result() for reply in done if reply.exception() is None]

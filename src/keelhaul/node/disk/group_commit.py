@@ -7,7 +7,7 @@ from functools import partial
 
 import msgspec
 
-from keelhaul.node.disk_thread import DiskThread
+from keelhaul.node.disk.thread import DiskThread
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica, Write
 from keelhaul.storage.log import WriteAheadLog
@@ -60,7 +60,7 @@ class GroupCommit:
         """Whether a write stalled lately, so that shards should not hurry back."""
         if self._writing_since is not None and now - self._writing_since > _SLOW_WRITE_S:
             self._slow_until = now + _SLOW_WRITE_MEMORY_S
-        return now < self._slow_until or bool(self.failure)
+        return now < self._slow_until
 
     def schedule(self, now: float) -> None:
         replica = self._replica

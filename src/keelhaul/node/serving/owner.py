@@ -7,9 +7,9 @@ from keelhaul.jobs.history import JobState, unpack_request
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.problem import Problem, busy, not_found
 from keelhaul.jobs.records import Deleted, Entry
-from keelhaul.node.cell import Cell
-from keelhaul.node.local_jobs import LocalJobs, Signals
 from keelhaul.node.requests import Accept, Cancel, ConfirmCommit, Erase, Label, OwnerRequest
+from keelhaul.node.running.cell import Cell
+from keelhaul.node.serving.local_jobs import LocalJobs, Signals
 from keelhaul.replication.replica import Replica
 from keelhaul.routing.interface import Refusal, Router, Task
 

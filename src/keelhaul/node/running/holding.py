@@ -5,7 +5,7 @@ import random
 import msgspec
 
 from keelhaul.config.schema import Config
-from keelhaul.node.shares import Deal, Share
+from keelhaul.node.running.shares import Deal, Share
 from keelhaul.routing.interface import Probe, Router
 
 _NEWS_LASTS_S = 3.0

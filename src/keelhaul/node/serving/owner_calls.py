@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from keelhaul.jobs.problem import Problem, outcome_unknown, unavailable
-from keelhaul.node.local_jobs import LocalJobs
-from keelhaul.node.owner import DEPOSED, NOT_OWNER, Owner
 from keelhaul.node.requests import ConfirmCommit, OwnerRequest
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.serving.owner import DEPOSED, NOT_OWNER, Owner
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica

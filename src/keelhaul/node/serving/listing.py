@@ -6,10 +6,10 @@ from collections.abc import Iterable, Iterator
 
 from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
 from keelhaul.jobs.view import JobSummary, Status
-from keelhaul.node.archiver import Archiver
-from keelhaul.node.naming import slot_of_id
-from keelhaul.node.owner_calls import OwnerCalls, in_time
+from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.requests import ListJobs
+from keelhaul.node.serving.naming import slot_of_id
+from keelhaul.node.serving.owner_calls import OwnerCalls, in_time
 from keelhaul.replication.replica import Replica
 
 _PAGE = 1000

@@ -5,7 +5,7 @@ from collections.abc import Hashable
 
 from keelhaul.jobs.history import history_of
 from keelhaul.jobs.records import Entry, Expired, Failed, StepDone
-from keelhaul.node.archiver import Archiver
+from keelhaul.node.disk.archiver import Archiver
 from keelhaul.replication.outbox import Applied, Confirmed, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
 

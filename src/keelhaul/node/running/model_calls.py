@@ -6,7 +6,7 @@ from typing import Any
 
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
-from keelhaul.node.holding import Holding
+from keelhaul.node.running.holding import Holding
 from keelhaul.routing.interface import Attempt, Close, Completion, Fault, Probe, Router, Send
 from keelhaul.telemetry.tally import Tally, add
 

@@ -26,15 +26,6 @@ class WorkerDisk:
     # Damaged files that were set aside, and that peers can make redundant.
     leftovers: list[Path]
 
-    def take_leftovers(self, *, short_of_space: bool) -> list[Path]:
-        """Those that may go now. They hold the text of jobs that may since have been deleted."""
-        replica = self.replica
-        others_suffice = len(replica.roster.voters()) >= replica.roster.quorum
-        if not (replica.up or (short_of_space and others_suffice)):
-            return []
-        taken, self.leftovers = self.leftovers, []
-        return taken
-
 
 def open_worker_disk(
     folder: Path, identity: Identity, lane: int, now: float, *, vouched: bool

@@ -10,7 +10,7 @@ import msgspec
 
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
-from keelhaul.node.disk_thread import DiskThread
+from keelhaul.node.disk.thread import DiskThread
 from keelhaul.node.requests import CopyRow
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica

@@ -9,11 +9,11 @@ from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
-from keelhaul.node.condition import Condition
-from keelhaul.node.local_jobs import LocalJobs
-from keelhaul.node.naming import new_job_id, redraw_shard, shard_of
-from keelhaul.node.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
 from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read, Submit
+from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.serving.naming import new_job_id, redraw_shard, shard_of
+from keelhaul.node.serving.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
 from keelhaul.replication.replica import Replica
 
 # An ended job is served without asking the owner if no deletion older than this can be unheard of.

@@ -1,0 +1,1 @@
+"""A worker's disk, kept off the event loop."""

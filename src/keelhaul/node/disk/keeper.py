@@ -1,0 +1,53 @@
+"""Looks after a worker's disk while it runs, and says what is wrong with it."""
+
+import asyncio
+import contextlib
+import shutil
+
+from keelhaul.node.disk.archiver import Archiver
+from keelhaul.node.disk.group_commit import GroupCommit
+from keelhaul.node.disk.opening import WorkerDisk
+from keelhaul.node.disk.space import DiskSpace
+from keelhaul.storage.files import write_atomically
+
+_ROUND_S = 1.0
+
+
+class ArchiveDamaged(Exception):
+    """The worker has stopped so that its archive can be copied again from the peers."""
+
+
+class DiskKeeper:
+    def __init__(self, disk: WorkerDisk, commits: GroupCommit, archiver: Archiver) -> None:
+        self.space = DiskSpace(disk.folder)
+        self._disk = disk
+        self._commits = commits
+        self._archiver = archiver
+
+    @property
+    def trouble(self) -> str:
+        nearly_full = "A node's disk is nearly full." if self.space.low else ""
+        return self._commits.failure or self._archiver.failure or nearly_full
+
+    async def run(self) -> None:
+        disk, replica = self._disk, self._disk.replica
+        while True:
+            now = asyncio.get_running_loop().time()
+            self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
+            self._commits.compact_if_due(now, short_of_space=self.space.low)
+            # A node that gives up a copy counts for nothing, so the others must be a majority.
+            spare = len(replica.roster.voters()) >= replica.roster.quorum
+            if self._archiver.damaged and spare:
+                raise ArchiveDamaged
+            # These hold the text of jobs that may since have been deleted.
+            while disk.leftovers and (replica.up or (self.space.low and spare)):
+                await asyncio.to_thread(shutil.rmtree, disk.leftovers.pop(), ignore_errors=True)
+            await asyncio.sleep(_ROUND_S)
+
+    async def save_learned(self, learned: bytes) -> None:
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_atomically, self._disk.folder / "learned", learned)
+
+    async def close(self) -> None:
+        await self._commits.close()
+        await self._archiver.close()

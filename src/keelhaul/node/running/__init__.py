@@ -1,0 +1,1 @@
+"""Running an owner's jobs on the server slots that it holds."""
