@@ -93,7 +93,7 @@ def measure(name, label):
     capacity = stored.load(stored.PACKAGED, WORLD).capacity
     trial = Trial(WORLD, case, OURS, SEED, capacity, cells, cells / 12)
     engine = set_up(trial, None if design else learn(trial.warm_up()))
-    board = design and Board(design)
+    board = design and Board(design, engine.ground.world)
     if board:
         engine.deal([Replica(board, cell) for cell in range(cells)], shared=True)
     samples, rng, ticks, owed = {}, random.Random(SEED), 0, 0.0

@@ -8,9 +8,12 @@ import math
 import random
 from collections import defaultdict
 from dataclasses import dataclass
+from statistics import fmean, median
 
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Attempt, Commit, Refusal, Send
+from keelhaul.sim.world import Traffic
+from keelhaul.sim.world.truth import attempt as attempt_step
 
 # What an operator would set from the true mean length of a step.
 BUDGET_TOKENS_PER_SLOT = 300
@@ -24,37 +27,23 @@ class Design:
     predicts_median: bool = False
 
 
-class Lengths:
-    """Log-normal lengths: a running mean for each kind of step, plus what the job has shown."""
-
-    def __init__(self):
-        self._logs = defaultdict(lambda: math.log(150))
-        self._variances = defaultdict(lambda: 0.5)
-
-    def _centre(self, task):
-        shown = sum(
-            math.log(result.output_tokens) - self._logs[step.kind]
-            for step, result in zip(task.request.steps, task.results, strict=False)
-        )
-        kind = task.request.steps[len(task.results)].kind
-        return self._logs[kind] + shown / (len(task.results) + 0.25)
-
-    def predict(self, task, median):
-        tail = 0 if median else self._variances[len(task.results)] / 2
-        return math.exp(self._centre(task) + tail)
-
-    def learn(self, task, tokens):
-        step, kind = len(task.results), task.request.steps[len(task.results)].kind
-        error = math.log(tokens) - self._centre(task)
-        self._variances[step] += 0.005 * (error**2 - self._variances[step])
-        self._logs[kind] += 0.002 * (math.log(tokens) - self._logs[kind])
+def profile_lengths(world, summarise):
+    """A length for each kind of step, from a sample of past jobs."""
+    traffic, lengths = Traffic(world, -1), defaultdict(list)
+    for job in (traffic.next_job() for _ in range(5000)):
+        for index, step in enumerate(job.request.steps):
+            kind = world.kind_of(step.instruction)
+            outcome = attempt_step(world, job.truth, index, kind, 0, sound=True, nonce=0)
+            lengths[step.kind].append(outcome.tokens)
+    return {kind: summarise(sample) for kind, sample in lengths.items()}
 
 
 class Board:
     """The shared counters, and the copy of them that replicas act on."""
 
-    def __init__(self, design):
-        self.design, self.lengths = design, Lengths()
+    def __init__(self, design, world):
+        self.design = design
+        self.lengths = profile_lengths(world, median if design.predicts_median else fmean)
         self.models = []
         self.reserved = defaultdict(float)
         self.view, self.fullness, self.idlest = {}, {}, {}
@@ -98,14 +87,13 @@ class Replica:
         if board.design.two_choices:
             server = min(self._rng.choices(model.servers, k=2), key=board.view.__getitem__)
         attempt = Attempt(task, model.name, server, 8192)
-        self._predicted[attempt] = board.lengths.predict(task, board.design.predicts_median)
+        self._predicted[attempt] = board.lengths[task.request.steps[len(task.results)].kind]
         board.reserved[server] += self._predicted[attempt]
         self._actions.append(Send(attempt))
 
     def finished(self, now, attempt, completion):
         self._board.reserved[attempt.server] -= self._predicted.pop(attempt)
         tokens = completion.output_tokens
-        self._board.lengths.learn(attempt.task, tokens)
         result = StepResult(completion.text, attempt.model, None, tokens, "stop", 1)
         self._actions.append(Commit(attempt.task, result))
 

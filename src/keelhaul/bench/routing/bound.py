@@ -18,7 +18,13 @@ from keelhaul.routing.work import Choice, Draft, Job, Step
 from keelhaul.sim.world import CHARS_PER_TOKEN, Kind, truth
 from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS
 
-_MOST_DRAFTS = 4
+_MOST_DRAFTS = 6
+_TIME_MARGIN = 1.15
+_PRICE_RESPONSE = 6
+# In jobs for each second of a slot.
+_HIGHEST_SETTLED_PRICE = 0.01
+# In jobs for all the time that one has left. If time were free, it would go on idle retries.
+_WORTH_OF_SLACK = 0.07
 # Prices of a second of a job's own time, tried in turn until its plan meets its deadline.
 _HURRIES = (0.0, 0.001, 0.002, 0.004, 0.008, 0.016, 0.04, 0.1, 1.0)
 
@@ -47,11 +53,7 @@ class _Plan:
 
 
 class Bound(Rival):
-    knobs: ClassVar = {
-        "occupancy": Knob(0.9, (0.7, 0.8, 0.9, 0.96, 1.02)),
-        "time_margin": Knob(1.15, (1.0, 1.07, 1.15, 1.3)),
-        "price_response": Knob(4, (1, 2, 4, 8)),
-    }
+    knobs: ClassVar = {"occupancy": Knob(0.9, (0.7, 0.8, 0.9, 1.0))}
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell, brief)
@@ -63,16 +65,19 @@ class Bound(Rival):
         self._token_prices = [0.002 * seconds for seconds in self._token_s]
 
     def tick(self, now: float) -> None:
+        # Under overload the queues must set prices at once: a slow sum would overshoot for long.
+        overshoot = max(0.0, min(self._log_prices) - math.log(_HIGHEST_SETTLED_PRICE))
         for tier in self.cell.tiers:
             used = (tier.running + len(tier.waiting)) / max(tier.slots, 1)
-            excess = min(0.5, max(-0.3, used - self.settings["occupancy"]))
-            log_price = min(0.0, max(-9.0, self._log_prices[tier.rank] + 0.6 * TICK_S * excess))
+            excess = used - self.settings["occupancy"]
+            drift = 0.6 * TICK_S * min(0.3, max(-0.3, excess)) - overshoot
+            log_price = min(0.0, max(-9.0, self._log_prices[tier.rank] + drift))
             self._log_prices[tier.rank] = log_price
             model = self._world.tiers[tier.rank]
             self._token_s[tier.rank] = max(1.0, used) * (
                 tier.speed.token_s if tier.speed.samples > 20 else model.token_s(model.slots)
             )
-            price = math.exp(log_price + self.settings["price_response"] * excess)
+            price = math.exp(log_price + _PRICE_RESPONSE * min(1.0, max(-0.3, excess)))
             self._token_prices[tier.rank] = price * model.token_s(model.slots)
 
     def patience_s(self, job: Job, service_s: float) -> float:
@@ -88,7 +93,7 @@ class Bound(Rival):
             cost += self._token_prices[tier] * known.tokens[tier]
         # The plan leaves out second attempts, which mend some of its mistakes.
         hope = sound + (0.3 * (1 - sound) if self._world.score_separation else 0)
-        if hope > cost and self._fastest_s(plan, 0) < 1.15 * deadline_s:
+        if hope > cost and self._fastest_s(plan, 0) < _TIME_MARGIN * deadline_s:
             return True
         del self._plans[task]
         return False
@@ -178,7 +183,8 @@ class Bound(Rival):
     def _fit(self, plan: _Plan, first: int, left_s: float) -> list[int]:
         """A model for each remaining step, hurrying just enough. Sets `stake` and `hurry`."""
         picks: list[int] = []
-        for plan.hurry in _HURRIES:
+        for hurry in _HURRIES:
+            plan.hurry = hurry + _WORTH_OF_SLACK / max(left_s, 1.0)
             picks, stake, seconds = [], 1.0, 0.0
             for index in range(len(plan.steps) - 1, first - 1, -1):
                 known, plan.stake = plan.steps[index], stake
@@ -221,14 +227,14 @@ class Bound(Rival):
         return [tokens * (price + plan.hurry * seconds) for tokens, price, seconds in rates]
 
     def _seconds(self, known: _Known, tier: int) -> float:
-        return self.settings["time_margin"] * known.tokens[tier] * self._token_s[tier]
+        return _TIME_MARGIN * known.tokens[tier] * self._token_s[tier]
 
     def _fastest_s(self, plan: _Plan, first: int) -> float:
         return sum(min(map(float.__mul__, k.tokens, self._token_s)) for k in plan.steps[first:])
 
     def _spare_s(self, now: float, step: Step, plan: _Plan) -> float:
         """The time that this step may take if the later ones take the fastest models."""
-        later_s = self.settings["time_margin"] * self._fastest_s(plan, step.index + 1)
+        later_s = _TIME_MARGIN * self._fastest_s(plan, step.index + 1)
         return step.job.due_at - now - later_s
 
     def _informed(self, choice: Choice, known: _Known) -> Choice:

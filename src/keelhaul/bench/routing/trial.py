@@ -44,7 +44,7 @@ class Trial:
 
     def warm_up(self) -> "Trial | None":
         """Rivals share one warm-up, in which every model sees every sort of step."""
-        if self.case.cold:
+        if self.case.cold or self.router == BOUND:
             return None
         router = "shortest-queue" if self.router in TUNABLE else self.router
         return Trial(self.place, self.case.warm_up(), router, self.seed, self.capacity)
