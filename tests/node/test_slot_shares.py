@@ -4,6 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelhaul.config.schema import Model
+from keelhaul.node.running.demand import Demand
 from keelhaul.node.running.shares import Deal, default_workers
 
 
@@ -60,3 +61,11 @@ def test_workers_grow_with_the_pool_as_far_as_the_cores_go():
     assert default_workers(QUILLMARK, 12, 8) == 1
     ten_times = pool((3600, 24), (1800, 32), (600, 32))
     assert [default_workers(ten_times, 12, cores) for cores in (0, 2, 8)] == [1, 2, 8]
+
+
+def test_a_small_pool_gets_more_cells_while_its_load_is_high():
+    demand, cells = Demand(), {}
+    for second in range(700):
+        demand.observe(second, 700 * min(second, 20), 200 * (second <= 20))
+        cells[second] = Deal(pool((60, 8), (2, 4)), 12, 0, 1, demand.cells).cells
+    assert [cells[second] for second in (0, 10, 600, 699)] == [1, 4, 4, 1]

@@ -89,19 +89,19 @@ BUGS = {
     "the old segment goes too soon": Bug(
         "replication.replica", "(len(shards), 1))", "(len(shards), len(shards)))"
     ),
-    "accepted before the commit": _job_bug("node.owner", "shard.commit < index", "False"),
+    "accepted before the commit": _job_bug("node.serving.owner", "shard.commit < index", "False"),
     "keys are not looked up on disk": _job_bug(
-        "node.owner", "on_disk=request.may_exist", "on_disk=False"
+        "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
     ),
     "a read does not wait for the commit": _job_bug(
-        "node.owner_calls", "self._replica.shards[shard].commit < commit", "False"
+        "node.serving.owner_calls", "self._replica.shards[shard].commit < commit", "False"
     ),
     "a doubtful request is called refused": _job_bug(
-        "node.owner_calls", "doubted or problem.code == DEPOSED", "False"
+        "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"
     ),
-    "a new owner forgets committed steps": _job_bug("node.cell", "job.results,", "[],"),
+    "a new owner forgets committed steps": _job_bug("node.running.cell", "job.results,", "[],"),
     "a new owner misreads the clock": _job_bug(
-        "node.cell", "job.accepted_s - shard.clock_offset_s", "job.accepted_s"
+        "node.running.cell", "job.accepted_s - shard.clock_offset_s", "job.accepted_s"
     ),
 }
 

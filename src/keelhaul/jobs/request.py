@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 MAX_STEPS = 32
+DEFAULT_TIMEOUT_S = 900.0
 DEFAULT_TENANT = "default"
 
 Label = Annotated[str, Meta(max_length=256)]
@@ -30,5 +31,5 @@ class JobRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     workflow: Label | None = None
     tenant: Label | None = None
     deadline_s: Seconds | None = None
-    timeout_s: Seconds = 900.0
+    timeout_s: Seconds | None = None
     metadata: dict[str, Any] = {}

@@ -82,8 +82,7 @@ class Worker:
     def configure(self, config: Config) -> None:
         self._config = config
         self._models.configure(config)
-        self._holding.configure(config)
-        self._replica.cells = self._holding.deal.cells
+        self._holding.configure(config.models)
         self._holding.update(self._now(), self._cell.shards)
 
     async def run(self) -> None:
@@ -213,6 +212,7 @@ class Worker:
             now = self._now()
             troubled = self._commits.slow(now) or self._keeper.trouble
             replica.able = not (troubled or self._holding.blind(now))
+            replica.cells = self._holding.deal.cells
             replica.tick(now)
             if self.condition.tick():
                 self._jobs.wake_jobs()
@@ -228,8 +228,9 @@ class Worker:
         while True:
             now = self._now()
             self._models.probe_sentinels(now)
+            steps = sum(self._tally.steps_committed.values())
+            gossip = self._holding.gossip(now, self._keeper.trouble, steps)
             self._holding.update(now, self._cell.shards)
-            gossip = self._holding.gossip(now, self._keeper.trouble)
             self.peers.mesh.send(self.peers.others, _encode(gossip))
             self._pump()
             if said != (state := self._state() or "Ready."):

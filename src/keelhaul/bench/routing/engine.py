@@ -13,6 +13,7 @@ from keelhaul.bench.routing.cases import Case
 from keelhaul.bench.routing.ground import Ground
 from keelhaul.bench.routing.server import Request, Server
 from keelhaul.config.schema import Model
+from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.routing.interface import (
     TICK_S,
     Attempt,
@@ -115,7 +116,11 @@ class Engine:
             self._end(arrival, Fate.REFUSED)
         else:
             self.at(self.now + COMMIT_S, self._advance, arrival)
-            self.at(self.now + arrival.task.request.timeout_s, self._time_out, arrival)
+            self.at(
+                self.now + (arrival.task.request.timeout_s or DEFAULT_TIMEOUT_S),
+                self._time_out,
+                arrival,
+            )
         self._perform(router)
 
     def _advance(self, arrival: Arrival) -> None:

@@ -21,7 +21,7 @@ from keelhaul.chaos.clients.fleet import Fleet
 from keelhaul.chaos.clients.user import User, is_definite
 from keelhaul.chaos.record import Grade, Lag, Offer, Role, Writer
 from keelhaul.config.schema import Config
-from keelhaul.jobs.request import MAX_STEPS, JobRequest
+from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, MAX_STEPS, JobRequest
 from keelhaul.local.cluster import api_url
 from keelhaul.sim import world as worlds
 from keelhaul.sim.servers.record import digest
@@ -142,7 +142,7 @@ class _Load:
         role: Role = "wait"
         if self._rng.random() < min(0.5, _SPECIAL_PER_S / self._plan.jobs_per_s):
             [role] = self._rng.choices(list(_SPECIAL_ROLES), list(_SPECIAL_ROLES.values()))
-        deadline_s, timeout_s = request.deadline_s or 0.0, request.timeout_s
+        deadline_s, timeout_s = request.deadline_s or 0.0, request.timeout_s or DEFAULT_TIMEOUT_S
         if role == "time_out":
             # Long enough to be still running if its time-out were late.
             steps = (request.steps * MAX_STEPS)[:MAX_STEPS]

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from keelhaul.jobs.history import JobState, pack_result
 from keelhaul.jobs.records import Accepted, Entry, Expired, Failed, RetrySpent, StepDone
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost
 from keelhaul.replication.replica import Replica
@@ -93,7 +93,7 @@ class Cell:
             return
         self._sweep_at = now + _SWEEP_S
         for run in self.runs.values():
-            if now - run.accepted_at > (timeout_s := run.request.timeout_s):
+            if now - run.accepted_at > (timeout_s := run.request.timeout_s or DEFAULT_TIMEOUT_S):
                 self.fail(now, run, "timed_out", f"The job did not end within {timeout_s:g} s.")
         for number in self.shards:
             if self._replica.serves(number):

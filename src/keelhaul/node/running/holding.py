@@ -1,10 +1,12 @@
 """Which server slots this worker holds, and what it tells its lane about them."""
 
 import random
+from collections.abc import Sequence
 
 import msgspec
 
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, Model
+from keelhaul.node.running.demand import Demand
 from keelhaul.node.running.shares import Deal, Share
 from keelhaul.routing.interface import Probe, Router
 
@@ -18,6 +20,9 @@ class Gossip(msgspec.Struct, array_like=True, tag=30):
     # Of the servers whose home is the sender.
     down: list[str]
     disk_trouble: str
+    steps_per_s: float
+    # Every node goes by the highest, so that all agree.
+    cells_needed: int
     learned: bytes | None
 
 
@@ -30,11 +35,14 @@ class Holding:
         self._lane = lane
         self._lanes = lanes
         self._news: dict[int, tuple[float, Gossip]] = {}
-        self.configure(config)
+        self._shards = len(config.nodes)
+        self._demand = Demand()
+        self._cells_needed = 1
+        self.configure(config.models)
 
-    def configure(self, config: Config) -> None:
-        self.deal = Deal(config.models, len(config.nodes), self._lane, self._lanes)
-        self._models = config.models
+    def configure(self, models: Sequence[Model]) -> None:
+        self.deal = Deal(models, self._shards, self._lane, self._lanes, self._cells_needed)
+        self._models = models
         self._home: set[str] = set()
         self._dealt_for: tuple[set[int], set[str]] | None = None
 
@@ -49,12 +57,19 @@ class Holding:
         if gossip.learned is not None:
             self._router.absorb(now, gossip.learned)
 
-    def gossip(self, now: float, disk_trouble: str) -> Gossip:
-        return Gossip(sorted(self._down_at_home()), disk_trouble, self._router.share(now))
+    def gossip(self, now: float, disk_trouble: str, steps_committed: int) -> Gossip:
+        demand = self._demand
+        demand.observe(now, steps_committed, sum(g.steps_per_s for _, g in self._news.values()))
+        down, learned = sorted(self._down_at_home()), self._router.share(now)
+        return Gossip(down, disk_trouble, demand.own_steps_per_s, demand.cells, learned)
 
     def update(self, now: float, shards: set[int]) -> None:
-        """Deal again if the shards owned here or the servers that are down have changed."""
+        """Deal again if the load, the shards owned here or the servers that are down changed."""
         self._news = {n: news for n, news in self._news.items() if now - news[0] < _NEWS_LASTS_S}
+        needed = max([self._demand.cells, *(g.cells_needed for _, g in self._news.values())])
+        if needed != self._cells_needed:
+            self._cells_needed = needed
+            self.configure(self._models)
         cells = {shard % self.deal.cells for shard in shards}
         if self._dealt_for is None or cells != self._dealt_for[0]:
             self._home = self.deal.home(cells)

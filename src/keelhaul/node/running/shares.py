@@ -28,10 +28,12 @@ def default_workers(models: Sequence[Model], nodes: int, cores: int) -> int:
 class Deal:
     """One lane's part of the pool, split among its cells."""
 
-    def __init__(self, models: Sequence[Model], shards: int, lane: int, lanes: int) -> None:
+    def __init__(
+        self, models: Sequence[Model], shards: int, lane: int, lanes: int, needed: int = 1
+    ) -> None:
         scarcest = _scarcest(models) // lanes
         in_all = sum(model.slots * len(model.servers) for model in models) // lanes
-        wanted = max(scarcest // _POOLING_SLOTS, math.ceil(in_all / _MOST_SLOTS_A_CELL))
+        wanted = max(needed, scarcest // _POOLING_SLOTS, math.ceil(in_all / _MOST_SLOTS_A_CELL))
         self.cells = max(1, min(wanted, scarcest, shards))
         self._weights = [len(range(cell, shards, self.cells)) for cell in range(self.cells)]
         self._homes = [
