@@ -53,7 +53,7 @@ class Checks:
         for shard in process.replica.shards:
             times = self._committed_at[shard.number]
             if shard.commit < len(times):
-                claimed = self._cluster.timeline.now - (shard.clock(now) - shard.current_at_s)
+                claimed = self._cluster.timeline.now - (now - shard.current_at)
                 holds = claimed <= times[shard.commit] + _ROUNDING_S
                 require(holds, "a replica knows how stale it is", process.me, shard.number)
 

@@ -32,13 +32,13 @@ BUGS = {
     ),
     "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
     "a lost archive goes unnoticed": Bug(
-        "replication.replica", "shard.ledger.rows_after > shard.archived", "False"
+        "replication.writes", "shard.ledger.rows_after > shard.archived", "False"
     ),
     "no crash vector": Bug("replication.replica", "ownership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
         "replication.replica",
-        "self._writing_since = roster.waking_s",
-        "self._writing_since = roster.waking_s; self.saved = standing",
+        "return self._writes.take(self.recovery) if",
+        "w = self._writes.take(self.recovery); self.saved = w.standing; return w if 1 or",
     ),
     "a quorum of half": Bug("replication.ownership", "size // 2 + 1", "size // 2", size=4),
     "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number)", "pass"),
@@ -59,9 +59,11 @@ BUGS = {
     "an isolated owner stays": Bug(
         "replication.elections", "> self._limits.isolation_s", "> math.inf"
     ),
-    "stuck disks count as sound": Bug("replication.replica", "not stuck and ", "", size=5),
+    "stuck disks count as sound": Bug(
+        "replication.replica", "not self._writes.stuck and ", "", size=5
+    ),
     "a half-connected node stays": Bug(
-        "replication.replica", "not roster.half_connected(voters)", "True", size=5
+        "replication.fitness", " and not half_connected", "", size=5
     ),
     "a longer log beats a newer one": Bug(
         "replication.shard", "theirs <= self.log.position", "theirs[1] <= self.log.last_index"
@@ -77,7 +79,7 @@ BUGS = {
         "self.clock_offset_s = max(self.clock_offset_s, append.clock_s - now)",
     ),
     "a clock outlives a reboot": Bug(
-        "replication.replica", "last.clock_id == self._clock_id", "True"
+        "replication.writes", "last.clock_id == self._clock_id", "True"
     ),
     "freshness ignores delay": Bug("replication.shard", "sent_after - append", "now - append"),
     "rows are dropped before they are archived": Bug(
@@ -87,7 +89,7 @@ BUGS = {
         "replication.catch_up", "fetch.archived >= shard.ledger.rows_after", "True"
     ),
     "the old segment goes too soon": Bug(
-        "replication.replica", "(len(shards), 1))", "(len(shards), len(shards)))"
+        "replication.writes", "(len(shards), 1))", "(len(shards), len(shards)))"
     ),
     "accepted before the commit": _job_bug("node.serving.owner", "shard.commit < index", "False"),
     "keys are not looked up on disk": _job_bug(

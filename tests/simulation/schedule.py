@@ -51,4 +51,4 @@ def _describe(process):
         f"archived {s.archived} owner {replica.owner_of(s.number)}"
         for s in replica.shards
     )
-    return f"node {process.me}: {state}, fit {replica.fit}, congested {replica.congested}{shards}"
+    return f"node {process.me}: {state}, congested {replica.congested}{shards}"

@@ -1,12 +1,64 @@
+"""The quick set. `python -m simulation` runs the rest."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 
+from simulation.planted import hunt
 from simulation.schedule import run_schedule
 
 
-@pytest.mark.parametrize(("size", "count"), [(1, 30), (2, 30), (3, 120), (4, 25), (5, 40), (12, 4)])
-def test_seeded_schedules_keep_every_property(size, count):
+@pytest.mark.parametrize(
+    ("workload", "size", "count"),
+    [
+        ("records", 1, 30),
+        ("records", 2, 30),
+        ("records", 3, 120),
+        ("records", 4, 25),
+        ("records", 5, 40),
+        ("records", 12, 4),
+        ("jobs", 1, 10),
+        ("jobs", 3, 40),
+        ("jobs", 5, 10),
+    ],
+)
+def test_seeded_schedules_keep_every_property(workload, size, count):
     commits = 0
     for seed in range(count):
-        print(f"python -m simulation replay {size} {seed}")
-        commits += run_schedule(size, seed).tally["commits"]
+        print(f"python -m simulation replay {size} {seed} --workload {workload}")
+        commits += run_schedule(size, seed, workload).tally["commits"]
     assert commits > 10 * count
+
+
+@pytest.mark.parametrize("workload", ["records", "jobs"])
+def test_a_seed_replays_exactly_in_another_process(workload):
+    def replay(hash_seed):
+        return subprocess.run(
+            [sys.executable, "-m", "simulation", "replay", "3", "7", "--workload", workload],
+            cwd=Path(__file__).parents[1],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+            capture_output=True,
+            text=True,
+            check=True,
+        ).stdout
+
+    trace = replay("1")
+    assert "election" in trace
+    assert replay("2") == trace
+
+
+@pytest.mark.parametrize(
+    ("bug", "rule"),
+    [
+        ("no recovery", "commits are on a majority"),
+        ("ack before fsync", "commits are on a majority"),
+        ("a clock outlives its term", "the shard clock is never early"),
+        ("rows are dropped before they are archived", "replicas agree"),
+    ],
+)
+def test_a_planted_bug_is_caught(bug, rule):
+    _, broken = hunt(bug, most_seeds=300)
+    assert broken == rule

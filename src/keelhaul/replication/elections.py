@@ -7,9 +7,9 @@ majority says that the shard has no owner, so a node that is cut off unseats nob
 import math
 from dataclasses import dataclass
 from random import Random
-from typing import NamedTuple
 
 from keelhaul.replication.catch_up import CatchUp
+from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import Frame, Standing, TakeOver
 from keelhaul.replication.outbox import Lost, Outbox, SendTo
@@ -19,16 +19,6 @@ from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _MAX_DOUBLINGS = 4
-
-
-class Intent(NamedTuple):
-    """How this node stands towards owning shards."""
-
-    fit: bool
-    can_commit: bool
-    # Whether it would own one if no fit node did.
-    willing: bool
-    leaving: bool
 
 
 @dataclass(slots=True)
@@ -63,7 +53,6 @@ class Elections:
         # Whether any shard is mid-election or mid-hand-over here, so that each frame matters.
         self.unsettled = False
         self._seats = [_Seat() for _ in shards]
-        self._fit_at = self._could_commit_at = -math.inf
         self._shards = shards
         self._roster = roster
         self._catch_up = catch_up
@@ -107,35 +96,19 @@ class Elections:
             )
             self._follow(number, term if live else 0)
 
-    def review(
-        self,
-        now: float,
-        saved: Standing,
-        voters: dict[int, Frame],
-        cells: int,
-        lane: int,
-        intent: Intent,
-    ) -> None:
+    def review(self, now: float, saved: Standing, fitness: Fitness, cells: int, lane: int) -> None:
         """Move every shard's election or hand-over along. Only for a node that is up."""
-        roster = self._roster
-        fit_nodes = {node for node, frame in voters.items() if frame.fit}
-        if intent.fit:
-            self._fit_at = roster.waking_s
-        if intent.can_commit:
-            self._could_commit_at = roster.waking_s
-        heirs = self._heirs(voters, cells, intent)
-        if intent.fit:
-            fit_nodes.add(roster.me)
+        voters, heirs, candidates = fitness.voters, fitness.heirs(cells), fitness.candidates()
         placement = Placement([self._holder(shard, voters) for shard in self._shards], cells, lane)
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
-                self._review_owned(shard, placement, voters, heirs, intent.fit)
+                self._review_owned(shard, placement, voters, heirs, fitness.fit)
             elif not self.following[number]:
                 if self._seats[number].standing:
                     self._count_votes(now, shard, saved, voters)
-                if intent.willing and number not in self.owned:
-                    self._review_vacant(shard, placement, voters, fit_nodes or {roster.me, *voters})
+                if fitness.willing and number not in self.owned:
+                    self._review_vacant(shard, placement, voters, candidates)
         self.unsettled = any(seat.standing or seat.heir is not None for seat in self._seats)
 
     def _follow(self, number: int, term: int) -> None:
@@ -148,23 +121,6 @@ class Elections:
 
     def _patience_s(self, seat: _Seat) -> float:
         return self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
-
-    def _heirs(self, voters: dict[int, Frame], cells: int, intent: Intent) -> set[int]:
-        """The peers that shards may move to now."""
-        roster = self._roster
-        fit = {node for node, frame in voters.items() if frame.fit}
-        capable = {node for node, frame in voters.items() if frame.can_commit}
-        if intent.leaving:
-            return fit or capable
-        if intent.fit:
-            # A peer that counts other cells would have its own idea of home, and send it back.
-            return {node for node in fit if roster.settled(node) and voters[node].cells == cells}
-        # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
-        if roster.waking_s - self._fit_at < self._limits.hand_over_s:
-            return set()
-        if fit or roster.waking_s - self._could_commit_at < self._limits.settle_s:
-            return {node for node in fit if roster.settled(node)}
-        return capable
 
     def _holder(self, shard: Shard, voters: dict[int, Frame]) -> int | None:
         node, seat = shard.term % self._roster.size, self._seats[shard.number]

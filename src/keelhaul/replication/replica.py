@@ -6,19 +6,16 @@ pace it sends `take_frame()` and writes `take_write()`, one write at a time.
 
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 from random import Random
-
-import msgspec
 
 from keelhaul.jobs.records import Record
 from keelhaul.jobs.row import Row
 from keelhaul.replication.catch_up import CatchUp
-from keelhaul.replication.elections import Elections, Intent
+from keelhaul.replication.elections import Elections
+from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import (
     NO_SERIAL,
-    Batch,
     Fetch,
     Frame,
     Message,
@@ -28,25 +25,12 @@ from keelhaul.replication.messages import (
 )
 from keelhaul.replication.outbox import Event, Outbox
 from keelhaul.replication.recovery import Recovery
-from keelhaul.replication.replay import replay
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
+from keelhaul.replication.writes import Write, Writes
 
-_encode = msgspec.msgpack.Encoder().encode
 # An incarnation is a count of starts above random bits, so that a wiped node repeats none.
 _NONCE_BITS = 32
-
-
-@dataclass(slots=True)
-class Write:
-    """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
-
-    payload: bytes
-    starts_segment: bool
-    # Once this is durable, no earlier segment is needed.
-    frees_older: bool
-    standing: Standing
-    tell: Iterable[int]
 
 
 class Replica:
@@ -63,9 +47,9 @@ class Replica:
         self.limits = limits = limits or Limits()
         self._outbox = outbox = Outbox()
         self.shards = [Shard(number, archived.get(number, 0), outbox) for number in range(size)]
-        self.roster = Roster(size, me, limits)
-        self._catch_up = CatchUp(self.roster, outbox, limits)
-        self.elections = Elections(self.shards, self.roster, self._catch_up, outbox, limits, random)
+        self.roster = roster = Roster(size, me, limits)
+        self._catch_up = CatchUp(roster, outbox, limits)
+        self.elections = Elections(self.shards, roster, self._catch_up, outbox, limits, random)
         self.recovery: Recovery | None = None
         # What this start has made durable. Nothing is sent before there is one.
         self.saved: Standing | None = None
@@ -73,36 +57,26 @@ class Replica:
         self.cells = size
         self.able = True
         self.leaving = False
-        self.fit = False
+        # For the driver to read.
         self.has_majority = False
         self.congested = False
-        self._others = [node for node in range(size) if node != me]
+        self._writes = Writes(self.shards, roster, outbox, limits)
+        self._fitness = Fitness(roster, limits)
         self._random = random
         self._lane = lane
-        self._serial = NO_SERIAL
-        self._clock_id = ""
         self._terms = [0] * size
-        # On the waking clock: when the write that is under way began.
-        self._writing_since = math.inf
-        self._misses = self._others
-        self._can_commit = False
         self._wants_reply = False
         self._broadcast_at = -math.inf
-        self._to_checkpoint: list[int] = []
 
     def load(self, now: float, payloads: Iterable[bytes], clock_id: str) -> None:
         """Load the write-ahead log. `clock_id` is the same only while `now` keeps its origin."""
-        self._clock_id = clock_id
-        if (last := replay(payloads, self.shards, self._outbox, self.limits)) is not None:
-            self._resume(last)
-        for shard in self.shards:
-            shard.clock_offset_s = max(shard.clock_offset_s, shard.log.last.time_s - now)
+        self._writes.load(now, payloads, clock_id)
 
     def start(self, *, damaged: bool = False, vouched: bool = False) -> None:
         """Begin recovering, after `load`. A damaged log counts as an empty one."""
         roster = self.roster
         if damaged:
-            self._serial = NO_SERIAL
+            self._writes.serial = NO_SERIAL
         self._reincarnate(roster.incarnations[roster.me], vouched=vouched)
 
     @property
@@ -142,7 +116,7 @@ class Replica:
             self.elections.observe_term(shard, newest)
             if shard.number not in self.elections.owned:
                 shard.adopt(now, message)
-                self._outbox.tell_after_sync.update(self._others)
+                self._outbox.tell_after_sync.update(self.roster.others)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
             self.elections.stand(shard)
@@ -172,8 +146,7 @@ class Replica:
 
     @property
     def wants_write(self) -> bool:
-        outbox = self._outbox
-        return bool(outbox.changes or outbox.standing_changed or self._to_checkpoint)
+        return self._writes.wanted
 
     @property
     def wants_frame(self) -> bool:
@@ -190,15 +163,15 @@ class Replica:
             roster.stamp,
             list(roster.heard),
             list(self.elections.following),
-            self._misses,
+            self._fitness.misses,
             self.cells,
-            self.fit,
-            self._can_commit,
+            self._fitness.fit,
+            self._fitness.can_commit,
             self._saving,
             self._wants_reply,
             [ownership.next_append(now) for ownership in owned.values()],
         )
-        nodes = self._others if outbox.tell_all else sorted(outbox.tell)
+        nodes = roster.others if outbox.tell_all else sorted(outbox.tell)
         if outbox.tell_all:
             self._broadcast_at = now
         self._wants_reply = outbox.tell_all = False
@@ -211,40 +184,14 @@ class Replica:
 
     def compact(self) -> None:
         """Begin a new segment, and checkpoint one shard in each write until it stands alone."""
-        self._to_checkpoint = self._to_checkpoint or list(range(len(self.shards)))
+        self._writes.compact()
 
     def take_write(self) -> Write | None:
-        if not self.wants_write:
-            return None
-        outbox, roster, shards = self._outbox, self.roster, self.shards
-        starts_segment, frees_older = (len(self._to_checkpoint) == n for n in (len(shards), 1))
-        if self._to_checkpoint:
-            shard = shards[self._to_checkpoint.pop()]
-            outbox.changes.append(shard.checkpoint(shard.archived))
-        if self.recovery is None:
-            self._serial = roster.incarnations[roster.me], self._serial[1] + 1
-        standing = Standing(
-            self.recovery is not None,
-            self.recovery is not None and self.recovery.vouched,
-            self._serial,
-            list(roster.incarnations),
-            list(roster.witnessed),
-            [shard.term for shard in shards],
-            [shard.log.last.term for shard in shards],
-            [shard.log.last_index for shard in shards],
-        )
-        commits = [shard.commit for shard in shards]
-        offsets_s = [shard.clock_offset_s for shard in shards]
-        payload = _encode(Batch(outbox.changes, standing, commits, offsets_s, self._clock_id))
-        tell = self._others if outbox.standing_changed else outbox.tell_after_sync
-        outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
-        outbox.standing_changed = False
-        self._writing_since = roster.waking_s
-        return Write(payload, starts_segment, frees_older, standing, tell)
+        return self._writes.take(self.recovery) if self._writes.wanted else None
 
     def synced(self, now: float, write: Write) -> None:
         was_up, self.saved = self.up, write.standing
-        self._writing_since = math.inf
+        self._writes.synced()
         self._terms = write.standing.terms
         self._outbox.tell.update(write.tell)
         for ownership in self.elections.owned.values():
@@ -267,25 +214,7 @@ class Replica:
 
     @property
     def _saving(self) -> bool:
-        stuck = self.roster.waking_s - self._writing_since > self.limits.stuck_disk_s
-        return not stuck and not self.congested
-
-    def _resume(self, last: Batch) -> None:
-        standing = last.standing
-        self._serial = standing.serial
-        self.roster.incarnations = list(standing.incarnations)
-        self.roster.witnessed = list(standing.witnessed)
-        for number, shard in enumerate(self.shards):
-            whole = shard.log.position == standing.position(number)
-            if not whole or shard.ledger.rows_after > shard.archived:
-                shard = self.shards[number] = Shard(number, shard.archived, self._outbox)
-                self._serial = NO_SERIAL
-                # So that no later replay joins new entries to what is dropped here.
-                self._outbox.changes.append(shard.checkpoint(0))
-                self.compact()
-            elif last.clock_id == self._clock_id:
-                shard.clock_offset_s = last.clock_offsets_s[number]
-            shard.term = standing.terms[number]
+        return not self._writes.stuck and not self.congested
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:
         starts = (above >> _NONCE_BITS) + 1
@@ -321,7 +250,7 @@ class Replica:
             self._merge_incarnations(standing.incarnations)
             if standing.incarnations[node] != roster.incarnations[node]:
                 return
-        if standing.witnessed[roster.me] > self._serial and self.up:
+        if standing.witnessed[roster.me] > self._writes.serial and self.up:
             # This process was rolled back with its disk, as a resumed snapshot of a machine is.
             self._reincarnate(roster.incarnations[roster.me], vouched=False)
         before = roster.peers[node].frame
@@ -358,20 +287,15 @@ class Replica:
         if self.saved is None:
             return
         if self.recovery is not None and self.recovery.finished(
-            self.shards, self._catch_up, self._serial
+            self.shards, self._catch_up, self._writes.serial
         ):
             self.recovery = None
             roster.peers[roster.me].up_since = roster.waking_s
             self._outbox.standing_changed = True
-        voters = roster.voters()
-        self.has_majority = self.up and 1 + len(voters) >= roster.quorum
-        willing = self._saving and not self.leaving
-        savers = 1 + sum(frame.saving for frame in voters.values())
-        self._misses = roster.misses(voters)
-        self._can_commit = self.up and willing and savers >= roster.quorum
-        fit = not roster.half_connected(voters) and self._can_commit and self.able
-        if fit != self.fit:
-            self.fit, self._outbox.tell_all = fit, True
+        fitness, was_fit = self._fitness, self._fitness.fit
+        fitness.update(up=self.up, saving=self._saving, able=self.able, leaving=self.leaving)
+        self.has_majority = self.up and 1 + len(fitness.voters) >= roster.quorum
+        if fitness.fit != was_fit:
+            self._outbox.tell_all = True
         if self.up:
-            intent = Intent(fit, self._can_commit, willing, self.leaving)
-            self.elections.review(now, self.saved, voters, self.cells, self._lane, intent)
+            self.elections.review(now, self.saved, fitness, self.cells, self._lane)

@@ -21,6 +21,7 @@ class Roster:
     def __init__(self, size: int, me: int, limits: Limits) -> None:
         self.size = size
         self.me = me
+        self.others = [node for node in range(size) if node != me]
         self.quorum = size // 2 + 1
         self.peers = [Peer() for _ in range(size)]
         self.incarnations = [0] * size
@@ -30,7 +31,6 @@ class Roster:
         self.heard = [-math.inf] * size
         # Stands still while this process is stalled, so that a stall condemns no peer.
         self.waking_s = 0.0
-        self._whole_at = 0.0
         self._last_tick: float | None = None
         self._limits = limits
 
@@ -89,23 +89,6 @@ class Roster:
 
     def voters(self) -> dict[int, Frame]:
         return {n: frame for n, frame in self.in_reach().items() if not frame.standing.recovering}
-
-    def misses(self, voters: dict[int, Frame]) -> list[int]:
-        return [node for node in range(self.size) if node not in voters and node != self.me]
-
-    def half_connected(self, voters: dict[int, Frame]) -> bool:
-        """Whether others reach a peer that this node does not, and it is no better off itself.
-
-        Such a peer could not serve this node's shards. If one link is down, both ends say yes.
-        """
-        shunned_by = [
-            1 + sum(node in frame.misses for frame in voters.values())
-            for node in self.misses(voters)
-        ]
-        alive = [count for count in shunned_by if count <= len(voters)]
-        if not alive or min(alive) > len(alive):
-            self._whole_at = self.waking_s
-        return self.waking_s - self._whole_at > self._limits.settle_s
 
     def newly_up(self, node: int) -> bool:
         return self.waking_s - self.peers[node].up_since < self._limits.settle_s

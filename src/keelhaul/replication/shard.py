@@ -33,11 +33,6 @@ class Shard:
     def clock(self, now: float) -> float:
         return now + self.clock_offset_s
 
-    @property
-    def current_at_s(self) -> float:
-        """`current_at` on the shard's clock."""
-        return self.clock(self.current_at)
-
     def extend(self, index: int, entries: list[Entry]) -> None:
         if index < self.commit:
             raise RuntimeError(f"shard {self.number} would lose committed entry {self.commit}")

@@ -9,7 +9,8 @@ import msgspec
 
 from keelhaul.node.disk.thread import DiskThread
 from keelhaul.peers.mesh import Mesh
-from keelhaul.replication.replica import Replica, Write
+from keelhaul.replication.replica import Replica
+from keelhaul.replication.writes import Write
 from keelhaul.storage.log import WriteAheadLog
 from keelhaul.telemetry.tally import Tally
 

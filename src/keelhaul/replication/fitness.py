@@ -1,0 +1,76 @@
+"""Whether this node should own shards, and to whom they may move. This is never about safety."""
+
+import math
+
+from keelhaul.replication.limits import Limits
+from keelhaul.replication.messages import Frame
+from keelhaul.replication.roster import Roster
+
+
+class Fitness:
+    def __init__(self, roster: Roster, limits: Limits) -> None:
+        # Each implies the next. A node that is only willing owns shards if no fit one does.
+        self.fit = False
+        self.can_commit = False
+        self.willing = False
+        # The peers that are up and in reach, and the rest.
+        self.voters: dict[int, Frame] = {}
+        self.misses = roster.others
+        self._leaving = False
+        # On the waking clock: when each was last true.
+        self._fit_at = self._could_commit_at = -math.inf
+        self._well_connected_at = 0.0
+        self._roster = roster
+        self._limits = limits
+
+    def update(self, *, up: bool, saving: bool, able: bool, leaving: bool) -> None:
+        roster = self._roster
+        self.voters = voters = roster.voters()
+        self.misses = [node for node in roster.others if node not in voters]
+        if not self._outreached():
+            self._well_connected_at = roster.waking_s
+        half_connected = roster.waking_s - self._well_connected_at > self._limits.settle_s
+        savers = 1 + sum(frame.saving for frame in voters.values())
+        self._leaving = leaving
+        self.willing = up and saving and not leaving
+        self.can_commit = self.willing and savers >= roster.quorum
+        self.fit = self.can_commit and able and not half_connected
+        if self.can_commit:
+            self._could_commit_at = roster.waking_s
+        if self.fit:
+            self._fit_at = roster.waking_s
+
+    def candidates(self) -> set[int]:
+        """The nodes that should stand for a shard with no owner."""
+        fit = self._fit_peers() | ({self._roster.me} if self.fit else set())
+        return fit or {self._roster.me, *self.voters}
+
+    def heirs(self, cells: int) -> set[int]:
+        """The peers that this node's shards may move to now."""
+        roster, voters, fit = self._roster, self.voters, self._fit_peers()
+        capable = {node for node, frame in voters.items() if frame.can_commit}
+        if self._leaving:
+            return fit or capable
+        settled = {node for node in fit if roster.settled(node)}
+        if self.fit:
+            # A peer that counts other cells has its own idea of home, and would send them back.
+            return {node for node in settled if voters[node].cells == cells}
+        # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
+        if roster.waking_s - self._fit_at < self._limits.hand_over_s:
+            return set()
+        if fit or roster.waking_s - self._could_commit_at < self._limits.settle_s:
+            return settled
+        return capable
+
+    def _fit_peers(self) -> set[int]:
+        return {node for node, frame in self.voters.items() if frame.fit}
+
+    def _outreached(self) -> bool:
+        """Whether others reach a peer that this node does not, and this node is no better off.
+
+        Such a peer cannot serve this node's shards. If one link is down, both its ends say yes.
+        """
+        voters = self.voters.values()
+        missed_by = [1 + sum(node in frame.misses for frame in voters) for node in self.misses]
+        alive = [count for count in missed_by if count <= len(voters)]
+        return bool(alive) and min(alive) <= len(alive)

@@ -1,0 +1,108 @@
+"""What a replica puts in its write-ahead log, and what it takes from there at a start."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from keelhaul.replication.limits import Limits
+from keelhaul.replication.messages import NO_SERIAL, Batch, Standing
+from keelhaul.replication.outbox import Outbox
+from keelhaul.replication.recovery import Recovery
+from keelhaul.replication.replay import replay
+from keelhaul.replication.roster import Roster
+from keelhaul.replication.shard import Shard
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+@dataclass(slots=True)
+class Write:
+    """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
+
+    payload: bytes
+    starts_segment: bool
+    # Once this is durable, no earlier segment is needed.
+    frees_older: bool
+    standing: Standing
+    tell: Iterable[int]
+
+
+class Writes:
+    def __init__(self, shards: list[Shard], roster: Roster, outbox: Outbox, limits: Limits) -> None:
+        self.serial = NO_SERIAL
+        self._clock_id = ""
+        self._to_checkpoint: list[int] = []
+        # On the waking clock: when the write that is under way began.
+        self._writing_since = math.inf
+        self._shards = shards
+        self._roster = roster
+        self._outbox = outbox
+        self._limits = limits
+
+    def load(self, now: float, payloads: Iterable[bytes], clock_id: str) -> None:
+        self._clock_id = clock_id
+        if (last := replay(payloads, self._shards, self._outbox, self._limits)) is not None:
+            self._resume(last)
+        for shard in self._shards:
+            shard.clock_offset_s = max(shard.clock_offset_s, shard.log.last.time_s - now)
+
+    @property
+    def wanted(self) -> bool:
+        outbox = self._outbox
+        return bool(outbox.changes or outbox.standing_changed or self._to_checkpoint)
+
+    @property
+    def stuck(self) -> bool:
+        return self._roster.waking_s - self._writing_since > self._limits.stuck_disk_s
+
+    def compact(self) -> None:
+        self._to_checkpoint = self._to_checkpoint or list(range(len(self._shards)))
+
+    def take(self, recovery: Recovery | None) -> Write:
+        outbox, roster, shards = self._outbox, self._roster, self._shards
+        starts_segment, frees_older = (len(self._to_checkpoint) == n for n in (len(shards), 1))
+        if self._to_checkpoint:
+            shard = shards[self._to_checkpoint.pop()]
+            outbox.changes.append(shard.checkpoint(shard.archived))
+        if recovery is None:
+            self.serial = roster.incarnations[roster.me], self.serial[1] + 1
+        standing = Standing(
+            recovery is not None,
+            recovery is not None and recovery.vouched,
+            self.serial,
+            list(roster.incarnations),
+            list(roster.witnessed),
+            [shard.term for shard in shards],
+            [shard.log.last.term for shard in shards],
+            [shard.log.last_index for shard in shards],
+        )
+        commits = [shard.commit for shard in shards]
+        offsets_s = [shard.clock_offset_s for shard in shards]
+        payload = _encode(Batch(outbox.changes, standing, commits, offsets_s, self._clock_id))
+        tell = roster.others if outbox.standing_changed else outbox.tell_after_sync
+        outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
+        outbox.standing_changed = False
+        self._writing_since = roster.waking_s
+        return Write(payload, starts_segment, frees_older, standing, tell)
+
+    def synced(self) -> None:
+        self._writing_since = math.inf
+
+    def _resume(self, last: Batch) -> None:
+        standing = last.standing
+        self.serial = standing.serial
+        self._roster.incarnations = list(standing.incarnations)
+        self._roster.witnessed = list(standing.witnessed)
+        for number, shard in enumerate(self._shards):
+            whole = shard.log.position == standing.position(number)
+            if not whole or shard.ledger.rows_after > shard.archived:
+                shard = self._shards[number] = Shard(number, shard.archived, self._outbox)
+                self.serial = NO_SERIAL
+                # So that no later replay joins new entries to what is dropped here.
+                self._outbox.changes.append(shard.checkpoint(0))
+                self.compact()
+            elif last.clock_id == self._clock_id:
+                shard.clock_offset_s = last.clock_offsets_s[number]
+            shard.term = standing.terms[number]
