@@ -104,7 +104,12 @@ DELETED_UNSEEN = other_job(
     call("read", 105, job="k", status=404),
 )
 
+GIVEN_UP = failing_job(
+    "cancelled", 261, call("give_up", 260, view(error="cancelled", id="job_2"), job="k")
+)
+
 BREACHES = [
+    ("never_lost", [*GIVEN_UP, Attempt("k", "s1", 101, 250, [])]),
     ("never_lost", DELETED_UNSEEN),
     ("did_work", dict.fromkeys(("end", "audit", "grade"))),
     ("never_lost", other_job(call("submit", 100, view(id="job_2"), job="k", status=202))),
@@ -212,6 +217,7 @@ ALLOWED = {
         *DELETED_UNSEEN,
         Attempt("k", "s1", 102, 103, ["p"], "q"),
     ],
+    "a job that outlasts the run": [*GIVEN_UP, Attempt("k", "s1", 101, 260, [])],
     "a time-out on time": failing_job("timed_out", 102.1, timeout_s=2),
     "a time-out held up by an outage": failing_job(
         "timed_out", 170, LATE, Fault("kill", 105, 160, stopped=["b", "c"]), timeout_s=2

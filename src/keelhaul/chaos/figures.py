@@ -52,6 +52,8 @@ def meant_to_finish(job: Job) -> bool:
 def cause_of_miss(job: Job) -> str | None:
     if not job.acknowledgement:
         return "refused"
+    if job.abandoned:
+        return "late"
     if not job.ending or job.ending[1].status != "completed":
         return "failed"
     if job.ending[0].answered - job.offer.at > job.offer.deadline_s:

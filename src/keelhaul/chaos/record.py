@@ -26,6 +26,7 @@ Operation = Literal[
     "event",
     "stream_end",
     "cancel",
+    "give_up",
     "delete",
     "foreign_read",
     "foreign_cancel",

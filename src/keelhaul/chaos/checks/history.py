@@ -71,6 +71,11 @@ class Job:
         """The submits whose reply did not promise that they created nothing."""
         return [call for call in self.submits if not refused(call)]
 
+    @property
+    def abandoned(self) -> bool:
+        """Whether it was still unfinished long after the load ended, and so was cancelled."""
+        return bool(self.made("give_up") and self.ending and self.ending[1].status == "failed")
+
     def made(self, operation: str) -> list[Call]:
         return [call for call in self.calls if call.operation == operation]
 

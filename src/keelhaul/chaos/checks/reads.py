@@ -111,5 +111,5 @@ def events_rise(history: History) -> Iterator[Violation]:
             calm = not history.timeline.any_hindered(call.sent, call.answered)
             if calm and (overdue or call.code != "TimeoutError"):
                 yield job.violation(call.answered, f"{describe(call)} before the last event")
-        if ends and job.ending and not any(view.ended for _, view in events):
+        if ends and job.ending and not job.abandoned and not any(view.ended for _, view in events):
             yield job.violation(ends[-1].answered, "the last event never arrived")

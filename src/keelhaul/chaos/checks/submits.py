@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 
-from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe
-from keelhaul.chaos.record import UNSENT
+from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe, refused
+
+_RUNNING_S = 5.0
 
 
 def never_lost(history: History) -> Iterator[Violation]:
@@ -18,12 +19,19 @@ def never_lost(history: History) -> Iterator[Violation]:
                 yield job.violation(at, f"never seen to end; last: {describe(job.calls[-1])}")
         elif job.ending[1].status == "failed" and not job.ending[1].has_reason:
             yield job.violation(at, "failed without a code and a message")
+        elif job.abandoned and not _was_running(job, job.ending[0].sent):
+            yield job.violation(at, f"was stuck at step {len(job.ending[1].outputs)} for good")
         elif not audits:
             yield job.violation(at, "was not read again after the last fault")
         elif not any(call.view and call.view.ended for call in audits) and not (
             job.may_be_erased(audits[-1].answered, history.run.retention_s)
         ):
             yield job.violation(at, f"gone after the last fault: {describe(audits[-1])}")
+
+
+def _was_running(job: Job, at: float) -> bool:
+    """A run cannot wait out the longest jobs, so those must show that a server was at work."""
+    return any(attempt.end > at - _RUNNING_S for attempt in job.attempts)
 
 
 def _erased_unseen(job: Job, retention_s: float) -> bool:
@@ -86,7 +94,7 @@ def one_job_a_key(history: History) -> Iterator[Violation]:
 def cancelling_ends(history: History) -> Iterator[Violation]:
     """Cancel returns an ended job and closes its request. Nothing else cancels a job."""
     for job in history.jobs:
-        cancels = [call for call in job.made("cancel") if call.status not in (UNSENT, 503)]
+        cancels = [call for call in job.made("cancel") + job.made("give_up") if not refused(call)]
         for call in cancels:
             if not call.view:
                 continue

@@ -1,6 +1,7 @@
 """One process's share of the load: offer jobs until told to stop, drain, then read them again."""
 
 import asyncio
+import gc
 import math
 import multiprocessing
 import random
@@ -29,6 +30,7 @@ from keelhaul.sim.servers.record import digest
 _JOBS_PER_S_A_PROCESS = 125
 _SAMPLE_EVERY_S = 0.4
 _AUDITORS = 16
+_SLOWEST_AUDITS_PER_S = 200
 # Up to half the jobs, and this many a second, have a role other than waiting.
 _SPECIAL_PER_S = 25.0
 _SPECIAL_ROLES: dict[Role, int] = {
@@ -51,7 +53,8 @@ class Plan:
     jobs_per_s: float
     seed: int
     folder: Path
-    drain_s: float = 180.0
+    # How long jobs get after the load ends, before their clients cancel them.
+    drain_s: float = 60.0
     # Extra jobs offered within the second that starts this long after the load does.
     burst: int = 0
     burst_at_s: float = 0.0
@@ -83,6 +86,8 @@ class Plan:
 
 
 def main(plan: Plan, index: int, stop: Event) -> None:
+    # A full collection takes up to a second here, which would pass for a slow node.
+    gc.set_threshold(5000, 10, 1 << 30)
     uvloop.run(_Load(plan, index, stop).run())
 
 
@@ -111,7 +116,7 @@ class _Load:
                 watching = [group.create_task(watcher) for watcher in watchers]
                 await self._offer_jobs(fleet)
                 await fleet.finish_calls()
-                fleet.give_up_at = time.time() + self._plan.drain_s
+                fleet.give_up_at = time.time() + 60 + len(self._audits) / _SLOWEST_AUDITS_PER_S
                 audits = iter(self._audits)
                 await asyncio.gather(*(self._audit(fleet, audits) for _ in range(_AUDITORS)))
                 for task in watching:

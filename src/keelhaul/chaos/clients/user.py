@@ -47,7 +47,10 @@ class User:
             ended = await self._follow()
         else:
             ended = await self._fleet.insist(self._request("read", wait_s=_WAIT_S), _is_last)
-        if not ended or not ended.job:
+        if not ended:
+            giving_up = self._request("give_up", "POST", "/cancel")
+            ended = await self._fleet.caller.send(self._fleet.pick(), giving_up)
+        if not ended.job:
             return None
         if role != "wait":
             self._read_elsewhere(ended)
