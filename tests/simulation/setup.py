@@ -57,7 +57,7 @@ def draw_setup(random, size):
         tick_s=0.14 if brisk else TICK_S,
         latency_s=latency_s,
         fsync_s=fsync_s,
-        batching_s=random.choice([0.0, 0.005, 0.02]),
+        batching_s=random.choice([0.0005, 0.005, 0.02]),
         encodes=random.random() < 0.05,
         segment_records=size + random.choice([3, 20, 1000]),
         page_rows=random.choice([1, 1, 30]) * least_page_rows,

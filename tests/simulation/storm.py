@@ -62,10 +62,11 @@ class Storm:
         others = [other for other in self._cluster.nodes if other is not node]
         return [node, *self._random.sample(others, self._random.randint(0, len(others)))]
 
-    def _until_later(self, action, *arguments):
+    def _until_later(self, action, *arguments, lasts_s=None):
         undo = [action, arguments, object()]
         self._undos.append(undo)
-        self._cluster.timeline.after(self._random.expovariate(1 / self._lasts_s), self._undo, undo)
+        lasts_s = lasts_s or self._random.expovariate(1 / self._lasts_s)
+        self._cluster.timeline.after(lasts_s, self._undo, undo)
 
     def _undo(self, undo):
         if undo in self._undos:
@@ -107,31 +108,31 @@ class Storm:
 
     def _ambush(self, node):
         """Let only a bare majority, or one fewer, take some entries. Then strike at just those."""
-        cluster, random = self._cluster, self._random
+        cluster, random, process = self._cluster, self._random, node.process
         others = [other for other in cluster.nodes if other is not node]
-        holders = random.sample(others, max(0, cluster.quorum - random.choice([1, 1, 2])))
+        holders = random.sample(others, max(0, cluster.quorum - random.choice([1, 2])))
         rest = [other for other in others if other not in holders]
-        self._harm(cluster.links_between([node], rest), "links cut")
-        links = cluster.links_between(holders, rest)
-        self._harm(links, "links cut")
-        cluster.timeline.after(random.uniform(0.05, 0.4), self._spring, node, holders, links)
+        spring_s = random.uniform(0.02, 0.2)
+        self._harm(cluster.links_between(holders, rest), "links cut", spring_s)
+        self._harm(cluster.links_between([node], rest), "links cut", random.uniform(0.2, 0.8))
+        cluster.timeline.after(spring_s, self._spring, node, holders)
+        if process is not None and process.running:
+            for shard in filter(process.replica.serves, range(cluster.size)):
+                process.replica.propose(process.now, shard, None)
+            process.settle()
 
-    def _spring(self, node, holders, links):
+    def _spring(self, node, holders):
         if not self._raging:
             return
         random = self._random
         for member in holders:
-            random.choice([self._lose_disk, self._lose_disk, self._restore_disk, self._crash])(
-                member
-            )
+            ways = [self._lose_disk, self._lose_disk, self._restore_disk, self._crash]
+            random.choice(ways)(member)
             self._restart(member)
         if random.random() < 0.5:
-            self._harm(self._cluster.links_between([node], holders))
+            self._harm(self._cluster.links_between([node], holders), lasts_s=1.0)
         else:
             random.choice([self._pause, self._crash, self._lose_disk])(node)
-        for undo in list(self._undos):
-            if undo[1] == ("links cut", links):
-                self._undo(undo)
 
     def _reconfigure(self, node):
         """It reads a new configuration before the others do."""
@@ -161,7 +162,7 @@ class Storm:
         links = dict.fromkeys(cluster.links_between(near, cluster.nodes))
         self._harm([link for link in links if self._random.random() < 0.4])
 
-    def _harm(self, links, how=None):
+    def _harm(self, links, how=None, lasts_s=None):
         network, roll = self._cluster.network, self._random.random()
         how = how or self._random.choice(["links cut", "links stalled"] * 3 + ["links slowed"])
         self._cluster.note(how, *(f"{link.sender}>{link.target}" for link in links))
@@ -172,7 +173,7 @@ class Storm:
                 network.stall(link)
             else:
                 link.delay_s = self._random.uniform(0, 0.7)
-        self._until_later(self._heal, how, links)
+        self._until_later(self._heal, how, links, lasts_s=lasts_s)
 
     def _heal(self, how, links):
         network = self._cluster.network

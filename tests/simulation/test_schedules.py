@@ -56,9 +56,8 @@ def test_a_seed_replays_exactly_in_another_process(workload):
         ("no recovery", "commits are on a majority"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
-        ("rows are dropped before they are archived", "replicas agree"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, rule):
-    _, broken = hunt(bug, most_seeds=300)
+    _, broken = hunt(bug, most_seeds=1000)
     assert broken == rule

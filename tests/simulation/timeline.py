@@ -3,6 +3,8 @@
 from heapq import heappop, heappush
 from itertools import count
 
+_MOST_EVENTS = 2_000_000
+
 
 class Timeline:
     def __init__(self):
@@ -18,10 +20,13 @@ class Timeline:
 
     def run(self, for_s):
         events, end = self._events, self.now + for_s
-        while events and events[0][0] <= end:
+        for _ in range(_MOST_EVENTS):
+            if not events or events[0][0] > end:
+                self.now = end
+                return
             self.now, _, action, arguments = heappop(events)
             action(*arguments)
-        self.now = end
+        raise TimeoutError("something spins without letting time pass")
 
     def run_until(self, condition, within_s, step_s=0.05):
         """Returns whether the condition came true in time."""
