@@ -6,7 +6,7 @@ import pkgutil
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import click
 import msgspec
@@ -17,6 +17,7 @@ from keelhaul.bench.routing import report, stored, tables, tuning
 from keelhaul.bench.routing.cases import CASES, STANDARD
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.runner import Runner, open_runner
+from keelhaul.bench.routing.targets import targets
 from keelhaul.bench.routing.trial import OURS, TUNABLE, Place, ground_of
 from keelhaul.sim.world import HELD_OUT, TUNING, WORLDS
 
@@ -135,42 +136,58 @@ def _prepare(
 @click.option("--cells", type=click.IntRange(1, 48), default=1, help="Routers that share the pool.")
 @click.option("--scale", type=click.FloatRange(0.01, 10), help="Of 600 servers [cells / 12].")
 @click.option("--store", is_flag=True, help="Keep the rivals' and the bound's misses in --tuned.")
-@click.option("--json", "json_file", type=click.File("wb", lazy=False), help="Write every figure.")
+@click.option("--json", "json_file", type=click.File("wb"), help="Write every figure.")
 @click.option("--plots", type=_FOLDER, help="Draw into this folder. Needs keelhaul[plots].")
-def routing(**options: Any) -> None:
+@click.option("--with", "earlier", type=_FILE, multiple=True, help="Add the runs of a --json file.")
+def routing(
+    worlds: list[str] | None,
+    outcomes: Path | None,
+    arrivals: Path | None,
+    tuned: Path,
+    processes: int,
+    cases: list[str],
+    routers: list[str],
+    seeds: int,
+    cells: int,
+    scale: float | None,
+    store: bool,
+    json_file: BinaryIO | None,
+    plots: Path | None,
+    earlier: Sequence[Path],
+) -> None:
     """Hold the router against its rivals on a virtual clock."""
-    if options["plots"] and not importlib.util.find_spec("matplotlib"):
+    if plots and not importlib.util.find_spec("matplotlib"):
         raise click.UsageError("--plots needs matplotlib: install keelhaul[plots].")
-    if options["store"] and (options["cells"] > 1 or options["scale"]):
+    if store and (cells > 1 or scale):
         raise click.UsageError("--store keeps only runs of one cell at the usual scale.")
-    with _working(options["processes"]) as (runner, expect):
-        kept = _prepare(runner, *map(options.get, ("worlds", "outcomes", "arrivals", "tuned")))  # type: ignore[arg-type]
-        trials = report.plan(
-            kept,
-            options["cases"],
-            options["routers"],
-            range(1, options["seeds"] + 1),
-            cells=options["cells"],
-            scale=options["scale"],
-        )
+    reports = [_read_report(path) for path in earlier]
+    with _working(processes) as (runner, expect):
+        kept = _prepare(runner, worlds, outcomes, arrivals, tuned)
+        trials = report.plan(kept, cases, routers, range(1, seeds + 1), cells=cells, scale=scale)
         expect(len(trials))
         results = report.measure(runner, trials, kept)
-    if options["store"]:
-        for run in (run for run in results.runs if run.router in TUNABLE):
-            misses = results.stored[run.world].misses.setdefault(run.case, {})
-            misses.setdefault(run.router, {})[run.seed] = run.summary.miss
-        for world, found in results.stored.items():
-            stored.save(options["tuned"], world, found)
-    if options["json_file"]:
-        options["json_file"].write(msgspec.json.encode(results))
+    for other in reports:
+        results.include(other)
+    if store:
+        results.store(tuned)
     console = Console(width=200, markup=False)
-    for table in (*tables.details(results), tables.standings(results)):
-        console.print(table)
-    if options["plots"]:
+    for table in (*tables.details(results), tables.standings(results), targets(results)):
+        if table.rows:
+            console.print(table)
+    if json_file:
+        json_file.write(msgspec.json.encode(results))
+    if plots:
         from keelhaul.bench.routing.plots import draw
 
-        for path in draw(results, options["plots"]):
+        for path in draw(results, plots):
             click.echo(f"Drew {path}")
+
+
+def _read_report(path: Path) -> report.Report:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=report.Report)
+    except msgspec.DecodeError as error:
+        raise click.ClickException(f"{path} was not written by --json: {error}") from error
 
 
 @click.command()

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from itertools import product
+from operator import attrgetter
+from pathlib import Path
 from statistics import fmean
 
 import msgspec
@@ -9,9 +11,9 @@ import msgspec
 from keelhaul.bench.routing.cases import CASES
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.runner import Runner
-from keelhaul.bench.routing.stored import Stored
+from keelhaul.bench.routing.stored import Stored, save
 from keelhaul.bench.routing.summary import Summary
-from keelhaul.bench.routing.trial import CELLS_AT_FULL_SCALE, Place, Trial, ground_of
+from keelhaul.bench.routing.trial import CELLS_AT_FULL_SCALE, TUNABLE, Place, Trial, ground_of
 from keelhaul.bench.routing.tuning import settings_for
 
 # Stands for the rivals that missed least in each case when last stored.
@@ -30,6 +32,22 @@ class Run(msgspec.Struct):
 class Report(msgspec.Struct):
     runs: list[Run]
     stored: dict[str, Stored]
+
+    def include(self, earlier: "Report") -> None:
+        """Add an earlier report's runs, but for those that were repeated."""
+        key = attrgetter("world", "case", "router", "seed")
+        repeated = set(map(key, self.runs))
+        self.runs += [run for run in earlier.runs if key(run) not in repeated]
+        self.stored = earlier.stored | self.stored
+
+    def store(self, folder: Path) -> None:
+        """Keep the rivals' and the bound's misses. Ours are always measured afresh."""
+        for run in self.runs:
+            if run.router in TUNABLE:
+                misses = self.stored[run.world].misses.setdefault(run.case, {})
+                misses.setdefault(run.router, {})[run.seed] = run.summary.miss
+        for world, kept in self.stored.items():
+            save(folder, world, kept)
 
     def cases(self) -> list[tuple[str, str]]:
         return list(dict.fromkeys((run.world, run.case) for run in self.runs))

@@ -46,6 +46,8 @@ class Summary(msgspec.Struct):
     slots_used: list[float]
     most_past_slots: int
     timeline: list[Bucket]
+    # The most steps running or waiting for each slot of the last model, sampled every bucket.
+    last_model_peak: float = 0.0
 
     def between(self, start_s: float, end_s: float) -> Bucket:
         buckets = self.timeline[round(start_s / BUCKET_S) : round(end_s / BUCKET_S)]
@@ -57,13 +59,23 @@ class Summary(msgspec.Struct):
 
 
 def run_and_summarise(engine: Engine) -> Summary:
-    case, busy = engine.case, []
+    case, busy, backlogs = engine.case, [], [0.0]
 
     def note_busy() -> None:
         for server in engine.servers.values():
             server.advance(engine.now)
         busy.append([sum(s.busy_slot_s / s.tier.slots for s in t) / len(t) for t in engine.tiers])
 
+    def note_backlog() -> None:
+        last = engine.tiers[-1]
+        steps = sum(len(server.running) + len(server.waiting) for server in last)
+        steps += sum(
+            load.waiting for r in engine.routers for load in r.model_loads(engine.now)[-1:]
+        )
+        backlogs.append(_share(steps, sum(s.tier.slots for s in last if not s.dead)))
+
+    for at_s in range(0, int(case.measured_s), BUCKET_S):
+        engine.at(case.lead_in_s + at_s, note_backlog)
     engine.at(case.lead_in_s, note_busy)
     engine.at(case.lead_in_s + case.measured_s, note_busy)
     engine.run()
@@ -94,6 +106,7 @@ def run_and_summarise(engine: Engine) -> Summary:
         slots_used=[_share(b - a, case.measured_s) for a, b in zip(*busy[:2], strict=True)],
         most_past_slots=max(server.most_waiting for server in engine.servers.values()),
         timeline=_timeline(jobs, case.measured_s),
+        last_model_peak=max(backlogs),
     )
 
 

@@ -14,7 +14,7 @@ from keelhaul.bench.routing.trial import BOUND, TUNABLE
 def table(title: str, *headers: str) -> Table:
     made = Table(title=title, box=box.MARKDOWN, title_justify="left", padding=(0, 1))
     for header in headers:
-        named = header in ("world", "case", "router", "best rival")
+        named = header in ("world", "case", "router", "best rival", "measure")
         made.add_column(header, justify="left" if named else "right", no_wrap=True)
     return made
 

@@ -1,6 +1,6 @@
 """Herding, leaked reservations and tail underprediction: the naive design beside keelhaul.
 
-uv run python benchmarks/naive_routing/failures.py FOLDER [herding] [leaks] [tails]
+uv run python benchmarks/routing/failures.py FOLDER [herding] [leaks] [tails]
 """
 
 import random
@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from matplotlib.figure import Figure
-from replica import Board, Design, Replica
+from naive import Board, Design, Replica
 
 from keelhaul.bench.routing import stored
 from keelhaul.bench.routing.cases import CASES, Case

@@ -115,3 +115,7 @@ class Replica:
 
     def share(self, now):
         """The board is all that is shared."""
+
+    def model_loads(self, now):
+        """Steps wait on servers, not here."""
+        return []
