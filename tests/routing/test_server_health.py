@@ -167,3 +167,57 @@ def test_a_slow_server_gets_less():
     pool.servers["only-0"].tokens_per_s = 20
     pool.run(60, 4)
     assert Counter(attempt.server for attempt in pool.sent)["only-0"] < len(pool.sent) / 8
+
+
+def test_a_server_that_generates_nothing_reserves_nothing_even_for_new_requests():
+    pool = one_model(servers=1, slots=64)
+    pool.run(5, 5)
+    pool.servers["only-0"].stuck = True
+    pool.run(4, 5)
+    for _ in range(40):
+        pool.run(0.2, 5)
+        assert pool.load("only-0").reserved_tokens == 0
+    pool.servers["only-0"].stuck = False
+    pool.run(0.5)
+    assert pool.load("only-0").reserved_tokens > 0
+
+
+@pytest.mark.parametrize("ailment", [("dead", True), ("hung", True), ("fault", Fault.OVERLOADED)])
+def test_a_revived_server_is_back_in_service_before_a_long_step_ends(ailment):
+    pool = one_model()
+    pool.length = lambda attempt: 4000
+    for _ in range(4):
+        pool.submit()
+    pool.run(2)
+    setattr(pool.servers["only-0"], *ailment)
+    for _ in range(20):
+        pool.submit(deadline_s=600)
+    pool.run(10)
+    setattr(pool.servers["only-0"], ailment[0], None)
+    pool.run(6)
+    assert (pool.load("only-0").state, pool.load("only-0").running) == ("up", 4)
+
+
+def test_a_trickle_of_bad_jobs_costs_the_good_ones_nothing():
+    pool = one_model(servers=2, slots=16)
+    pool.fault = lambda attempt: Fault.BROKEN if attempt.task.request.input == "bad" else None
+    for _ in range(30):
+        pool.submit(text="bad")
+        pool.run(1, 10)
+        assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
+    pool.run(15)
+    assert (len(pool.completed), len(pool.failures), pool.refusals) == (300, 30, [])
+
+
+def test_a_prompt_that_is_slow_everywhere_is_sent_only_twice():
+    pool = one_model()
+    pool.run(10, 5)
+    pool.run(2)
+    pool.sent.clear()
+    for server in pool.servers.values():
+        server.prefill_s = 20
+    tasks = [pool.submit() for _ in range(3)]
+    pool.run(25)
+    assert set(tasks) <= set(pool.completed)
+    assert len(pool.sent) == 6
+    assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}

@@ -81,7 +81,7 @@ def test_characters_per_token_are_learned_from_usage():
     pool.run(2)
     second = pool.submit(text="x" * 5000)
     pool.run(2)
-    assert (first.results[0].attempts, second.results[0].attempts) == (2, 1)
+    assert (first.results[0].attempts, second.results[0].attempts) == (3, 1)
     assert 1400 < pool.sent[-1].max_tokens <= 1586
 
 

@@ -4,10 +4,12 @@ from collections.abc import Mapping, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Action, Task
-from keelhaul.routing.pool import Server, Tier
+from keelhaul.routing.backlog import Backlog
+from keelhaul.routing.interface import Action
+from keelhaul.routing.pool import Tier
 from keelhaul.routing.predictor import Predictor
-from keelhaul.routing.work import Job
+from keelhaul.routing.quality import ordered_margin
+from keelhaul.routing.server import Server
 
 FIRST_PROBES_S = 2.0
 
@@ -20,8 +22,8 @@ class Cell:
         self.servers: dict[str, Server] = {}
         # Servers that are no longer held but still run something from here.
         self.leaving: dict[str, Server] = {}
-        self.jobs: dict[Task, Job] = {}
         self.predictor = Predictor(self.tiers)
+        self.backlog = Backlog(self.tiers, self.predictor)
         self.actions: list[Action] = []
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
@@ -32,6 +34,7 @@ class Cell:
         for rank, model in enumerate(models):
             tier = old_tiers.get(model.name) or Tier(model)
             tier.model, tier.rank, tier.servers = model, rank, []
+            tier.margin = ordered_margin(rank, len(models))
             self.tiers.append(tier)
             for url in model.servers:
                 if url not in slots:

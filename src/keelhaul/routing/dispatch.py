@@ -4,29 +4,30 @@ import heapq
 import itertools
 import math
 
-from msgspec.structs import replace
-
-from keelhaul.jobs.result import Option, StepResult
-from keelhaul.routing import fitting
-from keelhaul.routing.admission import Admission
+from keelhaul.routing import attempts, fitting, odds, record
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.interface import Close, Commit, Fail, Send
+from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool import Server, Tier
-from keelhaul.routing.work import Choice, Draft, Job, Run, Step, Ticket
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.server import Server
+from keelhaul.routing.work import Choice, Draft, Job, Step, Ticket
 
-RECORDED_ATTEMPTS = 8
+# Once a step has an output, no attempt is made after this many.
+MAX_ATTEMPTS_TO_IMPROVE = 8
 REROUTED_PER_TICK = 200
 QUEUE_LOOKAHEAD = 8
-MAX_SUSPECTS = 32
+# A waiting step's model is chosen again after twice its predicted wait, or this part of its time.
+RECONSIDER = 0.3
+# When no server works, new jobs are still taken for this long, and up to this many.
+OUTAGE_DOUBT_S = 1.0
+OUTAGE_STEPS = 32
 TOO_LONG = ("context_exceeded", "The prompt does not fit the context of any model allowed for it.")
 
 
 class Dispatcher:
-    def __init__(self, cell: Cell, policy: Policy, admission: Admission) -> None:
+    def __init__(self, cell: Cell, policy: Policy) -> None:
         self._cell = cell
         self._policy = policy
-        self._admission = admission
         # Servers that are out of service and due to be tried with one step.
         self.trials: dict[Server, None] = {}
         # Steps for which no model has a healthy server.
@@ -36,13 +37,13 @@ class Dispatcher:
 
     def choices(self, step: Step, tiers: list[Tier]) -> list[Choice]:
         predictor, forecast = self._cell.predictor, step.job.forecast
+        margins = predictor.quality.margins(forecast, step.index, tiers)
         choices = []
-        for tier in tiers:
+        for tier, margin in zip(tiers, margins, strict=True):
             limit = fitting.max_tokens(step, tier)
-            tokens = min(step.tokens * predictor.verbosity(tier), limit)
-            confidence = predictor.confidence(forecast, step.index, tier)
+            tokens = min(step.tokens * predictor.lengths.verbosity(tier), limit)
             seconds = tier.speed.seconds(step.prompt_chars, tokens)
-            choices.append(Choice(tier, confidence, tokens, seconds, limit))
+            choices.append(Choice(tier, odds.chance(margin), margin, tokens, seconds, limit))
         return choices
 
     def route(self, now: float, step: Step) -> None:
@@ -56,10 +57,10 @@ class Dispatcher:
             self.give_up(now, step, *(step.problem or TOO_LONG))
             return
         allowed = fitting.roomy_tiers(step, allowed, step.tokens)
-        choices = self.choices(step, _usable(step, allowed))
+        choices = self.choices(step, _usable(now, step, allowed))
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
-            step.options = tuple(map(self._option, choices))
+            step.options = tuple([record.option(c, self._policy.price(c.tier)) for c in choices])
         if self.trials and self._send_trial(now, step, allowed, choice):
             return
         if choice is None:
@@ -70,21 +71,21 @@ class Dispatcher:
 
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
-        allowed = fitting.allowed_tiers(step, self._cell.tiers)
-        usable = _usable(step, fitting.roomy_tiers(step, allowed, step.tokens))
         choice = None
-        if usable and step.attempts < RECORDED_ATTEMPTS:
-            choice = self._policy.try_again(now, step, self.choices(step, usable))
+        if step.attempts < MAX_ATTEMPTS_TO_IMPROVE and not self._policy.is_content(step):
+            allowed = fitting.allowed_tiers(step, self._cell.tiers)
+            if usable := _usable(now, step, fitting.roomy_tiers(step, allowed, step.tokens)):
+                choice = self._policy.try_again(now, step, self.choices(step, usable))
         if choice is None:
             self._commit(now, step, self._policy.best_draft(step))
         else:
             step.reason = "low_score"
             self._place(now, step, choice)
 
-    def has_trial_step(self) -> bool:
-        """Whether a step that has not failed yet is waiting for any server to recover."""
-        return (
-            any(not step.setbacks for step in self.stranded) or len(self.stranded) >= MAX_SUSPECTS
+    def is_stranded(self, now: float) -> bool:
+        """Whether steps that have not failed themselves have been waiting for any server."""
+        return len(self.stranded) >= OUTAGE_STEPS or any(
+            not step.setbacks and now - step.ready_at > OUTAGE_DOUBT_S for step in self.stranded
         )
 
     def postpone(self, step: Step, until: float) -> None:
@@ -98,17 +99,17 @@ class Dispatcher:
             if ticket.choice is None:
                 self.stranded.pop(step, None)
             else:
-                ticket.choice.tier.withdraw(step)
+                ticket.choice.tier.withdraw(ticket)
 
     def fill(self, now: float, tier: Tier) -> None:
         """Give the model's free slots to the steps that wait for it."""
         while tier.open and tier.waiting:
             for step in tier.front(QUEUE_LOOKAHEAD):
                 choice = tier.waiting[step]
-                server = tier.pick(step, choice.tokens, self._cell.rng)
+                server = tier.pick(now, step, choice, self._cell.rng)
                 if server is not None:
                     self.withdraw(step)
-                    self._send(now, step, choice, server)
+                    attempts.send(self._cell, now, step, choice, server)
                     break
             else:
                 return
@@ -128,27 +129,16 @@ class Dispatcher:
                 for step in list(itertools.islice(tier.waiting, REROUTED_PER_TICK)):
                     self.route(now, step)
         if self.stranded and (self.trials or any(tier.slots for tier in self._cell.tiers)):
-            for step in list(itertools.islice(self.stranded, REROUTED_PER_TICK)):
-                self.route(now, step)
+            self._retry_stranded(now)
 
-    def release(self, run: Run) -> None:
-        """The request has ended, for whatever reason."""
-        server, tier = run.host, run.choice.tier
-        run.live = False
-        run.step.runs.remove(run)
-        del server.runs[run]
-        server.reserved = server.reserved - run.reserved if server.runs else 0.0
-        tier.running -= 1
-        tier.running_tokens = tier.running_tokens - run.reserved if tier.running else 0.0
-        tier.recount(server)
-
-    def abandon(self, run: Run) -> None:
-        self.release(run)
-        self._cell.actions.append(Close(run))
-
-    def close(self, now: float, run: Run) -> None:
-        self.abandon(run)
-        run.step.ended.append(run.decision(now, "closed"))
+    def _retry_stranded(self, now: float) -> None:
+        misses = 0
+        for step in list(itertools.islice(self.stranded, REROUTED_PER_TICK)):
+            # One that is still stranded goes to the back.
+            self.route(now, step)
+            misses += step in self.stranded
+            if misses >= QUEUE_LOOKAHEAD:
+                return
 
     def give_up(self, now: float, step: Step, code: str, message: str) -> None:
         """Nothing more can be tried, so settle for what there is."""
@@ -166,47 +156,36 @@ class Dispatcher:
     def forget(self, now: float, job: Job) -> None:
         if job.step is not None:
             self.stop(now, job.step)
-        self._admission.leave(job)
+        self._cell.backlog.leave(job)
 
     def stop(self, now: float, step: Step) -> None:
         self.withdraw(step)
         for run in step.runs[:]:
-            self.close(now, run)
+            attempts.close(self._cell, now, run)
         step.job.step = None
 
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
-        job, completion = step.job, best.completion
+        job = step.job
         job.last_server = best.run.host
-        routing = step.ended[-RECORDED_ATTEMPTS:]
-        for draft in step.drafts if best in step.drafts else [best]:
-            outcome = "committed" if draft is best else "outscored"
-            routing.append(
-                draft.run.decision(draft.ended_at, outcome, draft.completion.quality_score)
-            )
-        routing.sort(key=lambda decision: decision.started_s)
-        routing[0] = replace(routing[0], options=step.options)
-        result = StepResult(
-            completion.text,
-            best.run.model,
-            completion.quality_score,
-            completion.output_tokens,
-            completion.finish_reason,
-            step.attempts,
-            tuple(routing),
-        )
+        job.forecast.sound = job.forecast.sound_after(best.confidence)
+        self._cell.actions.append(Commit(job.task, record.result(step, best)))
         # Runs point back at their step, so this frees them without the cycle collector.
         step.drafts.clear()
-        self._cell.actions.append(Commit(job.task, result))
 
     def _place(self, now: float, step: Step, choice: Choice) -> None:
         tier = choice.tier
         if tier.open and not tier.waiting:
-            server = tier.pick(step, choice.tokens, self._cell.rng)
+            server = tier.pick(now, step, choice, self._cell.rng)
             if server is not None:
-                self._send(now, step, choice, server)
+                attempts.send(self._cell, now, step, choice, server)
                 return
-        tier.enqueue(step, choice, self._policy.priority(now, step))
+        priority = self._policy.priority(now, step)
+        wait_s = tier.wait_s(priority)
+        ticket = tier.enqueue(step, choice, priority)
+        if self._policy.reconsiders:
+            until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
+            heapq.heappush(self._postponed, (until, next(self._order), ticket))
         self.fill(now, tier)
 
     def _send_trial(
@@ -222,47 +201,14 @@ class Dispatcher:
                 del self.trials[server]
                 server.trial_at = math.inf
                 step.reason = "trial"
-                self._send(now, step, self.choices(step, [tier])[0], server)
+                attempts.send(self._cell, now, step, self.choices(step, [tier])[0], server)
                 return True
         return False
 
-    def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
-        tier, job = choice.tier, step.job
-        run = Run(
-            job.task,
-            tier.name,
-            server.url,
-            choice.max_tokens,
-            step=step,
-            choice=choice,
-            host=server,
-            reason=step.reason,
-            started_at=now,
-            spread=self._cell.predictor.spread(job.forecast),
-            reserved=choice.tokens,
-        )
-        step.attempts += 1
-        step.runs.append(run)
-        server.runs[run] = None
-        server.reserved += run.reserved
-        tier.running += 1
-        tier.running_tokens += run.reserved
-        tier.recount(server)
-        self._cell.actions.append(Send(run))
 
-    def _option(self, choice: Choice) -> Option:
-        return Option(
-            choice.tier.name,
-            round(choice.confidence, 3),
-            int(choice.tokens),
-            round(choice.seconds, 2),
-            round(self._policy.price(choice.tier), 4),
-        )
-
-
-def _usable(step: Step, tiers: list[Tier]) -> list[Tier]:
+def _usable(now: float, step: Step, tiers: list[Tier]) -> list[Tier]:
     """Those with a healthy server, and if possible one that has not let this step down."""
     usable = [tier for tier in tiers if tier.slots]
     if step.avoided:
-        return [tier for tier in usable if tier.has_server_for(step)] or usable
+        return [tier for tier in usable if tier.has_server_for(now, step)] or usable
     return usable

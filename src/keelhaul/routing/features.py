@@ -35,8 +35,9 @@ MODELS = Region(1, 1021, 0.1, 0.002)
 KINDS = Region(1022, 1021, 0.3, 0.001)
 DETAILS = Region(2043, 4093, 0.03, 0.001)
 GROUPS = Region(6136, 2039, 0.1, 0.001)
-WORDS = Region(8175, 16381, 0.01, 0.0003)
-REGIONS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, WORDS)
+PAIRS = Region(8175, 2053, 0.02, 0.001)
+WORDS = Region(10228, 16381, 0.003, 0.0003)
+REGIONS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS)
 TABLE_SIZE = WORDS.start + WORDS.size
 
 
@@ -44,22 +45,29 @@ def _encode(text: str) -> bytes:
     return text.encode(errors="replace")
 
 
-def job_positions(request: JobRequest) -> Positions:
-    """What is known of a whole job. Only the two ends of a long input are read."""
+@dataclass(slots=True)
+class Features:
+    # The words and labels of the whole job.
+    job: Positions
+    workflow: int
+    # For each step: the overall weight, its kind, and its place in this workflow.
+    steps: list[tuple[int, int, int]]
+
+
+def read_features(request: JobRequest) -> Features:
+    """Only the two ends of a long input are read."""
     text = request.input
-    size = len(text).bit_length()
+    size = (len(text) ** 2).bit_length()
     if len(text) > HEAD_CHARS + TAIL_CHARS:
         text = f"{text[:HEAD_CHARS]} {text[-TAIL_CHARS:]}"
     words = set(_encode(text).translate(_WORD_BYTES).split())
     positions = {WORDS.start + crc32(word) % WORDS.size for word in words}
+    workflow = GROUPS.position(f"workflow {request.workflow}")
+    positions.add(workflow)
     positions.add(GROUPS.position(f"tenant {request.tenant}"))
-    positions.add(GROUPS.position(f"workflow {request.workflow}"))
     positions.add(GROUPS.position(f"size {size}"))
-    return np.array(sorted(positions), np.intp)
-
-
-def step_positions(request: JobRequest) -> list[tuple[int, int, int]]:
-    return [
+    positions.add(GROUPS.position(f"deadline {int((request.deadline_s or 0) ** 2).bit_length()}"))
+    steps = [
         (
             OVERALL.start,
             KINDS.position(step.kind),
@@ -67,3 +75,10 @@ def step_positions(request: JobRequest) -> list[tuple[int, int, int]]:
         )
         for step in request.steps
     ]
+    return Features(np.array(sorted(positions), np.intp), workflow, steps)
+
+
+def pair_positions(kind: int, workflow: int, model: int) -> tuple[int, int]:
+    """How one model differs on this kind of step, and on this workflow."""
+    salt = 7919 * model
+    return PAIRS.start + (kind + salt) % PAIRS.size, PAIRS.start + (workflow + salt) % PAIRS.size

@@ -6,12 +6,13 @@ refusal or its count of the prompt corrects.
 
 from collections.abc import Sequence
 
+from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.work import Run, Step
 
 TEMPLATE_TOKENS = 32
-ESTIMATE_MARGIN = 1.03
+FIRST_CORRECTION = 0.1
 # No tokenizer packs ordinary text tighter, so a prompt this long is not even tried.
 MOST_CHARS_PER_TOKEN = 12
 
@@ -20,7 +21,7 @@ def room(step: Step, tier: Tier) -> int:
     """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
     if tier in step.room:
         return step.room[tier]
-    prompt_tokens = step.prompt_chars / tier.speed.prompt_chars_per_token * ESTIMATE_MARGIN
+    prompt_tokens = step.prompt_chars / tier.speed.prompt_chars_per_token
     return tier.model.context_tokens - int(prompt_tokens) - TEMPLATE_TOKENS
 
 
@@ -32,17 +33,19 @@ def max_tokens(step: Step, tier: Tier) -> int:
     return min(tokens, step.wanted_tokens)
 
 
+def strong_enough(request: StepRequest, tiers: Sequence[Tier]) -> Sequence[Tier]:
+    if request.min_model is None:
+        return tiers
+    # If that model has left the configuration, only the strongest is sure to be as good.
+    return tiers[next((tier.rank for tier in tiers if tier.name == request.min_model), -1) :]
+
+
 def allowed_tiers(step: Step, tiers: Sequence[Tier]) -> list[Tier]:
     """The models that might run the step, whatever the state of their servers."""
-    weakest = 0
-    if step.request.min_model is not None:
-        # If that model has left the configuration, only the strongest is sure to be as good.
-        named = (tier.rank for tier in tiers if tier.name == step.request.min_model)
-        weakest = next(named, len(tiers) - 1)
     least_context = step.prompt_chars / MOST_CHARS_PER_TOKEN
     return [
         tier
-        for tier in tiers[weakest:]
+        for tier in strong_enough(step.request, tiers)
         if tier.model.context_tokens > least_context and tier not in step.barred
     ]
 
@@ -60,7 +63,14 @@ def roomy_tiers(step: Step, tiers: list[Tier], predicted_tokens: float) -> list[
 def note_overflow(run: Run, tiers: Sequence[Tier]) -> None:
     """A server found that the request does not fit. Ask for less, faster each time."""
     step, refused = run.step, run.choice.tier
-    smaller = run.max_tokens // (2 if run.max_tokens > 1000 else 4)
+    step.overflows += 1
+    smaller = run.max_tokens // 2 ** min(step.overflows - 1, 3)
+    if step.overflows == 1:
+        # Most often the estimate was only a little low.
+        prompt_tokens = step.prompt_chars / refused.speed.prompt_chars_per_token
+        smaller = max(
+            smaller - int(FIRST_CORRECTION * prompt_tokens) - TEMPLATE_TOKENS, smaller // 2
+        )
     for tier in tiers:
         if tier.model.context_tokens <= refused.model.context_tokens:
             step.room[tier] = min(smaller, room(step, tier)) if tier is not refused else smaller

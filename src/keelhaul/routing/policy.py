@@ -14,6 +14,9 @@ DEFAULT_PATIENCE_S = 30.0
 class Policy(ABC):
     """Every `choices` is not empty, is in the configured order, and holds only usable models."""
 
+    # Whether a step that has waited longer than predicted has its model chosen again.
+    reconsiders = False
+
     def __init__(self, cell: Cell) -> None:
         self.cell = cell
 
@@ -25,11 +28,17 @@ class Policy(ABC):
         """The step's place in a queue: the lowest goes first."""
         return step.job.due_at
 
+    def is_content(self, step: Step) -> bool:
+        """A quick way to say that `try_again` need not be asked."""
+        return False
+
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         """Having seen `step.drafts`, the model for another attempt, or None to commit."""
         return None
 
     def best_draft(self, step: Step) -> Draft:
+        if len(step.drafts) == 1:
+            return step.drafts[0]
         return max(step.drafts, key=lambda draft: draft.confidence)
 
     def patience_s(self, job: Job, service_s: float) -> float:
@@ -38,6 +47,10 @@ class Policy(ABC):
         if deadline_s is None:
             return DEFAULT_PATIENCE_S
         return max(0.6 * deadline_s - service_s, 0.1 * deadline_s)
+
+    def wants(self, now: float, job: Job) -> bool:
+        """Asked of every job that is offered. If not, it is refused however short the wait."""
+        return True
 
     def price(self, tier: Tier) -> float:
         """How dear the model is now, for the record."""

@@ -1,107 +1,36 @@
-"""The servers that a cell holds: their health, their load, and the queue for each model."""
+"""One model within a cell: its servers, and the steps that wait for one of their slots."""
 
-from __future__ import annotations
-
-import heapq
+import bisect
 import itertools
 import math
-from dataclasses import dataclass, field
 from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.features import MODELS
+from keelhaul.routing.scores import Scale
+from keelhaul.routing.server import Server
 from keelhaul.routing.speed import Speed
-from keelhaul.routing.work import Choice, Run, Step, Ticket
+from keelhaul.routing.work import SILENCE_S, Choice, Step, Ticket
 
-# Failures in a row, of different jobs, that take a server out of service.
-STRIKES = 3
-FAILURE_SLOWNESS = 1.3
-FIRST_TRIAL_S = 0.5
-LONGEST_TRIAL_S = 3.0
 SERVERS_COMPARED = 8
 # A server this close to its model's usual speed counts as equal, so that equals share the work.
 SPEED_TOLERANCE = 1.25
-WARM_CACHE_DISCOUNT = 0.85
-
-
-@dataclass(slots=True, eq=False)
-class Server:
-    url: str
-    tier: Tier
-    probe_at: float
-    alive_at: float = -math.inf
-    slots: int = 0
-    draining: bool = False
-    runs: dict[Run, None] = field(default_factory=dict)
-    # The sum of its runs' `reserved`, worked out afresh at every inspection.
-    reserved: float = 0.0
-    # Its time for a request over its model's usual time. Failures add to it, and it fades.
-    slowness: float = 1.0
-    down_at: float | None = None
-    probed_at: float | None = None
-    # Who has failed here since the last success.
-    strikes: set[object] = field(default_factory=set)
-    trial_at: float = math.inf
-    trial_gap_s: float = FIRST_TRIAL_S
-    # What its tier last counted for it.
-    counted_slots: int = 0
-    is_open: bool = False
-
-    @property
-    def failing(self) -> bool:
-        return len(self.strikes) >= STRIKES
-
-    @property
-    def healthy(self) -> bool:
-        return self.down_at is None and len(self.strikes) < STRIKES
-
-    @property
-    def state(self) -> str:
-        if self.down_at is not None:
-            return "down"
-        return "failing" if self.failing else "draining" if self.draining else "up"
-
-    def reserved_tokens(self, now: float) -> int:
-        if self.down_at is not None:
-            return 0
-        return math.ceil(sum([run.remaining_tokens(now) for run in self.runs]))
-
-    def strike(self, now: float, witness: object, rng: Random) -> None:
-        """Count a failure. One job is one witness, so a bad job cannot condemn a server."""
-        if not self.failing:
-            self.strikes.add(witness)
-            self.slowness = min(self.slowness * FAILURE_SLOWNESS, 10.0)
-        if self.failing and self.trial_at == math.inf:
-            self.trial_at = now + self.trial_gap_s * rng.uniform(0.7, 1.3)
-            self.trial_gap_s = min(2 * self.trial_gap_s, LONGEST_TRIAL_S)
-        self.tier.recount(self)
-
-    def probe_soon(self, now: float) -> None:
-        if self.probed_at is None and now - self.alive_at > 0.5:
-            self.probe_at = now
-
-    def succeed(self, now: float) -> None:
-        self.alive_at = now
-        if self.strikes or self.down_at is not None:
-            if not self.healthy:
-                self.slowness = 1.0
-            self.strikes.clear()
-            self.down_at = None
-            self.trial_at, self.trial_gap_s = math.inf, FIRST_TRIAL_S
-            self.tier.recount(self)
+TOO_SLOW_FOR_HASTE = 1.6
+SILENT_PENALTY = 4.0
+WARM_CACHE_SAVING = 0.15
 
 
 class Tier:
-    """One model: its servers here, and the steps that wait for one of their slots."""
-
     def __init__(self, model: Model) -> None:
         self.model = model
         self.name = model.name
         self.position = MODELS.position(model.name)
-        # Its place in the configured order, from 0 for the weakest.
+        # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
         self.rank = 0
-        self.speed = Speed()
+        self.margin = 0.0
+        self.scale = Scale()
         self.scored = False
+        self.speed = Speed()
         self.servers: list[Server] = []
         # Slots on healthy servers, and those servers that have one free.
         self.slots = 0
@@ -110,7 +39,7 @@ class Tier:
         self.waiting: dict[Step, Choice] = {}
         self.waiting_tokens = 0.0
         self.running_tokens = 0.0
-        self._queue: list[tuple[float, int, Ticket]] = []
+        self._queue: list[tuple[float, int, Step]] = []
         self._arrivals = itertools.count()
 
     @property
@@ -131,50 +60,65 @@ class Tier:
             else:
                 self.open.remove(server)
 
-    def pick(self, step: Step, tokens: float, rng: Random) -> Server | None:
+    def pick(self, now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
         """The free server whose predicted tokens in flight will slow this step least."""
-        servers = self.open
-        if step.avoided and self.has_server_for(step):
-            servers = [server for server in servers if server not in step.avoided]
-        if len(servers) > SERVERS_COMPARED:
-            servers = rng.choices(servers, k=SERVERS_COMPARED)
+        servers, tokens = self.open, choice.tokens
+        if step.avoided and self.has_server_for(now, step):
+            servers = [server for server in servers if step.avoided.get(server, now) <= now]
+        if not servers:
+            return None
+        # Starting anywhere breaks ties fairly. A large pool is sampled, which does nearly as well.
+        start = int(rng.random() * len(servers))
+        if len(servers) > 2 * SERVERS_COMPARED:
+            stride = len(servers) // SERVERS_COMPARED
+            servers = [servers[start - n * stride] for n in range(SERVERS_COMPARED)]
+        else:
+            servers = servers[start:] + servers[:start]
         warm = step.job.last_server
         if warm is not None and warm.is_open and warm.tier is self and not step.avoided:
-            servers = [warm, *servers]
-        best, least = None, math.inf
+            servers.append(warm)
+        best, least, silent_since = servers[0], math.inf, now - SILENCE_S / 2
         for server in servers:
             # Even an empty server takes the step's own time, which load can about double.
-            cost = tokens + server.reserved / server.slots
-            cost *= max(server.slowness, SPEED_TOLERANCE)
+            cost = tokens + server.predicted_tokens / server.slots
             if server is warm:
-                cost -= (1 - WARM_CACHE_DISCOUNT) * tokens
-            cost *= 1 + 0.001 * rng.random()
+                cost -= WARM_CACHE_SAVING * tokens
+            if server.slowness > SPEED_TOLERANCE:
+                cost *= server.slowness / SPEED_TOLERANCE
+            if server.awaited_at < silent_since and server.runs:
+                cost *= SILENT_PENALTY
             if cost < least:
                 best, least = server, cost
+        if best.slowness > TOO_SLOW_FOR_HASTE and len(self.servers) > 1:
+            # A step in a hurry waits for another slot, but for less time than this one would cost.
+            extra_s = (best.slowness - 1) * choice.seconds
+            if extra_s > step.spare_s and now - step.ready_at < extra_s / 2:
+                return None
         return best
 
-    def has_server_for(self, step: Step) -> bool:
-        """Whether it has a healthy server that has not already let this step down."""
-        return self.slots > sum([s.counted_slots for s in step.avoided if s.tier is self])
+    def has_server_for(self, now: float, step: Step) -> bool:
+        """Whether it has a healthy server that has not lately let this step down."""
+        shunned = [s for s, until in step.avoided.items() if until > now and s.tier is self]
+        return self.slots > sum(server.counted_slots for server in shunned)
 
-    def enqueue(self, step: Step, choice: Choice, priority: float) -> None:
-        step.ticket = Ticket(step, choice)
+    def enqueue(self, step: Step, choice: Choice, priority: float) -> Ticket:
+        step.ticket = Ticket(step, choice, (priority, next(self._arrivals)))
         self.waiting[step] = choice
         self.waiting_tokens += choice.tokens
-        if len(self._queue) > 2 * len(self.waiting) + 64:
-            self._queue = [entry for entry in self._queue if entry[2].step.ticket is entry[2]]
-            heapq.heapify(self._queue)
-        heapq.heappush(self._queue, (priority, next(self._arrivals), step.ticket))
+        bisect.insort(self._queue, (*step.ticket.place, step))
+        return step.ticket
 
-    def withdraw(self, step: Step) -> None:
-        self.waiting_tokens -= self.waiting.pop(step).tokens
-        if not self.waiting:
-            self.waiting_tokens = 0.0
-            self._queue.clear()
+    def withdraw(self, ticket: Ticket) -> None:
+        del self._queue[bisect.bisect_left(self._queue, ticket.place)]
+        tokens = self.waiting.pop(ticket.step).tokens
+        self.waiting_tokens = self.waiting_tokens - tokens if self.waiting else 0.0
 
     def front(self, count: int) -> list[Step]:
-        """The next step to run, then some others from near the front."""
-        queue = self._queue
-        while queue and queue[0][2].step.ticket is not queue[0][2]:
-            heapq.heappop(queue)
-        return [ticket.step for _, _, ticket in queue[:count] if ticket.step.ticket is ticket]
+        return [entry[2] for entry in self._queue[:count]]
+
+    def wait_s(self, priority: float = math.inf) -> float:
+        """The predicted wait for a slot, by default from the back of the queue."""
+        if self.open and not self.waiting:
+            return 0.0
+        ahead = bisect.bisect_left(self._queue, (priority,))
+        return (ahead + 1) * self.speed.step_s / self.slots

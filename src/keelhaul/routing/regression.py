@@ -15,7 +15,8 @@ from keelhaul.routing.features import REGIONS, TABLE_SIZE, Positions
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
 SHARED_EVIDENCE = 0.05
-VARIANCE_RATE = 0.02
+JOB_RATE = 0.01
+LEAST_JOB_VARIANCE = 0.02
 
 _PRIOR = np.concatenate([np.full(r.size, 1 / r.prior_variance) for r in REGIONS])
 _CEILING = np.concatenate([np.full(r.size, 1 / r.least_variance) for r in REGIONS])
@@ -28,6 +29,8 @@ class JobEffect:
     variance: float
     prior_mean: float
     prior_variance: float
+    # How much its steps have told, as a precision.
+    evidence: float = 0.0
 
 
 class SavedRegression(msgspec.Struct):
@@ -36,9 +39,10 @@ class SavedRegression(msgspec.Struct):
 
 
 class Regression:
-    def __init__(self, job_variance: float) -> None:
+    def __init__(self, job_variance: float, most_job_variance: float) -> None:
         # How much jobs differ beyond what their text and labels tell.
         self.job_variance = job_variance
+        self._most_job_variance = most_job_variance
         self._means = np.zeros(TABLE_SIZE)
         self._precisions = _PRIOR.copy()
         self._unshared_precisions = np.zeros(TABLE_SIZE)
@@ -63,13 +67,11 @@ class Regression:
     def total(self, positions: Iterable[int]) -> float:
         return sum(map(self.weights.__getitem__, positions))
 
-    def observe(
-        self, positions: Sequence[int], effect: JobEffect, residual: float, noise: float
-    ) -> float:
-        """Learn from one step, and return the variance that its residual was expected to have."""
+    def observe(self, positions: Sequence[int], residual: float, noise: float) -> float:
+        """Move the weights toward one step's value. Returns the residual's expected variance."""
         weights = self.weights
         precisions, ceilings, unshared_precisions, unshared_pulls = self._views
-        spread = noise + effect.variance + sum([1 / precisions[at] for at in positions])
+        spread = noise + sum([1 / precisions[at] for at in positions])
         for at in positions:
             variance = 1 / precisions[at]
             gained = 1 / (spread - variance)
@@ -77,30 +79,27 @@ class Regression:
             unshared_pulls[at] += gained * (weights[at] + residual)
             weights[at] += residual * variance / spread
             precisions[at] = min(precisions[at] + gained, ceilings[at])
-        effect.mean += residual * effect.variance / spread
-        effect.variance *= 1 - effect.variance / spread
         self._has_news = True
         return spread
 
     def conclude(self, positions: Positions, effect: JobEffect) -> None:
         """Credit what a job's steps showed to its words and labels."""
-        evidence = 1 / effect.variance - 1 / effect.prior_variance
-        if evidence < 1e-3:
+        if effect.evidence < 1e-3:
             return
-        shown = (
-            effect.mean / effect.variance - effect.prior_mean / effect.prior_variance
-        ) / evidence
+        moved = effect.mean - effect.prior_mean
+        unexplained = effect.prior_variance + 1 / effect.evidence
         means, precisions = self._means[positions], self._precisions[positions]
         variances = 1 / precisions
-        residual = shown - float(means.sum())
-        unexplained = self.job_variance + 1 / evidence
+        residual = moved / effect.prior_variance * unexplained
+        residual += effect.prior_mean - float(means.sum())
         spread = unexplained + float(variances.sum())
         gained = 1 / (spread - variances)
         self._unshared_precisions[positions] += gained
         self._unshared_pulls[positions] += gained * (means + residual)
         self._means[positions] = means + variances * (residual / spread)
         self._precisions[positions] = np.minimum(precisions + gained, _CEILING[positions])
-        self.job_variance = refit_variance(self.job_variance, residual, unexplained)
+        self.job_variance += JOB_RATE * (moved * moved + effect.variance - effect.prior_variance)
+        self.job_variance = min(max(self.job_variance, LEAST_JOB_VARIANCE), self._most_job_variance)
 
     def share(self) -> bytes:
         if not self._has_news:
@@ -140,12 +139,6 @@ class Regression:
     def restore(self, saved: SavedRegression) -> None:
         self.absorb(saved.evidence)
         self.job_variance = saved.job_variance
-
-
-def refit_variance(variance: float, residual: float, spread: float) -> float:
-    """Nudge one part of `spread`, the residual's expected variance, toward what was seen."""
-    surprise = min(residual * residual / spread, 9.0) - 1
-    return min(max(variance * (1 + VARIANCE_RATE * surprise * variance / spread), 0.02), 4.0)
 
 
 def _pack(positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> bytes:

@@ -1,10 +1,10 @@
 """What a failed attempt means for its server and for its step."""
 
-from keelhaul.routing import fitting
+from keelhaul.routing import fitting, record
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.dispatch import RECORDED_ATTEMPTS, TOO_LONG, Dispatcher
+from keelhaul.routing.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Fault, SpendRetry
-from keelhaul.routing.work import Run
+from keelhaul.routing.work import SILENCE_S, Run
 
 MAX_FAILURES = 8
 FIRST_BACKOFF_S = 0.1
@@ -12,6 +12,7 @@ LONGEST_BACKOFF_S = 4.0
 # For this long, failures on servers that fail every job are not held against a step.
 OUTAGE_GRACE_S = 30.0
 REJECTIONS_PER_MODEL = 2
+SHUN_S = 5.0
 MESSAGE_CHARS = 300
 
 _CODES = {
@@ -30,8 +31,7 @@ class Retries:
     def failed(self, now: float, run: Run, fault: Fault, message: str) -> None:
         """`run` has been released already."""
         step = run.step
-        step.ended.append(run.decision(now, "failed"))
-        del step.ended[:-RECORDED_ATTEMPTS]
+        record.note_setback(now, run, "failed")
         step.reason = "retry"
         said = f"Model {run.model} said: {message[:MESSAGE_CHARS]}"
         if fault is Fault.CONTEXT:
@@ -39,18 +39,18 @@ class Retries:
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
             self._dispatcher.route(now, step)
             return
-        step.avoided.add(run.host)
         step.setbacks += 1
+        step.avoided[run.host] = now + SHUN_S
         step.first_setback_at = min(step.first_setback_at, now)
         excused = run.host.failing and now - step.first_setback_at < OUTAGE_GRACE_S
         if fault in (Fault.REJECTED, Fault.UNUSABLE):
-            self._doubt_model(run)
+            self._doubt_model(now, run)
             excused = False
         else:
             self._doubt_server(now, run, fault)
         if fault in _CODES and not excused:
             step.spent += 1
-            step.problem = (_CODES[fault], f"gave up after {step.spent} failed attempts. {said}")
+            step.problem = (_CODES[fault], f"Gave up after {step.spent} failed attempts. {said}")
             self._cell.actions.append(SpendRetry(run.task))
             if step.spent >= MAX_FAILURES:
                 self._dispatcher.give_up(now, step, *step.problem)
@@ -63,15 +63,19 @@ class Retries:
             backoff_s = min(FIRST_BACKOFF_S * 2 ** min(step.setbacks - 2, 10), LONGEST_BACKOFF_S)
             self._dispatcher.postpone(step, now + backoff_s * self._cell.rng.uniform(0.5, 1.5))
 
-    def _doubt_model(self, run: Run) -> None:
+    def _doubt_model(self, now: float, run: Run) -> None:
         step, tier = run.step, run.choice.tier
         tried = sum(server.tier is tier for server in step.avoided)
-        if tried >= REJECTIONS_PER_MODEL or not tier.has_server_for(step):
+        if tried >= REJECTIONS_PER_MODEL or not tier.has_server_for(now, step):
             step.barred.add(tier)
 
     def _doubt_server(self, now: float, run: Run, fault: Fault) -> None:
-        # Only a broken request can be the job's own doing.
-        witness = run.task.id if fault in (Fault.BROKEN, Fault.DENIED) else object()
-        run.host.strike(now, witness, self._cell.rng)
+        server, witness = run.host, object()
         if fault in (Fault.BROKEN, Fault.UNREACHABLE):
-            run.host.probe_soon(now)
+            server.probe_soon(now)
+        if fault in (Fault.BROKEN, Fault.DENIED):
+            # This can be the job's own doing, and probably is if it has failed before.
+            witness = run.task.id
+            if run.step.setbacks > 1 and now - server.heard_at < SILENCE_S:
+                return
+        server.strike(now, witness, self._cell.rng, in_stream=run.last_heard_at is not None)

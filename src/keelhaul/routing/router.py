@@ -5,8 +5,7 @@ import math
 from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.routing import fitting
-from keelhaul.routing.admission import Admission
+from keelhaul.routing import admission, attempts, fitting, record
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.dispatch import Dispatcher
 from keelhaul.routing.interface import (
@@ -22,7 +21,7 @@ from keelhaul.routing.interface import (
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.retries import Retries
 from keelhaul.routing.watch import Watch
-from keelhaul.routing.work import Draft, Job, Run, Step
+from keelhaul.routing.work import SILENCE_S, Job, Run, Step
 
 SLOWNESS_RATE = 0.15
 
@@ -33,8 +32,7 @@ class CellRouter:
     def __init__(self, seed: int, make_policy: Callable[[Cell], Policy]) -> None:
         self.cell = cell = Cell(seed)
         self.policy = make_policy(cell)
-        self._admission = Admission(cell, self.policy)
-        self._dispatcher = Dispatcher(cell, self.policy, self._admission)
+        self._dispatcher = Dispatcher(cell, self.policy)
         self._retries = Retries(cell, self._dispatcher)
         self._watch = Watch(cell, self._dispatcher, self._retries)
 
@@ -49,16 +47,18 @@ class CellRouter:
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         job = self._new_job(task)
-        refusal = self._admission.refusal(job, self._dispatcher.has_trial_step())
+        refusal = admission.refusal(
+            now, job, self.cell, self.policy, self._dispatcher.is_stranded(now)
+        )
         if refusal is None:
-            self._admission.enter(job)
+            self.cell.backlog.enter(job)
         return refusal
 
     def advance(self, now: float, task: Task) -> None:
-        job = self.cell.jobs.get(task)
+        job = self.cell.backlog.jobs.get(task)
         if job is None:
             job = self._new_job(task)
-            self._admission.enter(job)
+            self.cell.backlog.enter(job)
         index, request = len(task.results), task.request
         if job.step is not None:
             if job.step.index == index:
@@ -68,42 +68,53 @@ class CellRouter:
             self.cell.predictor.conclude(job.forecast)
             self._dispatcher.forget(now, job)
             return
-        tokens = self.cell.predictor.step_tokens(task, job.forecast, index)
-        self._admission.revise(job, sum(tokens))
+        if done := len(job.step_tokens) - (len(request.steps) - index):
+            self.cell.backlog.revise(job, job.step_tokens[done:])
         prompt_chars = len(request.input) + len(request.steps[index].instruction)
         prompt_chars += sum([len(result.output) + 2 for result in task.results])
         spent = 0 if job.last_server else task.inherited_failures
-        job.step = Step(job, index, request.steps[index], prompt_chars, tokens[0], spent)
+        job.step = Step(
+            job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
+        )
         job.step.attempts = spent
         self._dispatcher.route(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
-        if task in self.cell.jobs:
-            self._dispatcher.forget(now, self.cell.jobs[task])
+        if task in self.cell.backlog.jobs:
+            self._dispatcher.forget(now, self.cell.backlog.jobs[task])
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if not isinstance(attempt, Run) or not attempt.live:
             return
         run, step, tier = attempt, attempt.step, attempt.choice.tier
-        self._dispatcher.release(run)
+        attempts.release(now, run)
         run.host.succeed(now)
         self._measure(now, run, completion)
         tier.scored = completion.quality_score is not None
-        confidence = self.cell.predictor.learn(step.job.forecast, step.index, tier, completion)
-        draft = Draft(run, completion, now, confidence)
+        draft = self.cell.predictor.judge(now, run, completion)
+        if not step.drafts:
+            self._revise(
+                step, completion.output_tokens / self.cell.predictor.lengths.verbosity(tier)
+            )
         if fitting.find_more_room(run, completion, self.cell.tiers):
             step.cut_draft, step.reason = draft, "more_room"
-            step.ended.append(run.decision(now, "cut_short"))
+            record.note_setback(now, run, "cut_short")
         else:
             step.drafts.append(draft)
         for other in step.runs[:]:
-            self._dispatcher.close(now, other)
+            if (
+                other.stalled
+                and other.host.down_at is None
+                and now - other.host.heard_at > SILENCE_S
+            ):
+                other.host.strike(now, other.task.id, self.cell.rng)
+            attempts.close(self.cell, now, other)
         self._dispatcher.route(now, step)
         self._dispatcher.fill(now, tier)
 
     def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None:
         if isinstance(attempt, Run) and attempt.live:
-            self._dispatcher.release(attempt)
+            attempts.release(now, attempt)
             self._retries.failed(now, attempt, fault, message)
             self._dispatcher.fill(now, attempt.choice.tier)
 
@@ -116,6 +127,7 @@ class CellRouter:
 
     def tick(self, now: float) -> None:
         self._watch.tick(now)
+        self.cell.predictor.tick()
         self.policy.tick(now)
         self._dispatcher.tick(now)
 
@@ -162,10 +174,20 @@ class CellRouter:
     def restore(self, saved: bytes) -> None:
         self.cell.predictor.restore(saved)
 
+    def _revise(self, step: Step, tokens: float) -> None:
+        """An output shows how long another attempt would be, and hints at the later steps."""
+        job = step.job
+        step.tokens = max(tokens, 1.0)
+        later = self.cell.predictor.lengths.step_tokens(
+            job.forecast, job.task.request.steps, step.index + 1
+        )
+        self.cell.backlog.revise(job, [step.tokens, *later])
+
     def _new_job(self, task: Task) -> Job:
-        forecast = self.cell.predictor.forecast(task)
-        tokens = self.cell.predictor.step_tokens(task, forecast, len(task.results))
-        return Job(task, forecast, sum(tokens))
+        forecast, lengths = self.cell.predictor.forecast(task), self.cell.predictor.lengths
+        return Job(
+            task, forecast, lengths.step_tokens(forecast, task.request.steps, len(task.results))
+        )
 
     def _measure(self, now: float, run: Run, completion: Completion) -> None:
         speed, server, prompt_chars = run.choice.tier.speed, run.host, run.step.prompt_chars

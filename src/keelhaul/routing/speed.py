@@ -3,22 +3,38 @@
 import msgspec
 
 MEMORY = 50
-# Until a model has been measured, it is taken to be quick, so that it gets tried.
-GUESSED_TOKEN_S = 0.005
+# A measure from this many requests is half trusted, where trusting it would refuse a job.
+HALF_TRUSTED = 5
+# A first request may also be waiting on a new connection or on a busy process.
+SETTING_UP_S = 0.5
 
 
 class Speed(msgspec.Struct):
     """Running means over about the last `MEMORY` requests."""
 
     samples: int = 0
-    tokens: float = 1.0
-    decode_s: float = GUESSED_TOKEN_S
+    # Until a model has been measured, it is taken to be quick, so that it gets tried.
+    tokens: float = 100.0
+    decode_s: float = 0.5
+    # While none has finished: the longest that one has run.
+    longest_unfinished_s: float = 0.0
     prompt_chars: float = 1.0
     prefill_s: float = 0.0
     # The longest pause within a stream.
     pause_s: float = 0.0
-    output_chars: float = 4.0
+    output_chars: float = 400.0
     prompt_chars_per_token: float = 4.0
+
+    @property
+    def step_s(self) -> float:
+        return self.prefill_s + self.decode_s
+
+    @property
+    def least_step_s(self) -> float:
+        """A step's time as far as it is certain. It is 0 if nothing is known."""
+        if self.samples:
+            return self.step_s * self.samples / (self.samples + HALF_TRUSTED)
+        return max(self.longest_unfinished_s - SETTING_UP_S, 0.0)
 
     @property
     def token_s(self) -> float:
@@ -52,6 +68,13 @@ class Speed(msgspec.Struct):
         self.prompt_chars += rate * (max(prompt_chars, 1) - self.prompt_chars)
         self.prefill_s += rate * (prefill_s - self.prefill_s)
         self.pause_s += rate * (pause_s - self.pause_s)
+
+    def observe_unfinished(self, age_s: float, decode_s: float, chars: int) -> None:
+        """Before any request has finished, the oldest stream shows the speed."""
+        if age_s > self.longest_unfinished_s:
+            self.longest_unfinished_s = age_s
+            if chars and decode_s > SETTING_UP_S:
+                self.decode_s = decode_s * self.output_chars / chars
 
     def observe_prompt(self, chars: int, tokens: int) -> None:
         # In a short prompt the chat template's own tokens would hide the ratio.

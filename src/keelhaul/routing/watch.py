@@ -2,11 +2,12 @@
 
 import math
 
+from keelhaul.routing import attempts
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.dispatch import Dispatcher
 from keelhaul.routing.interface import Fault, Probe
-from keelhaul.routing.pool import Server
 from keelhaul.routing.retries import Retries
+from keelhaul.routing.server import Server
 from keelhaul.routing.work import SILENCE_S, Run
 
 TICKS_PER_ROUND = 4
@@ -20,6 +21,9 @@ OWN_STALL_S = 1.0
 SILENT_TRIAL_S = 10.0
 UNMEASURED_PREFILL_S = 12.0
 MAX_LIVE_ATTEMPTS = 3
+SECOND_PATIENCE = 8
+# A request's rest is predicted again after about a quarter of it, at four characters a token.
+REVISION_CHARS = 1.0
 # A request is closed for silence only after this many times its patience, and never sooner than:
 ABANDON_FACTOR = 10
 ABANDON_PREFILL_S = 120.0
@@ -68,12 +72,12 @@ class Watch:
         if alive:
             # It is idle, perhaps for having been slow, and only a request can tell if it still is.
             server.slowness **= IDLE_FADE
-            self._show_life(now, server, now)
+            server.show_life(now)
             return
         if sent_at < self.woke_at:
             server.probe_at = now
             return
-        heard_at = max([server.alive_at, *(run.last_heard_at or -math.inf for run in server.runs)])
+        heard_at = max(server.alive_at, server.last_output_at())
         if heard_at > sent_at:
             server.probe_at = heard_at + QUIET_S[0]
             return
@@ -85,13 +89,6 @@ class Watch:
         if now - sent_at < 1.0:
             # It was refused, not ignored, so a step would be refused too.
             server.trial_at = now + SILENT_TRIAL_S
-
-    def _show_life(self, now: float, server: Server, heard_at: float) -> None:
-        server.alive_at = max(server.alive_at, heard_at)
-        if server.down_at is not None and heard_at > server.down_at - 1e-9:
-            server.down_at = None
-            server.trial_at = now if server.failing else math.inf
-            server.tier.recount(server)
 
     def _probe(self, now: float, server: Server) -> None:
         if server.url not in self._cell.servers:
@@ -112,43 +109,55 @@ class Watch:
             server.trial_at = now + (SILENCE_S if server.down_at is None else SILENT_TRIAL_S)
 
     def _inspect_runs(self, now: float, server: Server) -> None:
-        reserved, heard_at, silent = 0.0, -math.inf, []
+        speed, tokens, last_heard_at, silent = server.tier.speed, 0.0, -math.inf, []
         for run in server.runs:
-            run.reserved = run.remaining_tokens(now)
-            reserved += run.reserved
-            if run.last_heard_at is not None:
-                heard_at = max(heard_at, run.last_heard_at)
-                pause_s = now - max(run.last_heard_at, self.woke_at)
-                run.longest_pause_s = max(run.longest_pause_s, pause_s)
-            if not run.reserved or run.stalled or server.down_at is not None:
+            if run.streamed_chars >= run.revise_at_chars:
+                run.predicted_rest = run.remaining_tokens()
+                run.revise_at_chars = run.streamed_chars + REVISION_CHARS * run.predicted_rest
+            tokens += run.predicted_rest
+            heard_at = run.last_heard_at
+            if heard_at is None:
+                heard_at = run.started_at
+            else:
+                if heard_at > last_heard_at:
+                    last_heard_at = heard_at
+                if now - heard_at > run.longest_pause_s and heard_at > self.woke_at:
+                    run.longest_pause_s = now - heard_at
+            if now - heard_at >= SILENCE_S or run.stalled or server.down_at is not None:
                 silent.append(run)
-        server.tier.running_tokens += reserved - server.reserved
-        server.reserved = reserved
-        self._show_life(now, server, heard_at)
+        server.tier.running_tokens += tokens - server.predicted_tokens
+        server.predicted_tokens = tokens
+        server.hear(last_heard_at)
+        if not speed.samples and server.runs:
+            oldest = next(iter(server.runs))
+            decode_s = (oldest.last_heard_at or 0.0) - (oldest.first_heard_at or 0.0)
+            age_s = now - max(oldest.started_at, self.woke_at)
+            speed.observe_unfinished(age_s, decode_s, oldest.streamed_chars)
         for run in silent:
             if run.live:
-                self._inspect_silence(now, run, server_is_silent=now - heard_at >= SILENCE_S)
+                self._inspect_silence(now, run)
 
-    def _inspect_silence(self, now: float, run: Run, server_is_silent: bool) -> None:
+    def _inspect_silence(self, now: float, run: Run) -> None:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.woke_at)
         patience_s = _patience_s(run)
         if server.down_at is not None:
             patience_s = SILENCE_S if run.reason == "trial" else 0.0
+        elif run.reason == "stalled" and run.last_heard_at is None and len(step.runs) > 1:
+            # Two servers are silent on the same prompt, so it is probably just a long one.
+            patience_s *= SECOND_PATIENCE
         if silent_s < patience_s:
-            if run.stalled and run.reserved:
+            if run.stalled and run.silent_s(now) < SILENCE_S:
                 self._resume(now, run)
         elif not run.stalled:
             run.stalled = True
-            step.avoided.add(server)
-            if server_is_silent and server.down_at is None:
-                server.strike(now, run.task.id, self._cell.rng)
+            step.avoided[server] = math.inf
             others_stalled = all(other.stalled for other in step.runs)
             if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
                 step.reason = "stalled"
                 self._dispatcher.route(now, step)
         elif silent_s > _abandon_s(run):
-            self._dispatcher.abandon(run)
+            attempts.abandon(self._cell, now, run)
             self._retries.failed(now, run, Fault.BROKEN, f"nothing, for {silent_s:.0f} s")
 
     def _resume(self, now: float, run: Run) -> None:
@@ -156,8 +165,8 @@ class Watch:
         run.stalled = False
         self._dispatcher.withdraw(run.step)
         for other in run.step.runs[:]:
-            if other.last_heard_at is None:
-                self._dispatcher.close(now, other)
+            if other is not run and other.last_heard_at is None:
+                attempts.close(self._cell, now, other)
 
 
 def _patience_s(run: Run) -> float:
@@ -169,7 +178,7 @@ def _patience_s(run: Run) -> float:
         usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
     else:
         usual_s = UNMEASURED_PREFILL_S
-    return max(usual_s, SILENCE_S) * (2 if run.reason == "stalled" else 1)
+    return max(usual_s, SILENCE_S)
 
 
 def _abandon_s(run: Run) -> float:

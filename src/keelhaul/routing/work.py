@@ -8,11 +8,12 @@ from typing import TYPE_CHECKING
 
 from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Decision, Option
+from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Attempt, Completion, Task
 
 if TYPE_CHECKING:
-    from keelhaul.routing.pool import Server, Tier
-    from keelhaul.routing.predictor import Forecast
+    from keelhaul.routing.pool import Tier
+    from keelhaul.routing.server import Server
 
 DEFAULT_DEADLINE_S = 60.0
 DEFAULT_MAX_TOKENS = 8192
@@ -24,19 +25,21 @@ SILENCE_S = 3.0
 class Job:
     task: Task
     forecast: Forecast
-    # Predicted output from the start of the current step to the job's end.
-    remaining_tokens: float = 0.0
+    # The predicted length of each step from the current one on, and their sum.
+    step_tokens: list[float]
+    remaining_tokens: float = field(init=False)
+    tenant: str = field(init=False)
+    deadline_s: float = field(init=False)
+    due_at: float = field(init=False)
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
 
-    @property
-    def tenant(self) -> str:
-        return self.task.request.tenant or DEFAULT_TENANT
-
-    @property
-    def due_at(self) -> float:
-        return self.task.accepted_at + (self.task.request.deadline_s or DEFAULT_DEADLINE_S)
+    def __post_init__(self) -> None:
+        self.remaining_tokens = sum(self.step_tokens)
+        self.tenant = self.task.request.tenant or DEFAULT_TENANT
+        self.deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
+        self.due_at = self.task.accepted_at + self.deadline_s
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +49,7 @@ class Step:
     job: Job
     index: int
     request: StepRequest
+    ready_at: float
     prompt_chars: int
     # Its predicted length on a typical model.
     tokens: float
@@ -54,6 +58,8 @@ class Step:
     setbacks: int = 0
     first_setback_at: float = math.inf
     attempts: int = 0
+    # The delay that it can bear, if its policy says.
+    spare_s: float = math.inf
     # Why the next attempt is being made.
     reason: str = "first"
     # Its place in a queue, or among the steps that are backing off or have nowhere to go.
@@ -63,10 +69,12 @@ class Step:
     drafts: list[Draft] = field(default_factory=list)
     # An output cut short to fit a context, kept in case no model turns out to have more room.
     cut_draft: Draft | None = None
-    # Servers that failed it, models that cannot run it, and room that differs from the estimate.
-    avoided: set[Server] = field(default_factory=set)
+    # Servers that failed it and until when to shun them, models that cannot run it, and room
+    # that differs from the estimate.
+    avoided: dict[Server, float] = field(default_factory=dict)
     barred: set[Tier] = field(default_factory=set)
     room: dict[Tier, int] = field(default_factory=dict)
+    overflows: int = 0
     # The code and message to fail with if nothing else can be tried.
     problem: tuple[str, str] | None = None
     ended: list[Decision] = field(default_factory=list)
@@ -82,7 +90,9 @@ class Choice:
     """A model that could run a step, with what is predicted of it."""
 
     tier: Tier
+    # The chance that it does the step right, and the probit of that chance.
     confidence: float
+    margin: float
     tokens: float
     # On a server, not counting any wait for a slot.
     seconds: float
@@ -95,6 +105,7 @@ class Ticket:
 
     step: Step
     choice: Choice | None = None
+    place: tuple[float, int] = (0.0, 0)
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -106,8 +117,10 @@ class Run(Attempt):
     started_at: float
     # The standard deviation of the logarithm of its length.
     spread: float
-    # `remaining_tokens` as last worked out, for choosing among servers.
-    reserved: float
+    job_remaining_tokens: int
+    # `remaining_tokens` as last worked out, and the progress at which that is due again.
+    predicted_rest: float
+    revise_at_chars: float = 1.0
     longest_pause_s: float = 0.0
     stalled: bool = False
     live: bool = True
@@ -118,10 +131,8 @@ class Run(Attempt):
     def streamed_tokens(self) -> float:
         return self.streamed_chars / self.choice.tier.speed.chars_per_token
 
-    def remaining_tokens(self, now: float) -> float:
+    def remaining_tokens(self) -> float:
         """The mean of what is still to come of a log-normal length, given how far it has got."""
-        if self.silent_s(now) >= SILENCE_S:
-            return 0.0
         mean, done = self.choice.tokens, self.streamed_tokens()
         if done < 1:
             return mean
@@ -132,19 +143,6 @@ class Run(Attempt):
         rest = mean * math.erfc(past - shift) / math.erfc(past) - done
         return max(min(rest, self.max_tokens - done), 1.0)
 
-    def decision(self, now: float, outcome: str, score: float | None = None) -> Decision:
-        accepted_at = self.task.accepted_at
-        return Decision(
-            self.model,
-            self.server,
-            self.reason,
-            outcome,
-            round(self.started_at - accepted_at, 3),
-            round(now - accepted_at, 3),
-            int(self.step.job.remaining_tokens),
-            score,
-        )
-
 
 @dataclass(slots=True, eq=False)
 class Draft:
@@ -153,3 +151,6 @@ class Draft:
     ended_at: float
     # The chance that this output is right, now that its score is known.
     confidence: float
+    # Its margin before the score was read, and how much likelier that score is if it is right.
+    margin: float
+    evidence: float

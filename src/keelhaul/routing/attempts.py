@@ -1,0 +1,61 @@
+"""Opens and closes requests. Only this module takes and frees slots."""
+
+import math
+
+from keelhaul.routing import record
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.interface import Close, Send
+from keelhaul.routing.server import Server
+from keelhaul.routing.work import SILENCE_S, Choice, Run, Step
+
+
+def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> None:
+    tier, job = choice.tier, step.job
+    run = Run(
+        job.task,
+        tier.name,
+        server.url,
+        choice.max_tokens,
+        step=step,
+        choice=choice,
+        host=server,
+        reason=step.reason,
+        started_at=now,
+        job_remaining_tokens=int(job.remaining_tokens),
+        spread=cell.predictor.lengths.spread(job.forecast),
+        predicted_rest=choice.tokens,
+    )
+    step.attempts += 1
+    step.runs.append(run)
+    server.runs[run] = None
+    server.awaited_at = min(server.awaited_at, now)
+    server.predicted_tokens += choice.tokens
+    tier.running += 1
+    tier.running_tokens += choice.tokens
+    tier.recount(server)
+    cell.actions.append(Send(run))
+
+
+def release(now: float, run: Run) -> None:
+    """The request has ended, for whatever reason."""
+    server, tier, rest = run.host, run.choice.tier, run.predicted_rest
+    run.live = False
+    run.step.runs.remove(run)
+    del server.runs[run]
+    server.predicted_tokens = server.predicted_tokens - rest if server.runs else 0.0
+    if not server.runs and now - server.awaited_at < SILENCE_S:
+        server.awaited_at = math.inf
+    tier.running -= 1
+    tier.running_tokens = tier.running_tokens - rest if tier.running else 0.0
+    tier.recount(server)
+
+
+def abandon(cell: Cell, now: float, run: Run) -> None:
+    release(now, run)
+    cell.actions.append(Close(run))
+
+
+def close(cell: Cell, now: float, run: Run) -> None:
+    """End a request that is no longer needed."""
+    abandon(cell, now, run)
+    record.note_setback(now, run, "closed")

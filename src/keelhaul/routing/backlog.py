@@ -1,0 +1,82 @@
+"""The jobs in flight, their predicted work, and whose they are."""
+
+import math
+from collections.abc import Sequence
+
+from keelhaul.routing.interface import Task
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.predictor import Predictor
+from keelhaul.routing.work import Job
+
+# Steps that wait may be this much longer than those that were measured.
+STEP_MARGIN = 1.3
+LATELY_S = 60.0
+
+
+class Backlog:
+    def __init__(self, tiers: Sequence[Tier], predictor: Predictor) -> None:
+        self._tiers = tiers
+        self._predictor = predictor
+        self.jobs: dict[Task, Job] = {}
+        self._tokens = 0.0
+        self._steps = 0
+        self._by_tenant: dict[str, int] = {}
+        self._squared_counts = 0
+        self._last_tenant: str | None = None
+        self._tenant_changed_at = -math.inf
+
+    def enter(self, job: Job) -> None:
+        self.jobs[job.task] = job
+        if self._last_tenant not in (None, job.tenant):
+            self._tenant_changed_at = max(self._tenant_changed_at, job.task.accepted_at)
+        self._last_tenant = job.tenant
+        self._tokens += job.remaining_tokens
+        self._steps += len(job.step_tokens)
+        self._count(job.tenant, 1)
+
+    def revise(self, job: Job, step_tokens: list[float]) -> None:
+        tokens = sum(step_tokens)
+        self._tokens += tokens - job.remaining_tokens
+        self._steps += len(step_tokens) - len(job.step_tokens)
+        job.step_tokens, job.remaining_tokens = step_tokens, tokens
+
+    def leave(self, job: Job) -> None:
+        del self.jobs[job.task]
+        self._tokens = self._tokens - job.remaining_tokens if self.jobs else 0.0
+        self._steps -= len(job.step_tokens)
+        self._count(job.tenant, -1)
+
+    def is_over_share(self, now: float, tenant: str) -> bool:
+        # Another tenant has a share even between its jobs.
+        tenants = max(len(self._by_tenant), 2 if now - self._tenant_changed_at < LATELY_S else 1)
+        return self._by_tenant.get(tenant, 0) * tenants > len(self.jobs)
+
+    def crowding(self, tenant: str) -> float:
+        """The tenant's jobs in flight over those of the average job's tenant, up to 1."""
+        count = self._by_tenant.get(tenant, 0) + 1
+        return min(count * (len(self.jobs) + 1) / (self._squared_counts + 1), 1.0)
+
+    def token_s(self, tier: Tier) -> float:
+        """The slot time that a predicted token takes on this model, with its part of prefill."""
+        return tier.speed.step_s / tier.speed.tokens * self._predictor.lengths.verbosity(tier)
+
+    def tokens_per_s(self) -> float:
+        return sum([tier.slots / self.token_s(tier) for tier in self._tiers])
+
+    def wait_s(self) -> float:
+        """How long a new job would queue in all, over its steps."""
+        jobs, slots = len(self.jobs), sum([tier.slots for tier in self._tiers])
+        if jobs < slots or not slots:
+            return 0.0
+        # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
+        steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in self._tiers])
+        drain_s = STEP_MARGIN * self._steps / steps_per_s
+        if any(tier.speed.samples for tier in self._tiers):
+            drain_s = min(drain_s, self._tokens / self.tokens_per_s())
+        return drain_s * (jobs + 1 - slots) / jobs
+
+    def _count(self, tenant: str, change: int) -> None:
+        before = self._by_tenant.pop(tenant, 0)
+        if after := before + change:
+            self._by_tenant[tenant] = after
+        self._squared_counts += after * after - before * before

@@ -1,0 +1,190 @@
+"""The policy: do what most raises the job's chance of ending right and on time, less its price."""
+
+import math
+from collections.abc import Sequence
+
+from keelhaul.routing import odds
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.forecast import HARM
+from keelhaul.routing.outlook import Outlook
+from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool import Tier
+from keelhaul.routing.prices import Prices
+from keelhaul.routing.rationing import Offer, Rationing
+from keelhaul.routing.work import Choice, Job, Step
+
+MAX_DRAFTS = 4
+SURE_ENOUGH = 0.98
+LEAST_GAIN = 0.001
+# A second output also tells more about the first, which the arithmetic leaves out.
+SECOND_OPINION = 1.2
+# Each further draft is this much less likely to succeed where the earlier ones failed.
+FATIGUE = 0.6
+OPTION = 1.0
+EXPLORATION = 0.003
+EARLY_EXPLORATION = 0.1
+EARLY_SAMPLES = 25
+# The parts of a job's spare time that one step may lose in a queue, and on a slow server.
+QUEUE_SHARE = 0.5
+SLOW_SERVER_SHARE = 0.3
+FIRST_STEP_WAIT = 1.5
+# A job is refused if queueing would take it past this part of its deadline.
+PATIENCE = 0.75
+MERIT = 0.5
+RATIONING_S = 0.45
+
+
+class Planner(Policy):
+    reconsiders = True
+
+    def __init__(self, cell: Cell) -> None:
+        super().__init__(cell)
+        self._prices = Prices(cell.tiers)
+        self._rationing = Rationing()
+        self._ticked_at = self._rationed_at = -math.inf
+        # The mean step's predicted length, and the queueing that a new job faces.
+        self._step_tokens = 100.0
+        self._steps_seen = 0
+        self._wait_s = 0.0
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        self._steps_seen += 1
+        self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
+        if explored := self._explore(choices):
+            return explored
+        outlook, prices, times = self._look(now, step, choices)
+        forecast = step.job.forecast
+        best, most, best_right, best_s = choices[0], -math.inf, 0.0, 0.0
+        for choice, price, seconds in zip(choices, prices, times, strict=True):
+            worth, right, sway, total_s = outlook.plan(
+                forecast.sound_after(choice.confidence), seconds
+            )
+            worth -= price * choice.seconds
+            # What it would cost to follow this attempt with one on each model.
+            if choice.tier.scale.separation and worth + sway * (1 - choice.confidence) > most:
+                in_time = outlook.if_right(total_s)
+                costs = [
+                    other_price * other.seconds
+                    + outlook.time_cost * other_s
+                    + right * (in_time - outlook.if_right(total_s + other_s))
+                    for other, other_price, other_s in zip(choices, prices, times, strict=True)
+                ]
+                worth += OPTION * self._second_chance(choice, choices, costs, sway * forecast.stake)
+            if worth > most:
+                best, most, best_right, best_s = choice, worth, right, total_s
+        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - best_s)
+        lost = best_right * (outlook.if_right(best_s) - outlook.if_right(1.1 * best_s))
+        self._prices.note_haste(best.tier, lost / (0.1 * best_s + 1e-9) + outlook.time_cost)
+        return best
+
+    def is_content(self, step: Step) -> bool:
+        draft = self.best_draft(step)
+        return (
+            draft.confidence > SURE_ENOUGH
+            or len(step.drafts) >= MAX_DRAFTS
+            or draft.completion.quality_score is None
+            or not draft.run.choice.tier.scale.separation
+        )
+
+    def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
+        draft, forecast = self.best_draft(step), step.job.forecast
+        outlook, prices, times = self._look(now, step, choices)
+        confidence, tried = draft.confidence, [d.run.choice.tier for d in step.drafts]
+        best, most = None, outlook.plan(forecast.sound_after(confidence), 0.0)[0] + LEAST_GAIN
+        for choice, price, seconds in zip(choices, prices, times, strict=True):
+            if price * choice.seconds > 1 - confidence:
+                continue
+            kinship = self.cell.predictor.quality.kinship(choice.tier in tried)
+            if_wrong, if_right = odds.second_chances(draft.margin, choice.margin, kinship)
+            gain = SECOND_OPINION * odds.worth_of_looking(
+                (1 - confidence) * if_wrong * FATIGUE ** (len(tried) - 1),
+                confidence * (1 - if_right),
+                choice.tier.scale.separation,
+            )
+            worth = outlook.plan(forecast.sound_after(confidence + gain), seconds)[0]
+            worth -= price * choice.seconds
+            if worth > most:
+                best, most = choice, worth
+        return best
+
+    def priority(self, now: float, step: Step) -> float:
+        """When the step should start, if the job's spare time is spread over its steps."""
+        job = step.job
+        slack_s = job.due_at - step.ready_at
+        quickest_s = job.remaining_tokens * min([tier.speed.token_s for tier in self.cell.tiers])
+        if slack_s < 0.6 * quickest_s:
+            # It cannot be saved, so it yields, but not for ever.
+            delay_s = job.deadline_s / 2
+        else:
+            steps = len(job.task.request.steps) - step.index
+            delay_s = QUEUE_SHARE * max(slack_s - 1.5 * quickest_s, 0.0) / steps
+        if not step.index and not step.attempts:
+            # A job does its queueing before it starts, so that those under way are not all slowed.
+            delay_s += FIRST_STEP_WAIT * self._wait_s
+        # A tenant with few jobs in flight passes the queue that the others have made.
+        return step.ready_at + self.cell.backlog.crowding(job.tenant) * delay_s
+
+    def patience_s(self, job: Job, service_s: float) -> float:
+        if job.task.request.deadline_s is None:
+            return super().patience_s(job, service_s)
+        return max(PATIENCE * job.deadline_s - service_s, 0.1 * job.deadline_s)
+
+    def wants(self, now: float, job: Job) -> bool:
+        tiers, request = self.cell.tiers, job.task.request
+        middle = tiers[(len(tiers) - 1) // 2]
+        (chance,) = self.cell.predictor.quality.usual_chances(job.forecast, [middle])
+        right = math.pow(1 - HARM * (1 - chance), MERIT * len(request.steps))
+        # Identical jobs must not all fall on the same side of the line.
+        right *= 1 + 0.01 * self.cell.rng.random()
+        offer = Offer(right / job.remaining_tokens, job.remaining_tokens, job.tenant, now)
+        return self._rationing.accepts(offer, job.deadline_s) or request.deadline_s is None
+
+    def price(self, tier: Tier) -> float:
+        return self._prices.of(tier)
+
+    def tick(self, now: float) -> None:
+        backlog, verbosity = self.cell.backlog, self.cell.predictor.lengths.verbosity
+        elapsed_s, self._ticked_at = min(now - self._ticked_at, 0.5), now
+        step_s = [
+            tier.speed.prefill_s + self._step_tokens * verbosity(tier) * tier.speed.token_s
+            for tier in self.cell.tiers
+        ]
+        self._prices.update(elapsed_s, step_s, min(self._rationing.weights.values(), default=1.0))
+        if now - self._rationed_at >= RATIONING_S:
+            elapsed_s, self._rationed_at = min(now - self._rationed_at, 1.0), now
+            self._wait_s = backlog.wait_s()
+            self._rationing.update(now, elapsed_s, self._wait_s, backlog.tokens_per_s())
+
+    def _explore(self, choices: Sequence[Choice]) -> Choice | None:
+        draw = self.cell.rng.random() * len(choices)
+        choice = choices[int(draw)]
+        rate = EARLY_EXPLORATION if choice.tier.speed.samples < EARLY_SAMPLES else EXPLORATION
+        return choice if draw % 1 < rate and choice.tier.open else None
+
+    def _look(
+        self, now: float, step: Step, choices: Sequence[Choice]
+    ) -> tuple[Outlook, list[float], list[float]]:
+        """The job's outlook, and each choice's price and seconds with its wait."""
+        prices = [self._prices.of(choice.tier) for choice in choices]
+        weight = self._rationing.weights.get(step.job.tenant, 1.0)
+        priority = self.priority(now, step) if any(c.tier.waiting for c in choices) else 0.0
+        times = [choice.seconds + choice.tier.wait_s(priority) for choice in choices]
+        return Outlook(now, step, choices, prices, self.cell.predictor, weight), prices, times
+
+    def _second_chance(
+        self, first: Choice, choices: Sequence[Choice], costs: list[float], stake: float
+    ) -> float:
+        """The worth of being able to see this attempt's score and then make another."""
+        separation, kinship = first.tier.scale.separation, self.cell.predictor.quality.kinship
+        # A better output counts only if its score shows it.
+        stake *= odds.chance(separation / math.sqrt(2))
+        luck, most = odds.bad_luck(first.margin), 0.0
+        for second, cost in zip(choices, costs, strict=True):
+            if cost < stake:
+                gain = stake * odds.rescue(luck, second.margin, kinship(second is first)) - cost
+                gain *= 1 - first.confidence
+                if gain > most:
+                    most = max(
+                        most, odds.worth_of_looking(gain, first.confidence * cost, separation)
+                    )
+        return most

@@ -1,0 +1,70 @@
+from collections import Counter
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+
+
+def took_s(pool, task):
+    return pool.ended_at[task] - task.accepted_at
+
+
+def test_a_burst_on_a_cold_pool_is_taken_if_it_will_drain_soon():
+    pool = ScriptedPool(models(2, 10))
+    pool.length = lambda attempt: 5
+    for _ in range(10):
+        for _ in range(50):
+            pool.submit(steps=4)
+        pool.run(0.1)
+    pool.run(15)
+    assert len(pool.completed) == 500
+
+
+def test_slow_servers_cause_refusals_before_any_step_has_finished():
+    pool = ScriptedPool()
+    pool.length = lambda attempt: 6000
+    pool.run(10, 20, steps=3)
+    assert len(pool.refusals) > 100
+
+
+def test_without_a_deadline_a_job_is_refused_only_past_thirty_seconds():
+    pool = ScriptedPool()
+    pool.run(30, 5)
+    pool.run(3)
+    # 16 slots finish about 14 of these a second.
+    admitted = [task for _ in range(1000) if (task := pool.submit())]
+    pool.run(60)
+    assert 29 < max(took_s(pool, task) for task in admitted) < 40
+
+
+@pytest.mark.parametrize("deadline_s", [None, 20])
+def test_a_flood_is_its_own_tenants_problem(deadline_s):
+    pool = ScriptedPool()
+    light = []
+    for _ in range(60):
+        light.append(pool.submit(steps=3, tenant="light", deadline_s=deadline_s))
+        pool.run(1, 25, steps=3, tenant="hog", deadline_s=deadline_s)
+    pool.run(60)
+    assert Counter((t.request.tenant, r.over_share) for t, r in pool.refusals).keys() == {
+        ("hog", True)
+    }
+    assert max(took_s(pool, task) for task in light) < 10
+
+
+def test_under_overload_the_admitted_jobs_are_on_time_and_the_pool_is_full():
+    pool = ScriptedPool()
+    pool.run(60, 15, steps=3, deadline_s=20)
+    pool.run(20)
+    assert len(pool.completed) > 0.95 * 60 * 16 / 3.6
+    assert sum(took_s(pool, task) <= 20 for task in pool.completed) > 0.95 * len(pool.completed)
+    pool.refusals.clear()
+    pool.run(10, 2, steps=3, deadline_s=20)
+    assert not pool.refusals
+
+
+def test_a_jam_on_one_model_refuses_only_the_jobs_that_need_it():
+    pool = ScriptedPool(models(1, 100, names=("small",)) + models(1, 1, names=("large",)))
+    pool.run(30, 3, step=StepRequest(min_model="large"))
+    assert len(pool.refusals) > 10
+    assert pool.submit() is not None
