@@ -20,6 +20,7 @@ from pathlib import Path
 
 MODEL = Path(__file__).with_name("replication.pml")
 LEAN = "UNSYNCED=0 READS=0"
+THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
 
 
 @dataclass(frozen=True)
@@ -47,14 +48,14 @@ CASES = [
     Case("3 nodes, 3 terms", f"N=3 TERMS=3 CRASHES=1 {LEAN}", large=True),
     Case("3 nodes, 2 entries", "N=3 TERMS=2 ENTRIES=2 CRASHES=1 UNSYNCED=0", large=True),
     Case("4 nodes, reads", "N=4 TERMS=2 CRASHES=1 UNSYNCED=0", large=True),
-    Case("4 nodes, 3 crashes", f"N=4 TERMS=1 CRASHES=3 {LEAN}", large=True),
+    Case("4 nodes, 3 crashes", THREE_CRASHES, large=True),
     Case("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}", large=True),
     Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
     Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),
     Case("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_OWNERS),
     Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
-    Case("no second round", f"NO_SECOND_ROUND N=4 TERMS=1 CRASHES=3 {LEAN}", THIN, large=True),
+    Case("no second round", f"NO_SECOND_ROUND {THREE_CRASHES}", THIN, large=True),
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),

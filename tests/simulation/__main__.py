@@ -49,18 +49,19 @@ def _parse_batch(text):
 
 def _run_chunk(chunk):
     workload, size, seeds = chunk
-    tally, failures, slowest = Counter(), [], (0.0, size, 0)
+    tally, failures, slowest = Counter(), [], (0.0, "")
     for seed in seeds:
+        command = f"replay {size} {seed} --workload {workload}"
         try:
             cluster = run_schedule(size, seed, workload)
         except Exception as error:
             kind = getattr(error, "rule", repr(error)[:60])
-            failures.append((kind, f"replay {size} {seed} --workload {workload}"))
+            failures.append((kind, command))
         else:
             tally.update(cluster.tally)
             tally[f"passed: {workload} on {size} nodes"] += 1
             tally["simulated seconds"] += cluster.timeline.now
-            slowest = max(slowest, (max(cluster.waits_s, default=0.0), size, seed))
+            slowest = max(slowest, (max(cluster.waits_s, default=0.0), command))
     return tally, failures, slowest
 
 
@@ -75,7 +76,7 @@ def run(batches, first_seed, jobs):
         for workload, size, count in batches
         for start in range(0, count, _CHUNK)
     ]
-    total, failed, slowest, began = Counter(), Counter(), (0.0, 0, 0), time.monotonic()
+    total, failed, slowest, began = Counter(), Counter(), (0.0, ""), time.monotonic()
     with ProcessPoolExecutor(jobs) as pool:
         for tally, failures, wait in pool.map(_run_chunk, chunks):
             total.update(tally)
@@ -88,7 +89,7 @@ def run(batches, first_seed, jobs):
         (total + Counter({f"FAILED {k}": n for k, n in failed.items()})).items()
     ):
         print(f"{count:14,.0f}  {name}")
-    print("longest wait for progress: {:.2f} s, on {} nodes with seed {}".format(*slowest))
+    print("longest wait for progress: {:.2f} s, in {}".format(*slowest))
     print(f"took {time.monotonic() - began:.0f} s")
     print(f"{sum(count for *_, count in batches) - failed.total()} passed, {failed.total()} failed")
     sys.exit(bool(failed))

@@ -50,7 +50,7 @@ class JobWorkload:
         return not any(
             load.running or load.reserved_tokens
             for process in self._cluster.running()
-            for load in process.tenant.router.server_loads(process.now)
+            for load in process.application.router.server_loads(process.now)
         )
 
     def close(self):
@@ -66,7 +66,7 @@ class JobWorkload:
         processes = [p for p in running if p.replica.has_majority or random.random() < 0.1]
         if not processes:
             return
-        worker = random.choice(processes).tenant
+        worker = random.choice(processes).application
         kinds = [self._submit, self._read, self._cancel, self._delete]
         (kind,) = random.choices(kinds, [4, 4, 1, 1]) if self._acknowledged else kinds[:1]
         self._unanswered += 1

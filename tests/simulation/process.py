@@ -29,7 +29,7 @@ class Process:
         replica.cells = self._setup.cells
         replica.load(self.now, disk.payloads(), f"boot {node.boots}")
         replica.start(damaged=disk.damaged, vouched=vouched)
-        self.tenant = cluster.workload.attach(self)
+        self.application = cluster.workload.attach(self)
         cluster.checks.started(self)
         self._timeline.after(self._setup.tick_s * self._random(), self._tick)
 
@@ -43,7 +43,7 @@ class Process:
 
     def stop(self):
         self.alive, self.backlog = False, None
-        self.tenant.close()
+        self.application.close()
 
     def pause(self):
         if self.backlog is None:
@@ -65,7 +65,7 @@ class Process:
 
     def disconnect(self, peer):
         if self.may_run(self.disconnect, peer):
-            self.tenant.disconnected(peer)
+            self.application.disconnected(peer)
             self.replica.disconnected(self.now, peer)
             self.settle()
 
@@ -86,7 +86,7 @@ class Process:
             self.cluster.checks.observe(self, events)
             for event in events:
                 self._perform(event)
-        self.tenant.pump()
+        self.application.pump()
         if self.writing is None and replica.wants_write:
             self.writing = replica.take_write()
             self._timeline.after(self.disk_delay_s(), self._written)
@@ -105,7 +105,7 @@ class Process:
             self.cluster.tally["archive pages"] += 1
             self._store([(page.shard, page.rows, page.through)], is_page=True)
         else:
-            self.tenant.handle(event)
+            self.application.handle(event)
 
     def _tick(self):
         if not self.may_run(self._tick):
@@ -117,7 +117,7 @@ class Process:
             self._store(batches, is_page=False)
         self.settle()
         self.cluster.checks.ticked(self)
-        self.tenant.tick()
+        self.application.tick()
 
     def _send_frame(self):
         if not self.may_run(self._send_frame):

@@ -49,7 +49,7 @@ class RecordWorkload:
         if not (process.may_run(self._serve, process, shard) and process.replica.serves(shard)):
             return
         if self._random.random() < 0.3:
-            process.tenant.read(shard)
+            process.application.read(shard)
         else:
             for _ in range(self._random.choice((1, 1, 3))):
                 self.write(process, shard)

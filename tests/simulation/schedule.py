@@ -6,8 +6,8 @@ from simulation import endings
 from simulation.clients import JobWorkload
 from simulation.cluster import Cluster
 from simulation.records import RecordWorkload
-from simulation.setup import draw_setup
 from simulation.storm import Storm
+from simulation.tuning import draw_setup
 
 WORKLOADS = {"records": RecordWorkload, "jobs": JobWorkload}
 _ENDINGS = {

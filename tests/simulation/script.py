@@ -8,7 +8,7 @@ from random import Random
 
 from keelhaul.replication.limits import Limits
 from simulation.cluster import Cluster
-from simulation.setup import Setup
+from simulation.tuning import Setup
 
 
 class Script(Cluster):

@@ -102,19 +102,19 @@ class Worker:
         for process in self._cluster.running():
             peer, end = process.me, self._outgoing.get(process.me)
             both_ways = links[me][peer], links[peer][me]
-            if peer == me or (end is not None and end.other.worker is process.tenant):
+            if peer == me or (end is not None and end.other.worker is process.application):
                 continue
             if not any(link.cuts or link.stalls for link in both_ways):
                 self._hang_up(self._outgoing, peer)
-                process.tenant._hang_up(process.tenant._incoming, me)
-                near, far = _End(self, dialled=True), _End(process.tenant, dialled=False)
+                process.application._hang_up(process.application._incoming, me)
+                near, far = _End(self, dialled=True), _End(process.application, dialled=False)
                 near.other, far.other = far, near
-                self._outgoing[peer], process.tenant._incoming[me] = near, far
+                self._outgoing[peer], process.application._incoming[me] = near, far
 
     def _send(self, attempt):
         self._attempts.add(attempt)
         output = self._promises.step_requested(attempt.task)
-        hangs = self._random.random() < 0.02
+        hangs = self._cluster.workload.active and self._random.random() < 0.02
         self.loop.call_later(
             5 if hangs else self._random.uniform(0.01, 0.3), self._answer, attempt, output
         )
