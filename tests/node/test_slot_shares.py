@@ -3,9 +3,11 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Config, Model, Node
 from keelhaul.node.running.demand import Demand
+from keelhaul.node.running.holding import Gossip, Holding
 from keelhaul.node.running.shares import Deal, default_workers
+from keelhaul.routing import create_router
 
 
 def pool(*sizes):
@@ -69,3 +71,25 @@ def test_a_small_pool_gets_more_cells_while_its_load_is_high():
         demand.observe(second, 700 * min(second, 20), 200 * (second <= 20))
         cells[second] = Deal(pool((60, 8), (2, 4)), 12, 0, 1, demand.cells).cells
     assert [cells[second] for second in (0, 10, 600, 699)] == [1, 4, 4, 1]
+
+
+def test_no_cell_depends_on_a_single_server():
+    deal = Deal(pool((3, 16)), 3, 0, 1)
+    assert [len(deal.slots({cell}, ())) for cell in range(deal.cells)] == [3, 3, 3]
+
+
+def test_slots_of_a_failing_server_are_made_up_once_their_holder_has_left_them():
+    (model,) = models = pool((12, 8))
+    router = create_router(0)
+    holding = Holding(0.0, router, Config((Node("a", "", ""), Node("b", "", "")), models), 0, 1)
+    own = holding.deal.home({0})
+    others = set(model.servers) - own
+
+    def slots_after(running):
+        holding.hear(0.0, 1, Gossip(sorted(own), dict.fromkeys(others, running), "", 0, 1, None))
+        holding.update(0.0, {0})
+        return router.model_loads(0.0)[0].slots - 6 * 8
+
+    holding.update(0.0, {0})
+    assert slots_after(running=8) == 0
+    assert slots_after(running=0) == 3 * 8

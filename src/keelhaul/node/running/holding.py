@@ -1,6 +1,7 @@
 """Which server slots this worker holds, and what it tells its lane about them."""
 
 import random
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
@@ -14,11 +15,14 @@ _NEWS_LASTS_S = 3.0
 # With no sign of life from any server for this long, the fault is likelier this node's.
 _BLIND_S = 4.0
 _SENTINELS = 2
+_OUT = ("down", "failing")
 
 
 class Gossip(msgspec.Struct, array_like=True, tag=30):
-    # Of the servers whose home is the sender.
+    # Servers that take no work, of those whose home is the sender.
     down: list[str]
+    # The sender's requests, by server.
+    running: dict[str, int]
     disk_trouble: str
     steps_per_s: float
     # Every node goes by the highest, so that all agree.
@@ -28,7 +32,6 @@ class Gossip(msgspec.Struct, array_like=True, tag=30):
 
 class Holding:
     def __init__(self, now: float, router: Router, config: Config, lane: int, lanes: int) -> None:
-        self.held: Share = {}
         # The benefit of the doubt, for less time than shards take to move here.
         self.reached_at = now - _BLIND_S + 1.5
         self._router = router
@@ -38,13 +41,18 @@ class Holding:
         self._shards = len(config.nodes)
         self._demand = Demand()
         self._cells_needed = 1
+        self._home: set[str] = set()
+        self._down_at_home: set[str] = set()
+        self._dealt: Share = {}
+        self._dealt_around: set[str] = set()
         self.configure(config.models)
 
     def configure(self, models: Sequence[Model]) -> None:
         self.deal = Deal(models, self._shards, self._lane, self._lanes, self._cells_needed)
         self._models = models
-        self._home: set[str] = set()
-        self._dealt_for: tuple[set[int], set[str]] | None = None
+        self._capacity = {url: model.slots for model in models for url in model.servers}
+        self._cells: set[int] | None = None
+        self._held: Share | None = None
 
     def blind(self, now: float) -> bool:
         return now - self.reached_at > _BLIND_S
@@ -60,8 +68,16 @@ class Holding:
     def gossip(self, now: float, disk_trouble: str, steps_committed: int) -> Gossip:
         demand = self._demand
         demand.observe(now, steps_committed, sum(g.steps_per_s for _, g in self._news.values()))
-        down, learned = sorted(self._down_at_home()), self._router.share(now)
-        return Gossip(down, disk_trouble, demand.own_steps_per_s, demand.cells, learned)
+        loads = self._router.server_loads(now)
+        self._down_at_home = {s.url for s in loads if s.state in _OUT and s.url in self._home}
+        return Gossip(
+            sorted(self._down_at_home),
+            {server.url: server.running for server in loads if server.running},
+            disk_trouble,
+            demand.own_steps_per_s,
+            demand.cells,
+            self._router.share(now),
+        )
 
     def update(self, now: float, shards: set[int]) -> None:
         """Deal again if the load, the shards owned here or the servers that are down changed."""
@@ -71,13 +87,20 @@ class Holding:
             self._cells_needed = needed
             self.configure(self._models)
         cells = {shard % self.deal.cells for shard in shards}
-        if self._dealt_for is None or cells != self._dealt_for[0]:
+        if cells != self._cells:
             self._home = self.deal.home(cells)
+            self._down_at_home &= self._home
+            if self._cells is not None:
+                # A shard's last owner closed its requests, or is gone.
+                for _, gossip in self._news.values():
+                    gossip.running = {}
         down = self._down()
-        if (cells, down) != self._dealt_for:
-            self._dealt_for = cells, down
-            self.held = self.deal.slots(cells, down)
-            self._router.hold(now, self._models, self.held)
+        if (cells, down) != (self._cells, self._dealt_around):
+            self._cells, self._dealt_around = cells, down
+            self._dealt = self.deal.slots(cells, down)
+        if (usable := self._usable()) != self._held:
+            self._held = usable
+            self._router.hold(now, self._models, usable)
 
     def sentinels(self, now: float) -> list[Probe]:
         """Servers to probe when the cell's own give no sign that this node can reach any."""
@@ -88,8 +111,16 @@ class Holding:
         likely = [probe for probe in every if probe.server not in down] or every
         return random.sample(likely, min(_SENTINELS, len(likely)))
 
-    def _down_at_home(self) -> set[str]:
-        return self._home & self._router.down_servers()
+    def _usable(self) -> Share:
+        """The slots dealt here, less any that their last holder's requests still fill."""
+        elsewhere = Counter[str]()
+        for _, gossip in self._news.values():
+            for url in gossip.running.keys() & self._dealt.keys():
+                elsewhere[url] += gossip.running[url]
+        return {
+            url: max(0, min(count, self._capacity[url] - elsewhere[url]))
+            for url, count in self._dealt.items()
+        }
 
     def _down(self) -> set[str]:
-        return self._down_at_home().union(*(gossip.down for _, gossip in self._news.values()))
+        return self._down_at_home.union(*(gossip.down for _, gossip in self._news.values()))

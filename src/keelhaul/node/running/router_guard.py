@@ -19,7 +19,6 @@ _WHILE_BROKEN: dict[str, object] = {
     "take_actions": (),
     "server_loads": (),
     "model_loads": (),
-    "down_servers": frozenset(),
     "save": b"",
 }
 

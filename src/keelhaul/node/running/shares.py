@@ -8,11 +8,14 @@ from keelhaul.config.schema import Model
 
 # Slots by server URL.
 Share = dict[str, int]
+# Runs of slots in a fixed order. A server may have several.
+_Line = list[tuple[str, int]]
 
 # With fewer slots of a model than this, a cell queues steps while its neighbours stand idle.
 _POOLING_SLOTS = 16
 # With more slots in all than this, one process cannot keep up.
 _MOST_SLOTS_A_CELL = 1024
+_SERVERS_A_CELL = 3
 _SERVERS_A_WORKER = 50
 _MOST_DEFAULT_WORKERS = 8
 # A cell this close to its due is left alone, so that one dead server moves little.
@@ -37,7 +40,8 @@ class Deal:
         self.cells = max(1, min(wanted, scarcest, shards))
         self._weights = [len(range(cell, shards, self.cells)) for cell in range(self.cells)]
         self._homes = [
-            _split(_split(_serving(model), [1] * lanes)[lane], self._weights) for model in models
+            _split(_striped(_split(_serving(model), [1] * lanes)[lane], self.cells), self._weights)
+            for model in models
         ]
         self._draining = [url for model in models for url in model.draining][lane::lanes]
 
@@ -60,26 +64,35 @@ def _scarcest(models: Sequence[Model]) -> int:
     return min((model.slots * len(model.servers) for model in models if model.servers), default=1)
 
 
-def _serving(model: Model) -> Share:
+def _serving(model: Model) -> _Line:
     # In hash order, so that neighbours in the file, which often fail together, land apart.
     urls = sorted(
         set(model.servers) - set(model.draining), key=lambda u: (zlib.crc32(u.encode()), u)
     )
-    return dict.fromkeys(urls, model.slots)
+    return [(url, model.slots) for url in urls]
 
 
-def _split(share: Share, weights: Sequence[int]) -> list[Share]:
+def _striped(share: Share, cells: int) -> _Line:
+    """Go round few servers several times, so that no cell depends on a single one."""
+    rounds = math.ceil(_SERVERS_A_CELL * cells / max(1, len(share)))
+    return [
+        (url, len(range(n, slots, rounds))) for n in range(rounds) for url, slots in share.items()
+    ]
+
+
+def _split(line: _Line, weights: Sequence[int]) -> list[Share]:
     """Cut the line of slots into runs. If there are too few to go round, runs overlap."""
-    total, whole = sum(share.values()), sum(weights)
+    total, whole = sum(count for _, count in line), sum(weights)
     parts, passed = [], 0
     for weight in weights:
         start = total * passed // whole
         passed += weight
         end = max(total * passed // whole, start + 1)
-        part, first = {}, 0
-        for url, count in share.items():
+        part: Share = {}
+        first = 0
+        for url, count in line:
             if (overlap := min(end, first + count) - max(start, first)) > 0:
-                part[url] = overlap
+                part[url] = part.get(url, 0) + overlap
             first += count
         parts.append(part)
     return parts

@@ -20,6 +20,7 @@ from keelhaul.replication.replica import Replica
 _FRESH_S = 1.5
 # How long a wait gives a job that is in the log but not yet known to be committed.
 _COMMIT_NEWS_S = 0.05
+_OUT_OF_STEP_POLL_S = 0.25
 
 
 class Front:
@@ -120,6 +121,8 @@ class Front:
                 and version_after(len(job.results)) > read.after_version
             ):
                 return job
+            if shard in self._condition.out_of_step:
+                await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
 
     async def _read_ended(self, job: Read) -> JobState:
         state = await self._read(job)
