@@ -111,3 +111,20 @@ def test_a_process_resumed_from_a_snapshot_of_its_machine_recovers_again():
     assert cluster.within(0.2, lambda: not snapshot.up)
     assert cluster.within(1, lambda: snapshot.up)
     assert snapshot.shards[0].commit == 4
+
+
+def test_vouching_for_a_bare_majority_saves_what_its_one_surviving_disk_holds():
+    cluster = Script(5)
+    cluster.commit(0)
+    cluster.wait(0.3)
+    for node in cluster.pick(0, 1, 2, 3):
+        cluster.empty_disk(node)
+    cluster.kill(cluster.nodes[4])
+    for node in cluster.pick(0, 1, 4):
+        cluster.start(node, vouched=True)
+        cluster.wait(2)
+    for node in cluster.pick(2, 3):
+        cluster.start(node)
+    assert cluster.within(5, lambda: all(node.up for node in cluster.nodes))
+    cluster.commit(0)
+    assert len(cluster.checks.committed[0]) > 3

@@ -123,3 +123,14 @@ def test_nodes_that_disagree_on_the_number_of_cells_do_not_pass_a_shard_to_and_f
     for number in 0, 1:
         cluster.replica(number).cells = 1
     assert cluster.within(1, lambda: cluster.owner_numbers() == [0, 0, 0])
+
+
+def test_shards_do_not_chase_disks_that_are_all_slow():
+    cluster = Script(5)
+    for node in cluster.nodes:
+        node.disk_delay_s = 3.0
+    for _ in range(8):
+        proposals = [cluster.propose(shard) for shard in range(5)]
+        assert cluster.within(8, lambda waited=proposals: all(done() for done in waited))
+        cluster.wait(2)
+    assert cluster.tally["election"] == 5

@@ -59,9 +59,7 @@ BUGS = {
     "an isolated owner stays": Bug(
         "replication.elections", "> self._limits.isolation_s", "> math.inf"
     ),
-    "stuck disks count as sound": Bug(
-        "replication.replica", "not self._writes.stuck and ", "", size=5
-    ),
+    "stuck disks count as sound": Bug("replication.replica", "self._writes.stuck or ", "", size=5),
     "a half-connected node stays": Bug(
         "replication.fitness", " and not half_connected", "", size=5
     ),

@@ -14,6 +14,7 @@ BRISK = Limits(
     settle_s=0.4,
     hand_over_s=0.3,
     stuck_disk_s=0.25,
+    doubt_disk_s=1.0,
     recovery_grace_s=0.3,
     fetch_s=1.0,
 )

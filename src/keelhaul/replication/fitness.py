@@ -13,27 +13,31 @@ class Fitness:
         self.fit = False
         self.can_commit = False
         self.willing = False
+        self.saving = True
         # The peers that are up and in reach, and the rest.
         self.voters: dict[int, Frame] = {}
         self.misses = roster.others
         self._leaving = False
         # On the waking clock: when each was last true.
-        self._fit_at = self._could_commit_at = -math.inf
+        self._fit_at = self._could_commit_at = self._disk_lagged_at = -math.inf
         self._well_connected_at = 0.0
         self._roster = roster
         self._limits = limits
 
-    def update(self, *, up: bool, saving: bool, able: bool, leaving: bool) -> None:
+    def update(self, *, up: bool, disk_lags: bool, able: bool, leaving: bool) -> None:
         roster = self._roster
         self.voters = voters = roster.voters()
         self.misses = [node for node in roster.others if node not in voters]
         if not self._outreached():
             self._well_connected_at = roster.waking_s
         half_connected = roster.waking_s - self._well_connected_at > self._limits.settle_s
+        if disk_lags:
+            self._disk_lagged_at = roster.waking_s
+        self.saving = roster.waking_s - self._disk_lagged_at > self._limits.doubt_disk_s
         savers = 1 + sum(frame.saving for frame in voters.values())
         self._leaving = leaving
-        self.willing = up and saving and not leaving
-        self.can_commit = self.willing and savers >= roster.quorum
+        self.willing = up and not disk_lags and not leaving
+        self.can_commit = self.willing and self.saving and savers >= roster.quorum
         self.fit = self.can_commit and able and not half_connected
         if self.can_commit:
             self._could_commit_at = roster.waking_s

@@ -19,6 +19,8 @@ class Limits:
     hand_over_s: float = 0.5
     # A disk that takes longer than this over one write counts as stuck.
     stuck_disk_s: float = 1.0
+    # It is then in doubt for this long, so that shards do not chase disks that are all slow.
+    doubt_disk_s: float = 6.0
     # How long a recovering node listens for more reports than the least that it needs.
     recovery_grace_s: float = 1.0
     fetch_s: float = 5.0

@@ -60,7 +60,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     # Whether the sender should be given shards, and whether it could commit to them at all.
     fit: bool
     can_commit: bool
-    # False while its disk is stuck or far behind, so that it cannot be counted on to acknowledge.
+    # False if its disk was lately stuck or far behind, so that its acks cannot be counted on.
     saving: bool
     wants_reply: bool
     appends: list[Append]

@@ -167,7 +167,7 @@ class Replica:
             self.cells,
             self._fitness.fit,
             self._fitness.can_commit,
-            self._saving,
+            self._fitness.saving,
             self._wants_reply,
             [ownership.next_append(now) for ownership in owned.values()],
         )
@@ -211,10 +211,6 @@ class Replica:
         shard = self.shards[number]
         shard.archived = max(shard.archived, through)
         self._catch_up.archived(shard)
-
-    @property
-    def _saving(self) -> bool:
-        return not self._writes.stuck and not self.congested
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:
         starts = (above >> _NONCE_BITS) + 1
@@ -293,7 +289,8 @@ class Replica:
             roster.peers[roster.me].up_since = roster.waking_s
             self._outbox.standing_changed = True
         fitness, was_fit = self._fitness, self._fitness.fit
-        fitness.update(up=self.up, saving=self._saving, able=self.able, leaving=self.leaving)
+        disk_lags = self._writes.stuck or self.congested
+        fitness.update(up=self.up, disk_lags=disk_lags, able=self.able, leaving=self.leaving)
         self.has_majority = self.up and 1 + len(fitness.voters) >= roster.quorum
         if fitness.fit != was_fit:
             self._outbox.tell_all = True
