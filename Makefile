@@ -4,7 +4,7 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
-.PHONY: demo test lint format install
+.PHONY: demo test lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
 demo: install
@@ -21,6 +21,13 @@ lint: install
 format: install
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
+
+# Needs spin and a C compiler.
+model-check: install
+	$(BIN)/python spec/check.py
+
+simulate: install
+	PYTHONPATH=tests $(BIN)/python -m simulation run 1:500 3:3000 5:1000 12:50 jobs:3:500
 
 install: $(INSTALLED)
 

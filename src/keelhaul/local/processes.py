@@ -1,5 +1,6 @@
 """Child processes, each in a process group of its own, that never outlive this one."""
 
+import atexit
 import contextlib
 import functools
 import os
@@ -146,7 +147,7 @@ def interrupt_on_termination() -> None:
 @functools.cache
 def _guardian_pipe() -> int:
     read_end, write_end = os.pipe()
-    os.posix_spawn(
+    pid = os.posix_spawn(
         sys.executable,
         [sys.executable, "-I", "-S", guardian.__file__],
         os.environ,
@@ -154,4 +155,13 @@ def _guardian_pipe() -> int:
         setsid=True,
     )
     os.close(read_end)
+    atexit.register(_dismiss_guardian, os.getpid(), pid, write_end)
     return write_end
+
+
+def _dismiss_guardian(parent: int, pid: int, pipe: int) -> None:
+    """So that after a normal exit, nothing of ours is left even for an instant."""
+    if os.getpid() == parent:
+        with contextlib.suppress(BrokenPipeError, ChildProcessError):
+            os.write(pipe, b"\n")
+            os.waitpid(pid, 0)

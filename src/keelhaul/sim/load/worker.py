@@ -4,13 +4,14 @@ import asyncio
 import gc
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import uvloop
 
 from keelhaul.sim.load.customer import Customer
-from keelhaul.sim.load.ledger import Ledger
+from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import Nodes
 from keelhaul.sim.load.plan import LoadPlan
 
@@ -18,6 +19,7 @@ PLAN_FILE = "plan.json"
 # Holds the `time.monotonic()` at which every process begins.
 START_FILE = "start"
 _FLUSH_S = 0.25
+_LATE_OFFERS_AT_ONCE = 256
 
 
 async def generate(folder: Path, process: int) -> None:
@@ -31,16 +33,23 @@ async def generate(folder: Path, process: int) -> None:
         await asyncio.sleep(0.01)
     started_at = float((folder / START_FILE).read_text())
     customer = Customer(plan, nodes, ledger, started_at)
-    try:
-        async with asyncio.timeout(None) as patience, asyncio.TaskGroup() as jobs:
-            for due_s, request in zip(plan.arrivals(process), plan.requests(process), strict=False):
-                # Even when late, let replies in between offers.
-                await asyncio.sleep(max(0.0, started_at + due_s - time.monotonic()))
+    arrivals = plan.arrivals(process)
+    with suppress(TimeoutError):
+        limit_s = started_at + plan.duration_s + plan.drain_s - time.monotonic()
+        async with asyncio.timeout(limit_s), asyncio.TaskGroup() as jobs:
+            offers = zip(arrivals, plan.requests(process), strict=False)
+            for count, (due_s, request) in enumerate(offers, 1):
+                if (early_s := started_at + due_s - time.monotonic()) > 0:
+                    await asyncio.sleep(early_s)
                 jobs.create_task(customer.offer(request, due_s))
+                # Yielding after every late offer would let slow replies throttle the offers.
+                if count % _LATE_OFFERS_AT_ONCE == 0:
+                    await asyncio.sleep(0)
             await asyncio.sleep(max(0.0, started_at + plan.duration_s - time.monotonic()))
-            patience.reschedule(asyncio.get_running_loop().time() + plan.drain_s)
-    except TimeoutError:
-        pass
+    for due_s in arrivals:
+        ledger.notes.count("never sent: the generator fell behind")
+        for event in (Event.OFFERED, Event.UNANSWERED):
+            ledger.add(event, due_s, plan.duration_s + plan.drain_s - due_s)
     flusher.cancel()
     ledger.close()
     await nodes.close()
