@@ -87,9 +87,9 @@ def test_slots_of_a_failing_server_are_made_up_once_their_holder_has_left_them()
 
     def slots_after(running):
         holding.hear(0.0, 1, Gossip(sorted(own), dict.fromkeys(others, running), "", 0, 1, None))
-        holding.update(0.0, {0})
+        holding.update(0.0, {0}, [1])
         return router.model_loads(0.0)[0].slots - 6 * 8
 
-    holding.update(0.0, {0})
+    holding.update(0.0, {0}, [1])
     assert slots_after(running=8) == 0
     assert slots_after(running=0) == 3 * 8

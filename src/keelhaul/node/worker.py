@@ -1,6 +1,7 @@
 """One worker process: its replica, its cell, and the timers and sockets that drive them."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Coroutine
@@ -50,6 +51,7 @@ class Worker:
         self._identity, self._lane, self._config, self._tally = identity, lane, config, tally
         self._learned = disk.learned
         self._now = asyncio.get_running_loop().time
+        self._has_news = asyncio.Event()
         self._tasks = asyncio.TaskGroup()
         self._running = False
         self._replica = replica = disk.replica
@@ -83,7 +85,7 @@ class Worker:
         self._config = config
         self._models.configure(config)
         self._holding.configure(config.models)
-        self._holding.update(self._now(), self._cell.shards)
+        self._deal(self._cell.shards)
 
     async def run(self) -> None:
         """Work until cancelled."""
@@ -154,7 +156,8 @@ class Worker:
 
     def _received(self, node: int, message: Message | Gossip) -> None:
         if isinstance(message, Gossip):
-            self._holding.hear(self._now(), node, message)
+            if self._holding.hear(self._now(), node, message):
+                self._deal(self._cell.shards)
         else:
             self._replica.receive(self._now(), node, message)
         self._pump()
@@ -186,12 +189,16 @@ class Worker:
             self._spawn(self._archiver.store_page(event.page))
         elif isinstance(event, Gained):
             _log.info("took over a shard", extra={"shard": event.shard})
-            self._holding.update(now, self._cell.shards | {event.shard})
+            self._deal(self._cell.shards | {event.shard})
         self._cell.handle(now, event)
         self._jobs.handle(event)
         if isinstance(event, Lost):
             _log.info("gave up a shard", extra={"shard": event.shard})
-            self._holding.update(now, self._cell.shards)
+            self._deal(self._cell.shards)
+
+    def _deal(self, shards: set[int]) -> None:
+        if self._holding.update(self._now(), shards, self._replica.roster.in_reach()):
+            self._has_news.set()
 
     async def _replace_router(self, culprit: routing.Task | None) -> None:
         self._models.close_all()
@@ -230,12 +237,14 @@ class Worker:
             self._models.probe_sentinels(now)
             steps = sum(self._tally.steps_committed.values())
             gossip = self._holding.gossip(now, self._keeper.trouble, steps)
-            self._holding.update(now, self._cell.shards)
+            self._deal(self._cell.shards)
             self.peers.mesh.send(self.peers.others, _encode(gossip))
             self._pump()
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
-            await asyncio.sleep(_GOSSIP_S)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._has_news.wait(), _GOSSIP_S)
+            self._has_news.clear()
 
     async def _keep_learning(self) -> None:
         while True:

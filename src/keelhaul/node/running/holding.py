@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -60,10 +60,17 @@ class Holding:
     def disk_troubles(self) -> dict[int, str]:
         return {n: news.disk_trouble for n, (_, news) in self._news.items() if news.disk_trouble}
 
-    def hear(self, now: float, node: int, gossip: Gossip) -> None:
+    def hear(self, now: float, node: int, gossip: Gossip) -> bool:
+        """True if this may change what is held here."""
+        _, last = self._news.get(node, (now, gossip))
         self._news[node] = now, gossip
         if gossip.learned is not None:
             self._router.absorb(now, gossip.learned)
+        return (
+            (gossip.down, gossip.cells_needed) != (last.down, last.cells_needed)
+            or not gossip.running.keys().isdisjoint(self._dealt)
+            or self._held != self._dealt
+        )
 
     def gossip(self, now: float, disk_trouble: str, steps_committed: int) -> Gossip:
         demand = self._demand
@@ -79,8 +86,8 @@ class Holding:
             self._router.share(now),
         )
 
-    def update(self, now: float, shards: set[int]) -> None:
-        """Deal again if the load, the shards owned here or the servers that are down changed."""
+    def update(self, now: float, shards: set[int], in_reach: Collection[int]) -> bool:
+        """Deal again if need be. True if slots moved, which their next holder should hear of."""
         self._news = {n: news for n, news in self._news.items() if now - news[0] < _NEWS_LASTS_S}
         needed = max([self._demand.cells, *(g.cells_needed for _, g in self._news.values())])
         if needed != self._cells_needed:
@@ -90,17 +97,15 @@ class Holding:
         if cells != self._cells:
             self._home = self.deal.home(cells)
             self._down_at_home &= self._home
-            if self._cells is not None:
-                # A shard's last owner closed its requests, or is gone.
-                for _, gossip in self._news.values():
-                    gossip.running = {}
         down = self._down()
+        before = self._dealt
         if (cells, down) != (self._cells, self._dealt_around):
             self._cells, self._dealt_around = cells, down
             self._dealt = self.deal.slots(cells, down)
-        if (usable := self._usable()) != self._held:
+        if (usable := self._usable(in_reach)) != self._held:
             self._held = usable
             self._router.hold(now, self._models, usable)
+        return self._dealt != before
 
     def sentinels(self, now: float) -> list[Probe]:
         """Servers to probe when the cell's own give no sign that this node can reach any."""
@@ -111,12 +116,13 @@ class Holding:
         likely = [probe for probe in every if probe.server not in down] or every
         return random.sample(likely, min(_SENTINELS, len(likely)))
 
-    def _usable(self) -> Share:
+    def _usable(self, in_reach: Collection[int]) -> Share:
         """The slots dealt here, less any that their last holder's requests still fill."""
         elsewhere = Counter[str]()
-        for _, gossip in self._news.values():
-            for url in gossip.running.keys() & self._dealt.keys():
-                elsewhere[url] += gossip.running[url]
+        for node in self._news.keys() & in_reach:
+            running = self._news[node][1].running
+            for url in running.keys() & self._dealt.keys():
+                elsewhere[url] += running[url]
         return {
             url: max(0, min(count, self._capacity[url] - elsewhere[url]))
             for url, count in self._dealt.items()
