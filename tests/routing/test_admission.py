@@ -64,7 +64,29 @@ def test_under_overload_the_admitted_jobs_are_on_time_and_the_pool_is_full():
 
 
 def test_a_jam_on_one_model_refuses_only_the_jobs_that_need_it():
-    pool = ScriptedPool(models(1, 100, names=("small",)) + models(1, 1, names=("large",)))
-    pool.run(30, 3, step=StepRequest(min_model="large"))
-    assert len(pool.refusals) > 10
-    assert pool.submit() is not None
+    pool = ScriptedPool(models(1, 8, names=("small",)) + models(1, 2, names=("large",)))
+    for _ in range(30):
+        pool.run(1, 20, step=StepRequest(min_model="large"))
+        assert pool.submit(steps=2, deadline_s=5) is not None
+    assert len(pool.refusals) > 300
+
+
+def test_a_burst_with_a_deadline_is_cut_to_what_can_be_on_time():
+    pool = ScriptedPool(models(1, 2, names=("only",)))
+    pool.run(60, 1)
+    pool.run(3)
+    admitted = [task for _ in range(100) if (task := pool.submit(deadline_s=8))]
+    pool.run(20)
+    assert 11 <= sum(took_s(pool, task) <= 8 for task in admitted) >= len(admitted) - 3
+
+
+def test_jobs_wait_for_servers_that_have_not_started_yet():
+    pool = ScriptedPool()
+    for server in pool.servers.values():
+        server.dead = True
+    pool.run(40, 10)
+    assert len(pool.refusals) == 400 - 256
+    for server in pool.servers.values():
+        server.dead = False
+    pool.run(30)
+    assert len(pool.completed) == 256

@@ -221,3 +221,15 @@ def test_a_prompt_that_is_slow_everywhere_is_sent_only_twice():
     assert set(tasks) <= set(pool.completed)
     assert len(pool.sent) == 6
     assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
+
+
+def test_very_slow_servers_are_not_condemned():
+    pool = one_model()
+    for server in pool.servers.values():
+        server.tokens_per_s, server.chunk_tokens = 1, 16
+    for _ in range(20):
+        pool.submit()
+        pool.run(20)
+        assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
+    assert not pool.refusals
+    assert len(pool.sent) < 26

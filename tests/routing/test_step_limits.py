@@ -142,3 +142,12 @@ def test_only_held_slots_are_used_and_a_server_that_leaves_finishes_its_work():
     pool.run(5)
     assert set(pool.completed) == set(tasks)
     assert [load.url for load in pool.router.server_loads(pool.now)] == ["large-0"]
+
+
+def test_a_closed_requests_slot_is_not_used_again_in_the_same_instant():
+    pool = ScriptedPool(models(1, 1, names=("only",)))
+    pool.router.drop(pool.now, pool.submit())
+    pool.submit()
+    assert len(pool.sent) == 1
+    pool.run(0.1)
+    assert len(pool.sent) == 2

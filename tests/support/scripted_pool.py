@@ -27,6 +27,7 @@ class ScriptedServer:
     tokens_per_s: float = 100.0
     prefill_s: float = 0.1
     chars_per_token: float = 4.0
+    chunk_tokens: int = 1
     # Set to refuse every request with it.
     fault: Fault | None = None
     dead: bool = False
@@ -160,7 +161,7 @@ class ScriptedPool:
         elif not (server.hung or server.stuck):
             stream.worked_s += TICK_S
             tokens = int((stream.worked_s - server.prefill_s) * server.tokens_per_s)
-            tokens = min(tokens, stream.tokens, attempt.max_tokens)
+            tokens = min(tokens - tokens % server.chunk_tokens, stream.tokens, attempt.max_tokens)
             if 4 * tokens > attempt.streamed_chars:
                 attempt.streamed_chars = 4 * tokens
                 attempt.first_heard_at = attempt.first_heard_at or self.now

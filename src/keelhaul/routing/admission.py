@@ -7,6 +7,7 @@ from keelhaul.routing.policy import Policy
 from keelhaul.routing.work import Job
 
 MAX_JOBS = 50_000
+MAX_JOBS_WITHOUT_SERVERS = 256
 LEAST_CROWDING = 0.3
 
 
@@ -17,8 +18,11 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
     if len(backlog.jobs) >= MAX_JOBS:
         return Refusal("Too many jobs are in flight.", 5.0, over_share)
     if not tiers:
-        # Without a step to try them on, failing servers could never show that they are well.
-        return Refusal("No model server is working.", 2.0) if is_stranded else None
+        # Servers that are not there may be starting. Those that refuse work have asked for less,
+        # but without a step to try them on they could never show that they are well.
+        are_absent = all(server.down_at is not None for server in cell.servers.values())
+        is_full = len(backlog.jobs) >= MAX_JOBS_WITHOUT_SERVERS if are_absent else is_stranded
+        return Refusal("No model server is working.", 2.0) if is_full else None
     crowding = max(backlog.crowding(job.tenant), LEAST_CROWDING)
     wait_s = crowding * max(backlog.wait_s(), _restricted_wait_s(job, cell))
     patience_s = policy.patience_s(job, job.remaining_tokens * min(map(backlog.token_s, tiers)))
@@ -33,12 +37,8 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
 
 def _restricted_wait_s(job: Job, cell: Cell) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
-    wait_s = 0.0
-    for step in job.task.request.steps:
-        if step.min_model is not None:
-            tiers = [tier for tier in fitting.strong_enough(step, cell.tiers) if tier.slots]
-            wait_s += min(
-                (len(tier.waiting) * tier.speed.least_step_s / tier.slots for tier in tiers),
-                default=0.0,
-            )
-    return wait_s
+    return sum(
+        cell.backlog.shortest_queue_s(fitting.strong_enough(step, cell.tiers))
+        for step in job.task.request.steps
+        if step.min_model is not None
+    )

@@ -8,6 +8,9 @@ from keelhaul.routing.interface import Close, Send
 from keelhaul.routing.server import Server
 from keelhaul.routing.work import SILENCE_S, Choice, Run, Step
 
+# The time that a server is given to notice a closed connection, before its slot is used again.
+CLOSING_S = 0.05
+
 
 def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> None:
     tier, job = choice.tier, step.job
@@ -51,8 +54,17 @@ def release(now: float, run: Run) -> None:
 
 
 def abandon(cell: Cell, now: float, run: Run) -> None:
+    run.host.closing += 1
+    cell.closing.append((now + CLOSING_S, run.host))
     release(now, run)
     cell.actions.append(Close(run))
+
+
+def free_closed_slots(cell: Cell, now: float) -> None:
+    while cell.closing and cell.closing[0][0] <= now:
+        server = cell.closing.popleft()[1]
+        server.closing -= 1
+        server.tier.recount(server)
 
 
 def close(cell: Cell, now: float, run: Run) -> None:

@@ -10,6 +10,7 @@ from keelhaul.routing.work import Job
 
 # Steps that wait may be this much longer than those that were measured.
 STEP_MARGIN = 1.3
+DETOUR_MARGIN = 3.0
 LATELY_S = 60.0
 
 
@@ -64,16 +65,31 @@ class Backlog:
         return sum([tier.slots / self.token_s(tier) for tier in self._tiers])
 
     def wait_s(self) -> float:
-        """How long a new job would queue in all, over its steps."""
-        jobs, slots = len(self.jobs), sum([tier.slots for tier in self._tiers])
+        """How long a new job that may use any model would queue in all, over its steps."""
+        tiers = [tier for tier in self._tiers if tier.slots]
+        jobs, slots = len(self.jobs), sum([tier.slots for tier in tiers])
         if jobs < slots or not slots:
             return 0.0
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
-        steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in self._tiers])
+        steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in tiers])
         drain_s = STEP_MARGIN * self._steps / steps_per_s
-        if any(tier.speed.samples for tier in self._tiers):
+        if any(tier.speed.samples for tier in tiers):
             drain_s = min(drain_s, self._tokens / self.tokens_per_s())
-        return drain_s * (jobs + 1 - slots) / jobs
+        # The queue may be for only some of the models, and then the job can go round it.
+        round_s = DETOUR_MARGIN * self._steps / jobs * self.shortest_queue_s(tiers)
+        return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
+
+    def shortest_queue_s(self, tiers: Sequence[Tier]) -> float:
+        """The wait for one step on the best of these models, with jobs that are yet to start."""
+        slots = sum([tier.slots for tier in self._tiers])
+        coming = len(self.jobs) - sum([tier.running + len(tier.waiting) for tier in self._tiers])
+        waits = [
+            ((tier.running + len(tier.waiting) + 1) / tier.slots + max(coming, 0) / slots - 1)
+            * tier.speed.least_step_s
+            for tier in tiers
+            if tier.slots
+        ]
+        return max(min(waits, default=0.0), 0.0)
 
     def _count(self, tenant: str, change: int) -> None:
         before = self._by_tenant.pop(tenant, 0)

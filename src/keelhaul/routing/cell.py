@@ -1,5 +1,6 @@
 """Everything that one router knows. A policy reads it; the mechanics change it."""
 
+from collections import deque
 from collections.abc import Mapping, Sequence
 from random import Random
 
@@ -24,6 +25,7 @@ class Cell:
         self.leaving: dict[str, Server] = {}
         self.predictor = Predictor(self.tiers)
         self.backlog = Backlog(self.tiers, self.predictor)
+        self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:

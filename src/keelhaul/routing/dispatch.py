@@ -33,6 +33,8 @@ class Dispatcher:
         # Steps for which no model has a healthy server.
         self.stranded: dict[Step, None] = {}
         self._postponed: list[tuple[float, int, Ticket]] = []
+        # Models whose free slots a waiting step has declined since the last tick.
+        self._spurned: set[Tier] = set()
         self._order = itertools.count()
 
     def choices(self, step: Step, tiers: list[Tier]) -> list[Choice]:
@@ -60,7 +62,7 @@ class Dispatcher:
         choices = self.choices(step, _usable(now, step, allowed))
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
-            step.options = tuple([record.option(c, self._policy.price(c.tier)) for c in choices])
+            step.options = tuple(map(record.option, choices))
         if self.trials and self._send_trial(now, step, allowed, choice):
             return
         if choice is None:
@@ -114,7 +116,24 @@ class Dispatcher:
             else:
                 return
 
+    def refill(self, now: float, tier: Tier) -> None:
+        """As `fill`, and if slots are left, offer them to the steps that wait for other models."""
+        self.fill(now, tier)
+        if not self._policy.reconsiders or tier in self._spurned:
+            return
+        for other in self._cell.tiers:
+            for _ in range(REROUTED_PER_TICK):
+                if not other.waiting or not tier.open or tier.waiting:
+                    break
+                step = other.back()
+                self.route(now, step)
+                if step in other.waiting:
+                    self._spurned.add(tier)
+                    break
+
     def tick(self, now: float) -> None:
+        attempts.free_closed_slots(self._cell, now)
+        self._spurned.clear()
         postponed = self._postponed
         for _ in range(REROUTED_PER_TICK):
             if not postponed or postponed[0][0] > now:
@@ -124,7 +143,7 @@ class Dispatcher:
                 self.route(now, ticket.step)
         for tier in self._cell.tiers:
             if tier.slots:
-                self.fill(now, tier)
+                self.refill(now, tier)
             elif tier.waiting:
                 for step in list(itertools.islice(tier.waiting, REROUTED_PER_TICK)):
                     self.route(now, step)
@@ -180,9 +199,10 @@ class Dispatcher:
             if server is not None:
                 attempts.send(self._cell, now, step, choice, server)
                 return
-        priority = self._policy.priority(now, step)
-        wait_s = tier.wait_s(priority)
-        ticket = tier.enqueue(step, choice, priority)
+        if step.priority is None:
+            step.priority = self._policy.priority(now, step)
+        wait_s = tier.wait_s(step.priority)
+        ticket = tier.enqueue(step, choice, step.priority)
         if self._policy.reconsiders:
             until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
             heapq.heappush(self._postponed, (until, next(self._order), ticket))
@@ -197,7 +217,7 @@ class Dispatcher:
         for server in self.trials:
             tier = server.tier
             fits = tier in allowed and (choice is None or tier is choice.tier or not tier.slots)
-            if fits and len(server.runs) < server.slots:
+            if fits and server.has_free_slot:
                 del self.trials[server]
                 server.trial_at = math.inf
                 step.reason = "trial"

@@ -30,7 +30,6 @@ class Outlook:
         now: float,
         step: Step,
         choices: Sequence[Choice],
-        prices: Sequence[float],
         predictor: Predictor,
         weight: float,
     ) -> None:
@@ -49,7 +48,8 @@ class Outlook:
         tiers = [choice.tier for choice in choices]
         chances = predictor.quality.usual_chances(job.forecast, tiers)
         tokens, plans, fastest_s = max(job.remaining_tokens - step.tokens, 0.0), [], math.inf
-        for tier, price, chance in zip(tiers, prices, chances, strict=True):
+        for choice, chance in zip(choices, chances, strict=True):
+            tier = choice.tier
             wrong = (1 - chance) * (UNMENDED if tier.scale.separation else 1.0)
             mending = REPAIR * (1 - wrong)
             keeping = 1 - HARM * wrong - mending
@@ -57,7 +57,7 @@ class Outlook:
             seconds = later * tier.speed.seconds(
                 step.prompt_chars, tokens * lengths.verbosity(tier) / later
             )
-            cost = seconds * (price + self.time_cost)
+            cost = seconds * (choice.price + self.time_cost)
             seconds += later * QUEUE_MET * tier.wait_s()
             fastest_s = min(fastest_s, seconds)
             plans.append((mending * (1 - kept) / (1 - keeping), kept, seconds, cost))

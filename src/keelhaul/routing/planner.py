@@ -30,6 +30,9 @@ SLOW_SERVER_SHARE = 0.3
 FIRST_STEP_WAIT = 1.5
 # A job is refused if queueing would take it past this part of its deadline.
 PATIENCE = 0.75
+# While the queue is younger than this part of the deadline, no better job may be coming.
+BURST = 0.1
+BURST_PATIENCE = 1.0
 MERIT = 0.5
 RATIONING_S = 0.45
 
@@ -39,9 +42,9 @@ class Planner(Policy):
 
     def __init__(self, cell: Cell) -> None:
         super().__init__(cell)
-        self._prices = Prices(cell.tiers)
+        self._prices = Prices()
         self._rationing = Rationing()
-        self._ticked_at = self._rationed_at = -math.inf
+        self._ticked_at = self._rationed_at = self._calm_at = -math.inf
         # The mean step's predicted length, and the queueing that a new job faces.
         self._step_tokens = 100.0
         self._steps_seen = 0
@@ -50,26 +53,22 @@ class Planner(Policy):
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         self._steps_seen += 1
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
+        outlook = self._look(now, step, choices)
         if explored := self._explore(choices):
             return explored
-        outlook, prices, times = self._look(now, step, choices)
         forecast = step.job.forecast
         best, most, best_right, best_s = choices[0], -math.inf, 0.0, 0.0
-        for choice, price, seconds in zip(choices, prices, times, strict=True):
+        for choice in choices:
+            seconds = choice.seconds + choice.wait_s
             worth, right, sway, total_s = outlook.plan(
                 forecast.sound_after(choice.confidence), seconds
             )
-            worth -= price * choice.seconds
-            # What it would cost to follow this attempt with one on each model.
+            worth -= choice.price * choice.seconds
             if choice.tier.scale.separation and worth + sway * (1 - choice.confidence) > most:
-                in_time = outlook.if_right(total_s)
-                costs = [
-                    other_price * other.seconds
-                    + outlook.time_cost * other_s
-                    + right * (in_time - outlook.if_right(total_s + other_s))
-                    for other, other_price, other_s in zip(choices, prices, times, strict=True)
-                ]
-                worth += OPTION * self._second_chance(choice, choices, costs, sway * forecast.stake)
+                stake = sway * forecast.stake
+                worth += OPTION * self._second_chance(
+                    choice, choices, outlook, stake, right, total_s
+                )
             if worth > most:
                 best, most, best_right, best_s = choice, worth, right, total_s
         step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - best_s)
@@ -88,11 +87,12 @@ class Planner(Policy):
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         draft, forecast = self.best_draft(step), step.job.forecast
-        outlook, prices, times = self._look(now, step, choices)
+        outlook = self._look(now, step, choices)
         confidence, tried = draft.confidence, [d.run.choice.tier for d in step.drafts]
         best, most = None, outlook.plan(forecast.sound_after(confidence), 0.0)[0] + LEAST_GAIN
-        for choice, price, seconds in zip(choices, prices, times, strict=True):
-            if price * choice.seconds > 1 - confidence:
+        for choice in choices:
+            seconds = choice.seconds + choice.wait_s
+            if choice.price * choice.seconds > 1 - confidence:
                 continue
             kinship = self.cell.predictor.quality.kinship(choice.tier in tried)
             if_wrong, if_right = odds.second_chances(draft.margin, choice.margin, kinship)
@@ -102,7 +102,7 @@ class Planner(Policy):
                 choice.tier.scale.separation,
             )
             worth = outlook.plan(forecast.sound_after(confidence + gain), seconds)[0]
-            worth -= price * choice.seconds
+            worth -= choice.price * choice.seconds
             if worth > most:
                 best, most = choice, worth
         return best
@@ -127,7 +127,9 @@ class Planner(Policy):
     def patience_s(self, job: Job, service_s: float) -> float:
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
-        return max(PATIENCE * job.deadline_s - service_s, 0.1 * job.deadline_s)
+        is_burst = self._ticked_at - self._calm_at < BURST * job.deadline_s
+        patience = BURST_PATIENCE if is_burst else PATIENCE
+        return max(patience * job.deadline_s - service_s, 0.1 * job.deadline_s)
 
     def wants(self, now: float, job: Job) -> bool:
         tiers, request = self.cell.tiers, job.task.request
@@ -140,16 +142,20 @@ class Planner(Policy):
         return self._rationing.accepts(offer, job.deadline_s) or request.deadline_s is None
 
     def price(self, tier: Tier) -> float:
-        return self._prices.of(tier)
+        tiers = [tier for tier in self.cell.tiers if tier.slots]
+        return self._prices.quote(tiers)[tiers.index(tier)] if tier.slots else 0.0
 
     def tick(self, now: float) -> None:
         backlog, verbosity = self.cell.backlog, self.cell.predictor.lengths.verbosity
         elapsed_s, self._ticked_at = min(now - self._ticked_at, 0.5), now
-        step_s = [
-            tier.speed.prefill_s + self._step_tokens * verbosity(tier) * tier.speed.token_s
+        step_s = {
+            tier: tier.speed.prefill_s + self._step_tokens * verbosity(tier) * tier.speed.token_s
             for tier in self.cell.tiers
-        ]
+            if tier.slots
+        }
         self._prices.update(elapsed_s, step_s, min(self._rationing.weights.values(), default=1.0))
+        if not any(tier.waiting for tier in self.cell.tiers):
+            self._calm_at = now
         if now - self._rationed_at >= RATIONING_S:
             elapsed_s, self._rationed_at = min(now - self._rationed_at, 1.0), now
             self._wait_s = backlog.wait_s()
@@ -161,30 +167,37 @@ class Planner(Policy):
         rate = EARLY_EXPLORATION if choice.tier.speed.samples < EARLY_SAMPLES else EXPLORATION
         return choice if draw % 1 < rate and choice.tier.open else None
 
-    def _look(
-        self, now: float, step: Step, choices: Sequence[Choice]
-    ) -> tuple[Outlook, list[float], list[float]]:
-        """The job's outlook, and each choice's price and seconds with its wait."""
-        prices = [self._prices.of(choice.tier) for choice in choices]
+    def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> Outlook:
+        """Fill in each choice's price and wait, and plan the rest of the job on those terms."""
+        prices = self._prices.quote([choice.tier for choice in choices])
+        for choice, price in zip(choices, prices, strict=True):
+            choice.price = price
+            if choice.tier.waiting and step.priority is None:
+                step.priority = self.priority(now, step)
+            choice.wait_s = choice.tier.wait_s(step.priority or 0.0)
         weight = self._rationing.weights.get(step.job.tenant, 1.0)
-        priority = self.priority(now, step) if any(c.tier.waiting for c in choices) else 0.0
-        times = [choice.seconds + choice.tier.wait_s(priority) for choice in choices]
-        return Outlook(now, step, choices, prices, self.cell.predictor, weight), prices, times
+        return Outlook(now, step, choices, self.cell.predictor, weight)
 
     def _second_chance(
-        self, first: Choice, choices: Sequence[Choice], costs: list[float], stake: float
+        self,
+        first: Choice,
+        choices: Sequence[Choice],
+        outlook: Outlook,
+        stake: float,
+        right: float,
+        total_s: float,
     ) -> float:
         """The worth of being able to see this attempt's score and then make another."""
         separation, kinship = first.tier.scale.separation, self.cell.predictor.quality.kinship
         # A better output counts only if its score shows it.
         stake *= odds.chance(separation / math.sqrt(2))
-        luck, most = odds.bad_luck(first.margin), 0.0
-        for second, cost in zip(choices, costs, strict=True):
-            if cost < stake:
-                gain = stake * odds.rescue(luck, second.margin, kinship(second is first)) - cost
-                gain *= 1 - first.confidence
-                if gain > most:
-                    most = max(
-                        most, odds.worth_of_looking(gain, first.confidence * cost, separation)
-                    )
+        luck, if_right, most = odds.bad_luck(first.margin), outlook.if_right(total_s), 0.0
+        for second in choices:
+            seconds = second.seconds + second.wait_s
+            cost = second.price * second.seconds + outlook.time_cost * seconds
+            gain = stake * odds.rescue(luck, second.margin, kinship(second is first))
+            if (gain - cost) * (1 - first.confidence) > most:
+                cost += right * (if_right - outlook.if_right(total_s + seconds))
+                gain, loss = (gain - cost) * (1 - first.confidence), cost * first.confidence
+                most = max(most, odds.worth_of_looking(gain, loss, separation))
         return most

@@ -53,7 +53,7 @@ class Policy(ABC):
         return True
 
     def price(self, tier: Tier) -> float:
-        """How dear the model is now, for the record."""
+        """How dear the model is now, for the operator."""
         return 0.0
 
     def tick(self, now: float) -> None:  # noqa: B027

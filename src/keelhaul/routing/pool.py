@@ -52,7 +52,7 @@ class Tier:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
-        is_open = len(server.runs) < slots
+        is_open = len(server.runs) + server.closing < slots
         if is_open != server.is_open:
             server.is_open = is_open
             if is_open:
@@ -115,6 +115,9 @@ class Tier:
 
     def front(self, count: int) -> list[Step]:
         return [entry[2] for entry in self._queue[:count]]
+
+    def back(self) -> Step:
+        return self._queue[-1][2]
 
     def wait_s(self, priority: float = math.inf) -> float:
         """The predicted wait for a slot, by default from the back of the queue."""

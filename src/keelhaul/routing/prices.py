@@ -1,7 +1,8 @@
 """What a second of each model's time is worth, as a share of one job that is right and on time.
 
 A price settles where the model is just kept full: it creeps up while steps wait for the model and
-down while slots stand empty, and it also leans at once against the present backlog.
+down while slots stand empty, and it also leans at once against the present backlog. On top comes
+the delay that one more request causes to the others on a server.
 """
 
 import math
@@ -10,12 +11,12 @@ from dataclasses import dataclass
 
 from keelhaul.routing.pool import Tier
 
-# Prices here are for one typical step.
+# These are prices of one typical step.
 LEAST_PRICE = 0.001
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
-# When every model is full, the cheapest costs this much and admission does the rest.
-MOST_BASE_PRICE = 0.05
+# When every model is full, the cheapest costs about this much and admission does the rest.
+MOST_BASE_PRICE = 0.02
 # The backlog that multiplies a price by e, in slots: a part of them, and a multiple of their root.
 WIDTH = 0.12
 ROOT_WIDTH = 1.0
@@ -24,6 +25,7 @@ TARGET = 0.0
 SETTLING_STEPS = 2.0
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4
+HASTE_RATE = 0.02
 
 
 @dataclass(slots=True)
@@ -35,51 +37,51 @@ class _Market:
 
 
 class Prices:
-    def __init__(self, tiers: Sequence[Tier]) -> None:
-        self._tiers = tiers
+    def __init__(self) -> None:
         self._markets: dict[str, _Market] = {}
-        self._common_wait_s = 0.0
 
-    def of(self, tier: Tier) -> float:
-        market = self._markets.get(tier.name) or self._markets.setdefault(tier.name, _Market())
-        if not tier.slots:
-            return 0.0
-        price = min(market.level * math.exp(self._pressure(tier, market)), MOST_PRICE)
-        crowding = CROWDING * min(tier.running / tier.slots, 1.0)
-        return price / market.step_s + market.haste * crowding / (1 - crowding)
+    def quote(self, tiers: Sequence[Tier]) -> list[float]:
+        """The prices of models that have slots, for a step that may use just these."""
+        prices = []
+        for tier, market, pressure in self._pressures(tiers):
+            price = min(market.level * math.exp(min(pressure, 8.0)), MOST_PRICE)
+            crowding = CROWDING * min(tier.running / tier.slots, 1.0)
+            prices.append(price / market.step_s + market.haste * crowding / (1 - crowding))
+        return prices
 
     def note_haste(self, tier: Tier, haste: float) -> None:
-        market = self._markets[tier.name]
-        market.haste += 0.02 * (haste - market.haste)
+        market = self._market(tier)
+        market.haste += HASTE_RATE * (haste - market.haste)
 
-    def update(self, elapsed_s: float, step_s: Sequence[float], least_weight: float) -> None:
-        markets = [self._markets.setdefault(tier.name, _Market()) for tier in self._tiers]
-        for market, seconds in zip(markets, step_s, strict=True):
-            market.step_s = max(seconds, 0.001)
-        working = [(t, m) for t, m in zip(self._tiers, markets, strict=True) if t.slots]
-        if not working:
-            return
-        self._common_wait_s = min(
-            max(self._backlog(t) - _width(t), 0) * m.step_s / t.slots for t, m in working
-        )
-        for tier, market in working:
-            pressure = min(max(self._pressure(tier, market), -1.5), 1.5)
-            market.level *= math.exp(
-                pressure * min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
-            )
-        excess = max(
-            min(market.level for _, market in working) - MOST_BASE_PRICE * least_weight, 0.0
-        )
-        for _, market in working:
+    def update(self, elapsed_s: float, step_s: dict[Tier, float], least_weight: float) -> None:
+        """`step_s` is a typical step's time on each model that has slots."""
+        for tier, seconds in step_s.items():
+            self._market(tier).step_s = max(seconds, 0.001)
+        markets = []
+        for _, market, pressure in self._pressures(list(step_s)):
+            rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
+            market.level *= math.exp(rate * min(max(pressure, -1.5), 1.5))
+            markets.append(market)
+        cheapest = min([market.level for market in markets], default=0.0)
+        excess = max(cheapest - MOST_BASE_PRICE * least_weight, 0.0)
+        for market in markets:
             market.level = min(max(market.level - excess, LEAST_PRICE), MOST_PRICE)
 
-    def _backlog(self, tier: Tier) -> float:
-        return tier.running + len(tier.waiting) - tier.slots + 0.5
+    def _market(self, tier: Tier) -> _Market:
+        return self._markets.get(tier.name) or self._markets.setdefault(tier.name, _Market())
 
-    def _pressure(self, tier: Tier, market: _Market) -> float:
-        backlog = self._backlog(tier) - self._common_wait_s * tier.slots / market.step_s
-        return min(backlog / _width(tier) - TARGET, 8.0)
-
-
-def _width(tier: Tier) -> float:
-    return WIDTH * tier.slots + ROOT_WIDTH * math.sqrt(tier.slots)
+    def _pressures(self, tiers: Sequence[Tier]) -> list[tuple[Tier, _Market, float]]:
+        """Each model's backlog in widths. A wait that all of them have is no reason to switch."""
+        rows, common_s = [], math.inf
+        for tier in tiers:
+            market, slots = self._market(tier), tier.slots
+            width = WIDTH * slots + ROOT_WIDTH * math.sqrt(slots)
+            backlog = tier.running + len(tier.waiting) + 0.5 - slots
+            rate = slots / market.step_s
+            common_s = min(common_s, (backlog - width) / rate)
+            rows.append((tier, market, backlog, width, rate))
+        common_s = max(common_s, 0.0)
+        return [
+            (tier, market, (backlog - common_s * rate) / width - TARGET)
+            for tier, market, backlog, width, rate in rows
+        ]

@@ -8,9 +8,9 @@ from keelhaul.routing.work import Choice, Draft, Run, Step
 RECORDED_SETBACKS = 8
 
 
-def option(choice: Choice, price: float) -> Option:
+def option(choice: Choice) -> Option:
     confidence, seconds = round(choice.confidence, 3), round(choice.seconds, 2)
-    return Option(choice.tier.name, confidence, int(choice.tokens), seconds, round(price, 5))
+    return Option(choice.tier.name, confidence, int(choice.tokens), seconds, round(choice.price, 5))
 
 
 def note_setback(now: float, run: Run, outcome: str) -> None:

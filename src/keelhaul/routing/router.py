@@ -110,7 +110,7 @@ class CellRouter:
                 other.host.strike(now, other.task.id, self.cell.rng)
             attempts.close(self.cell, now, other)
         self._dispatcher.route(now, step)
-        self._dispatcher.fill(now, tier)
+        self._dispatcher.refill(now, tier)
 
     def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None:
         if isinstance(attempt, Run) and attempt.live:
@@ -177,7 +177,7 @@ class CellRouter:
     def _revise(self, step: Step, tokens: float) -> None:
         """An output shows how long another attempt would be, and hints at the later steps."""
         job = step.job
-        step.tokens = max(tokens, 1.0)
+        step.tokens, step.priority = max(tokens, 1.0), None
         later = self.cell.predictor.lengths.step_tokens(
             job.forecast, job.task.request.steps, step.index + 1
         )

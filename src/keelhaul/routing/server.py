@@ -28,6 +28,8 @@ class Server:
     slots: int = 0
     draining: bool = False
     runs: dict[Run, None] = field(default_factory=dict)
+    # Requests just closed, whose slots it may not have freed yet.
+    closing: int = 0
     # The sum of its runs' `predicted_rest`, worked out afresh at every inspection.
     predicted_tokens: float = 0.0
     # Its time for a request over its model's usual time. Failures add to it, and it fades.
@@ -47,6 +49,10 @@ class Server:
     # What its tier last counted for it.
     counted_slots: int = 0
     is_open: bool = False
+
+    @property
+    def has_free_slot(self) -> bool:
+        return len(self.runs) + self.closing < self.slots
 
     @property
     def failing(self) -> bool:

@@ -45,6 +45,8 @@ class Speed(msgspec.Struct):
         return max(self.output_chars / self.tokens, 1.0)
 
     def first_token_s(self, prompt_chars: int) -> float:
+        if not self.samples:
+            return self.prefill_s
         # Half is taken to be fixed, which keeps both a tiny and a huge prompt within reason.
         return self.prefill_s * (0.5 + 0.5 * prompt_chars / self.prompt_chars)
 
@@ -69,12 +71,19 @@ class Speed(msgspec.Struct):
         self.prefill_s += rate * (prefill_s - self.prefill_s)
         self.pause_s += rate * (pause_s - self.pause_s)
 
-    def observe_unfinished(self, age_s: float, decode_s: float, chars: int) -> None:
+    def observe_unfinished(
+        self, age_s: float, prefill_s: float, decode_s: float, chars: int
+    ) -> None:
         """Before any request has finished, the oldest stream shows the speed."""
         if age_s > self.longest_unfinished_s:
             self.longest_unfinished_s = age_s
+            self.prefill_s = max(self.prefill_s, prefill_s)
             if chars and decode_s > SETTING_UP_S:
                 self.decode_s = decode_s * self.output_chars / chars
+
+    def observe_pause(self, pause_s: float) -> None:
+        """A stream went on after a long pause, which on a very slow server is the usual thing."""
+        self.pause_s += max(pause_s - self.pause_s, 0.0) / min(self.samples + 1, MEMORY)
 
     def observe_prompt(self, chars: int, tokens: int) -> None:
         # In a short prompt the chat template's own tokens would hide the ratio.

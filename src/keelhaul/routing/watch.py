@@ -100,7 +100,7 @@ class Watch:
             self._cell.actions.append(Probe(server.tier.name, server.url))
 
     def _offer_trial(self, now: float, server: Server) -> None:
-        if now >= server.trial_at and len(server.runs) < server.slots:
+        if now >= server.trial_at and server.has_free_slot:
             self._dispatcher.trials[server] = None
             return
         self._dispatcher.trials.pop(server, None)
@@ -130,9 +130,12 @@ class Watch:
         server.hear(last_heard_at)
         if not speed.samples and server.runs:
             oldest = next(iter(server.runs))
-            decode_s = (oldest.last_heard_at or 0.0) - (oldest.first_heard_at or 0.0)
-            age_s = now - max(oldest.started_at, self.woke_at)
-            speed.observe_unfinished(age_s, decode_s, oldest.streamed_chars)
+            started_at = max(oldest.started_at, self.woke_at)
+            first_at = oldest.first_heard_at or started_at
+            decode_s = (oldest.last_heard_at or first_at) - first_at
+            speed.observe_unfinished(
+                now - started_at, first_at - started_at, decode_s, oldest.streamed_chars
+            )
         for run in silent:
             if run.live:
                 self._inspect_silence(now, run)
@@ -163,6 +166,7 @@ class Watch:
     def _resume(self, now: float, run: Run) -> None:
         """A stalled request is streaming again, so a second one that has not begun is needless."""
         run.stalled = False
+        run.choice.tier.speed.observe_pause(run.longest_pause_s)
         self._dispatcher.withdraw(run.step)
         for other in run.step.runs[:]:
             if other is not run and other.last_heard_at is None:
@@ -173,11 +177,11 @@ def _patience_s(run: Run) -> float:
     """The silence after which a second attempt starts."""
     speed = run.choice.tier.speed
     if run.last_heard_at is not None:
-        usual_s = 4 * speed.pause_s
+        usual_s = 4 * (speed.pause_s if speed.samples else max(speed.pause_s, speed.prefill_s))
     elif speed.samples:
         usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
     else:
-        usual_s = UNMEASURED_PREFILL_S
+        usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
     return max(usual_s, SILENCE_S)
 
 

@@ -58,6 +58,8 @@ class Step:
     setbacks: int = 0
     first_setback_at: float = math.inf
     attempts: int = 0
+    # Its place in any queue. It is kept if the step moves to another model.
+    priority: float | None = None
     # The delay that it can bear, if its policy says.
     spare_s: float = math.inf
     # Why the next attempt is being made.
@@ -97,6 +99,9 @@ class Choice:
     # On a server, not counting any wait for a slot.
     seconds: float
     max_tokens: int
+    # A policy may fill these in: the price of a second, and the predicted wait for a slot.
+    price: float = 0.0
+    wait_s: float = 0.0
 
 
 @dataclass(slots=True, eq=False)
