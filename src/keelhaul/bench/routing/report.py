@@ -14,11 +14,11 @@ from keelhaul.bench.routing.runner import Runner
 from keelhaul.bench.routing.stored import Stored, save
 from keelhaul.bench.routing.summary import Summary
 from keelhaul.bench.routing.trial import CELLS_AT_FULL_SCALE, TUNABLE, Place, Trial, ground_of
-from keelhaul.bench.routing.tuning import settings_for
+from keelhaul.bench.routing.tuning import PARENTS, TUNING_SEED, UNTUNED, settings_for
 
-# Stands for the rivals that missed least in each case when last stored.
+# Stands for the rivals that missed least while each case was tuned.
 LEADERS = "leaders"
-_LEADING_BY = 0.01
+_LEADING_BY = 0.02
 
 
 class Run(msgspec.Struct):
@@ -105,7 +105,7 @@ def measure(runner: Runner, trials: list[Trial], stored: Mapping[Place, Stored])
 
 
 def _leaders(stored: Stored, case: str) -> list[str]:
-    kept = stored.misses.get(case, {})
-    misses = {name: fmean(kept[name].values()) for name in RIVALS if name in kept}
+    kept = stored.misses.get(PARENTS[case] if case in UNTUNED else case, {})
+    misses = {n: kept[n][TUNING_SEED] for n in RIVALS if TUNING_SEED in kept.get(n, ())}
     ranked = sorted(misses, key=misses.__getitem__)
-    return [n for n in ranked[:2] if misses[n] <= misses[ranked[0]] + _LEADING_BY] or [*RIVALS]
+    return [n for n in ranked[:3] if misses[n] <= misses[ranked[0]] + _LEADING_BY] or [*RIVALS]

@@ -116,15 +116,16 @@ def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Seque
     starts = dict(zip(routers, runner.map(begin, routers), strict=True))
     leader = min((found for name, (_, found) in starts.items() if name != BOUND), default=1.0)
 
-    def improve(router: str) -> Settings:
+    def improve(router: str) -> tuple[Settings, float]:
         start, least = starts[router]
         if least > leader + _HOPELESS and case not in _ALWAYS_TUNED:
-            return start
+            return start, least
         knobs = _knobs_that_matter(place, router, case)
-        return descend(knobs, start, lambda settings: miss(router, settings), least)[0]
+        return descend(knobs, start, lambda settings: miss(router, settings), least)
 
-    tuned = dict(zip(routers, runner.map(improve, routers), strict=True))
-    stored.settings[case] = stored.settings.get(case, {}) | tuned
+    for router, (settings, least) in zip(routers, runner.map(improve, routers), strict=True):
+        stored.settings.setdefault(case, {})[router] = settings
+        stored.misses.setdefault(case, {})[router] = {TUNING_SEED: least}
 
 
 def _knobs_that_matter(place: Place, router: str, case: str) -> dict[str, Knob]:
