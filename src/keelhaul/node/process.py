@@ -25,6 +25,7 @@ from keelhaul.node.disk.opening import open_worker_disk
 from keelhaul.node.formation import Formation, open_identity
 from keelhaul.node.garbage import collect_garbage
 from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names, worker_folder
+from keelhaul.node.reloading import take_reloadable
 from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
 from keelhaul.node.worker import Worker
@@ -101,7 +102,6 @@ class _Process:
     def __init__(self, options: Options, config: Config, identity: Identity) -> None:
         self._options = options
         self._identity = identity
-        self._started_with = config
         self._service = NodeService(options.name, options.lane, config)
         self._siblings = Siblings()
         self._stop = asyncio.Event()
@@ -169,26 +169,16 @@ class _Process:
         try:
             config = load_config(self._options.config)
             check_settings(self._identity, config)
+            config = take_reloadable(service.config, config, service.name)
         except (ConfigError, CannotStart) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
             return
-        if stale := _need_restart(self._started_with, config, service.name):
-            _log.warning("these settings change only at a restart", extra={"settings": stale})
         service.config = config
         if service.worker is not None:
             service.worker.configure(config)
         self._siblings.signal(signal.SIGHUP)
         if not quietly:
             _log.info("reloaded the settings")
-
-
-def _need_restart(old: Config, new: Config, name: str) -> list[str]:
-    def fixed(config: Config) -> dict[str, object]:
-        own = next(node for node in config.nodes if node.name == name)
-        secret = config.cluster.secret
-        return {"cluster.secret": secret, "tls": config.tls, "api": own.api, "peer": own.peer}
-
-    return [key for key, value in fixed(new).items() if value != fixed(old)[key]]
 
 
 def _first(error: BaseException) -> BaseException:

@@ -17,7 +17,8 @@ class Siblings:
     async def run(self, arguments: list[str]) -> None:
         """Run one worker. If it dies, the whole node must, since its lane would lack a copy."""
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "keelhaul", "node", *arguments),
+            # With -P, no file in the working directory can stand in for a module.
+            *(sys.executable, "-P", "-m", "keelhaul", "node", *arguments),
             stdin=asyncio.subprocess.PIPE,
             # A reload must not kill a worker that has no handler yet.
             preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_IGN),
