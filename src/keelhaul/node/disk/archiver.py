@@ -35,7 +35,8 @@ class Archiver:
     ) -> None:
         self.archive = archive
         self.damaged = False
-        self.failure = ""
+        # By kind of write. A failure stops new jobs, so its end must not wait for one to be stored.
+        self._failures: dict[object, str] = {}
         self._replica = replica
         self._pump = pump
         self._ask_lane = ask_lane
@@ -43,6 +44,10 @@ class Archiver:
         # Two, so that no submission waits behind a listing or a peer's catch-up.
         self._finder = DiskThread("archive-finder")
         self._scanner = DiskThread("archive-scanner")
+
+    @property
+    def failure(self) -> str:
+        return next(iter(self._failures.values()), "")
 
     async def run(self) -> None:
         """Move ended jobs to the archive and expired ones out of it, until cancelled."""
@@ -112,7 +117,6 @@ class Archiver:
 
     async def _store(self, batches: list[tuple[int, list[Row], int]]) -> bool:
         if stored := await self._write(self.archive.store, batches):
-            self.failure = ""
             for shard, _, through in batches:
                 self._replica.archived(shard, through)
             self._pump()
@@ -123,14 +127,14 @@ class Archiver:
             await self._writer.run(partial(call, argument))
         except (OSError, Damaged) as error:
             self._note(error)
-            self.failure = f"The archive cannot be written: {error}."
+            self._failures[call] = f"The archive cannot be written: {error}."
             return False
+        self._failures.pop(call, None)
         return True
 
     def _expire(self, expiries: list[tuple[int, float]]) -> None:
         for shard, through_s in expiries:
-            if through_s >= 0:
-                self.archive.expire(shard, through_s)
+            self.archive.expire(shard, through_s)
 
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):

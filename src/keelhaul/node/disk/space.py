@@ -2,7 +2,9 @@
 
 import shutil
 from collections import deque
+from itertools import pairwise
 from pathlib import Path
+from typing import NamedTuple
 
 # Kept free so that jobs already accepted can finish and the log can be compacted.
 _RESERVE_BYTES = 2 << 30
@@ -10,6 +12,14 @@ _RESERVE_SHARE = 0.15
 _SAMPLE_EVERY_S = 5.0
 _SAMPLES = 120
 _LEAST_SAMPLES = 6
+# Longer than the logs take to grow and be compacted, which frees what they took.
+_SPAN_SAMPLES = 26
+
+
+class _Sample(NamedTuple):
+    at: float
+    used_bytes: int
+    room_bytes: float
 
 
 class DiskSpace:
@@ -18,7 +28,7 @@ class DiskSpace:
         self.low = False
         self.full_in_s: float | None = None
         self._folder = folder
-        self._samples: deque[tuple[float, int]] = deque(maxlen=_SAMPLES)
+        self._samples: deque[_Sample] = deque(maxlen=_SAMPLES)
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """The last two are the archive's: what it holds, and the gaps that it will fill first."""
@@ -27,8 +37,25 @@ class DiskSpace:
         room = usage.free + reusable_bytes - reserve
         self.free_bytes = usage.free
         self.low = room < 0 or usage.free < reserve / 2
-        if not self._samples or now - self._samples[-1][0] >= _SAMPLE_EVERY_S:
-            self._samples.append((now, used_bytes))
-        then, used_then = self._samples[0]
-        growing = len(self._samples) >= _LEAST_SAMPLES and used_bytes > used_then
-        self.full_in_s = max(0, room) * (now - then) / (used_bytes - used_then) if growing else None
+        if not self._samples or now - self._samples[-1].at >= _SAMPLE_EVERY_S:
+            self._samples.append(_Sample(now, used_bytes, room))
+        bytes_per_s = max(self._own_growth(), self._steady_loss())
+        self.full_in_s = max(0, room) / bytes_per_s if bytes_per_s > 0 else None
+
+    def _own_growth(self) -> float:
+        if len(self._samples) < _LEAST_SAMPLES:
+            return 0.0
+        first, last = self._samples[0], self._samples[-1]
+        return (last.used_bytes - first.used_bytes) / (last.at - first.at)
+
+    def _steady_loss(self) -> float:
+        """How fast the room shrinks, whoever takes it: workers and nodes may share a disk.
+
+        It is the slower of two successive falls, so that one large file is no trend.
+        """
+        samples, span = list(self._samples), len(self._samples) // 3
+        if span < _SPAN_SAMPLES:
+            return 0.0
+        thirds = [samples[-3 * span : -2 * span], samples[-2 * span : -span], samples[-span:]]
+        peaks = [(part[0].at, max(sample.room_bytes for sample in part)) for part in thirds]
+        return min((before - after) / (end - at) for (at, before), (end, after) in pairwise(peaks))

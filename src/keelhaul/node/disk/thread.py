@@ -18,7 +18,7 @@ class DiskThread:
         self._thread.start()
 
     def run(self, call: Callable[[], _T]) -> asyncio.Future[_T]:
-        """Calls run one at a time, in order."""
+        """Calls run one at a time, in order. One that is cancelled before its turn is skipped."""
         result: asyncio.Future[_T] = self._loop.create_future()
         self._calls.put((result, call))
         return result
@@ -30,6 +30,8 @@ class DiskThread:
     def _work(self) -> None:
         while (item := self._calls.get()) is not None:
             result, call = item
+            if result.cancelled():
+                continue
             try:
                 self._loop.call_soon_threadsafe(_settle, result, call(), None)
             except Exception as error:

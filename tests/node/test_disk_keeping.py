@@ -1,0 +1,66 @@
+import asyncio
+import errno
+import threading
+from types import SimpleNamespace
+
+import pytest
+from support.scripted_api import until
+
+from keelhaul.node.disk import archiver, space
+from keelhaul.node.disk.thread import DiskThread
+
+GB = 1 << 30
+
+
+def forecast(monkeypatch, taken, own=lambda second: 0):
+    """After ten minutes on a disk with 100 GB of room, of which `taken(second)` is gone."""
+    disk = space.DiskSpace("unused")
+    for second in range(601):
+        usage = SimpleNamespace(total=1000 * GB, free=102 * GB - taken(second))
+        monkeypatch.setattr(space.shutil, "disk_usage", lambda _, usage=usage: usage)
+        disk.measure(second, own(second), 0)
+    return disk.full_in_s
+
+
+def test_the_forecast_counts_the_other_nodes_on_the_disk(monkeypatch):
+    def own(second):
+        return second * GB // 1000
+
+    assert forecast(monkeypatch, own, own) == pytest.approx(99_400, rel=0.01)
+    shared = forecast(monkeypatch, lambda second: 12 * own(second), own)
+    assert shared == pytest.approx(100_000 / 12 - 600, rel=0.01)
+
+
+def test_neither_one_large_file_nor_the_logs_rise_and_fall_is_a_trend(monkeypatch):
+    assert forecast(monkeypatch, lambda second: 50 * GB * (second > 380)) is None
+    assert forecast(monkeypatch, lambda second: second % 120 * GB // 200) is None
+
+
+async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monkeypatch):
+    monkeypatch.setattr(archiver, "_STORE_EVERY_S", 0.001)
+    disk = SimpleNamespace(full=True)
+
+    def expire(shard, through_s):
+        if disk.full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    shard = SimpleNamespace(number=0, ledger=SimpleNamespace(expired_through_s=5.0))
+    replica = SimpleNamespace(shards=[shard], unarchived=list)
+    archive = SimpleNamespace(expire=expire, close=list)
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
+    running = asyncio.create_task(keeper.run())
+    await until(lambda: "No space left" in keeper.failure)
+    disk.full = False
+    await until(lambda: not keeper.failure)
+    running.cancel()
+    await keeper.close()
+
+
+async def test_a_slow_disk_does_no_work_for_requests_that_have_given_up():
+    thread, unstuck, done = DiskThread("test"), threading.Event(), []
+    thread.run(unstuck.wait)
+    thread.run(lambda: done.append("abandoned")).cancel()
+    unstuck.set()
+    await thread.run(lambda: done.append("wanted"))
+    await thread.close()
+    assert done == ["wanted"]
