@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -116,3 +117,13 @@ async def test_a_stranger_gets_only_a_nonce(sent):
             heard += await reader.read()
         writer.close()
         assert len(heard) == 4 + len(FORMAT) + 16
+
+
+async def test_a_crowd_at_the_port_does_not_keep_a_worker_from_dialling_out(monkeypatch):
+    async with pair() as (first, _, _):
+        await first.ask("up")
+        monkeypatch.setattr(first.mesh, "_links", first.mesh._links | {Mock() for _ in range(999)})
+        older = first.mesh.outgoing[1]
+        older.close()
+        await until(lambda: first.mesh.outgoing.get(1, older) is not older)
+        assert await first.ask("again") == "AGAIN"

@@ -138,7 +138,8 @@ class Mesh:
 
     def _opened(self, link: Link) -> None:
         self._links.add(link)
-        if len(self._links) > _MAX_STRANGERS + len(self.outgoing) + len(self._incoming):
+        strangers = len(self._links) - len(self.outgoing) - len(self._incoming)
+        if strangers > _MAX_STRANGERS and not link.dialled:
             link.close()
 
     def _greeted(self, link: Link, greeting: bytes) -> None:
