@@ -46,7 +46,8 @@ async def test_a_stream_gives_the_committed_answer(api, client):
         reply = await s.get_final_completion()
     choice = reply.choices[0]
     assert (choice.message.content, choice.finish_reason) == ("step 1 of Why?", "stop")
-    assert reply.usage.total_tokens == 14
+    # Both steps read the input and an instruction, and the second also the first's 7 tokens.
+    assert (reply.usage.prompt_tokens, reply.usage.total_tokens) == (12, 12 + 14)
 
 
 @pytest.mark.parametrize("stream", [False, True])

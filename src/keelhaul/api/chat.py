@@ -41,8 +41,8 @@ async def complete(call: Call) -> web.StreamResponse:
         accepted = await _submit(call, request, key or f"chat-{secrets.token_hex(16)}")
         with call.waiting():
             if chat.stream:
-                return await _stream(call, chat, accepted)
-            return replies.json(chat_shapes.completion(await _outcome(call, accepted)))
+                return await _stream(call, chat, request, accepted)
+            return replies.json(chat_shapes.completion(await _outcome(call, accepted), request))
     except (asyncio.CancelledError, ConnectionError):
         # Without a key, a caller's retry starts a new job, so this one would run for nobody.
         if key is None and accepted is not None and not call.room.closing:
@@ -99,7 +99,9 @@ async def _outcome(call: Call, latest: Rendered, beat: web.StreamResponse | None
     return job
 
 
-async def _stream(call: Call, chat: ChatRequest, accepted: Rendered) -> web.StreamResponse:
+async def _stream(
+    call: Call, chat: ChatRequest, request: JobRequest, accepted: Rendered
+) -> web.StreamResponse:
     """Text is sent only once it is committed: an attempt under way may yet be discarded."""
     response = replies.event_stream()
     await response.prepare(call.http)
@@ -113,7 +115,7 @@ async def _stream(call: Call, chat: ChatRequest, accepted: Rendered) -> web.Stre
     except Problem as problem:
         await send({"error": {"message": problem.detail, "code": problem.code}})
         return response
-    for chunk in chat_shapes.closing_chunks(job, chat):
+    for chunk in chat_shapes.closing_chunks(job, request, chat):
         await send(chunk)
     await response.write(b"data: [DONE]\n\n")
     return response

@@ -7,12 +7,12 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from keelhaul.api.workflows import job_fields
+from keelhaul.backends.answer import estimate_tokens
 from keelhaul.config.schema import Workflow
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import JobRequest, Tokens
 from keelhaul.jobs.view import CompletedStep, Job
 
 _SAMPLING = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
-_Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 _Nothing = Annotated[list[Any], Meta(max_length=0)]
 
 
@@ -37,8 +37,8 @@ class ChatRequest(msgspec.Struct):
     messages: Annotated[list[Message], Meta(min_length=1)]
     stream: bool | None = None
     stream_options: StreamOptions | None = None
-    max_tokens: _Tokens | None = None
-    max_completion_tokens: _Tokens | None = None
+    max_tokens: Tokens | None = None
+    max_completion_tokens: Tokens | None = None
     temperature: float | None = None
     top_p: float | None = None
     stop: str | list[str] | None = None
@@ -66,7 +66,7 @@ class ModelList(msgspec.Struct):
 
 
 class Usage(msgspec.Struct):
-    """Output tokens of all steps. Prompt tokens are not counted."""
+    """Sums over the committed steps. Input and instructions count as a token in 4 characters."""
 
     prompt_tokens: int
     completion_tokens: int
@@ -115,16 +115,19 @@ def _text(message: Message) -> str:
     return message.content or ""
 
 
-def completion(job: Job) -> ChatCompletion:
+def completion(job: Job, request: JobRequest) -> ChatCompletion:
     steps = [step for step in job.steps if isinstance(step, CompletedStep)]
-    tokens = sum(step.output_tokens for step in steps)
+    read = written = 0
+    for asked, step in zip(request.steps, steps, strict=True):
+        read += estimate_tokens(len(request.input) + len(asked.instruction)) + written
+        written += step.output_tokens
     return ChatCompletion(
         id=job.id,
         object="chat.completion",
         created=int(job.created_at),
         model=job.workflow,
         choices=[Choice(0, Message("assistant", job.output), steps[-1].finish_reason)],
-        usage=Usage(0, tokens, tokens),
+        usage=Usage(read, written, read + written),
     )
 
 
@@ -132,8 +135,8 @@ def opening_chunk(job: Job) -> dict[str, Any]:
     return _chunk(job, {"role": "assistant", "content": ""})
 
 
-def closing_chunks(job: Job, chat: ChatRequest) -> list[dict[str, Any]]:
-    whole = completion(job)
+def closing_chunks(job: Job, request: JobRequest, chat: ChatRequest) -> list[dict[str, Any]]:
+    whole = completion(job, request)
     chunks = [_chunk(job, {"content": job.output}), _chunk(job, {}, whole.choices[0].finish_reason)]
     if chat.stream_options and chat.stream_options.include_usage:
         chunks.append(_chunk(job, {}) | {"choices": [], "usage": whole.usage})

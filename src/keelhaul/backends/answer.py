@@ -128,7 +128,7 @@ class Answer:
         return Completion(text, reason[:64], output_tokens, prompt_tokens, self._quality())
 
     def _estimated_tokens(self) -> int:
-        return max(len(self._pieces), math.ceil(self.chars / CHARS_PER_TOKEN))
+        return max(len(self._pieces), estimate_tokens(self.chars))
 
     def _quality(self) -> float | None:
         if self._model.quality == "field":
@@ -136,6 +136,10 @@ class Answer:
         if self._model.quality == "logprobs" and self._chance_count:
             return self._chance_sum / self._chance_count
         return None
+
+
+def estimate_tokens(chars: int) -> int:
+    return math.ceil(chars / CHARS_PER_TOKEN)
 
 
 def valid_score(value: object) -> float | None:

@@ -6,17 +6,21 @@ import msgspec
 from msgspec import Meta
 
 MAX_STEPS = 32
+MAX_LABEL_CHARS = 256
+MAX_TIMEOUT_S = 30 * 86_400
+DEFAULT_DEADLINE_S = 60.0
 DEFAULT_TIMEOUT_S = 900.0
 DEFAULT_TENANT = "default"
 
-Label = Annotated[str, Meta(max_length=256)]
-Seconds = Annotated[float, Meta(gt=0, le=30 * 86_400)]
+Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
+Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
+Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 
 
 class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     instruction: str = ""
     kind: Label = "step"
-    max_tokens: Annotated[int, Meta(ge=1, le=10_000_000)] | None = None
+    max_tokens: Tokens | None = None
     min_model: Label | None = None
     # Passed to the model server as they are: temperature, top_p, stop, seed and the like.
     sampling: dict[str, Any] | None = None
