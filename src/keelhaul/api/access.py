@@ -2,11 +2,11 @@
 
 import functools
 import hashlib
-import ipaddress
 import re
 
 from aiohttp import web
 
+from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Key
 from keelhaul.jobs.problem import Problem
 
@@ -52,7 +52,7 @@ def acting_for(own: str | None, named: str | None) -> str | None:
 def guard_keyless(request: web.BaseRequest) -> None:
     """Keep web pages away from a cluster that has no keys, by any name that they give it."""
     host = request.headers.get("Host")
-    if host is not None and not _is_loopback(host):
+    if host is not None and not _names_loopback(host):
         raise Problem(403, "forbidden", "This cluster has no keys, so Host must be loopback.")
     origin = request.headers.get("Origin")
     if origin is not None and origin.lower() != f"{request.scheme}://{host}".lower():
@@ -60,12 +60,6 @@ def guard_keyless(request: web.BaseRequest) -> None:
 
 
 @functools.lru_cache(maxsize=64)
-def _is_loopback(authority: str) -> bool:
+def _names_loopback(authority: str) -> bool:
     match = _AUTHORITY.fullmatch(authority.lower())
-    if match is None:
-        return False
-    name = match[1] or match[2]
-    try:
-        return ipaddress.ip_address(name).is_loopback
-    except ValueError:
-        return name == "localhost"
+    return match is not None and is_loopback(match[1] or match[2])

@@ -8,12 +8,10 @@ from urllib.parse import urlsplit
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Config, Model, Workflow, split_address
-from keelhaul.jobs.request import MAX_STEPS
+from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
-MAX_LABEL_CHARS = 256
-MAX_TIMEOUT_S = 30 * 86_400
 
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")

@@ -32,6 +32,10 @@ def unpack_request(body: bytes) -> JobRequest:
     return _decode_request(_decompress(body))
 
 
+def unpacked_bytes(body: bytes) -> int:
+    return zstandard.frame_content_size(body)
+
+
 def pack_result(result: StepResult) -> bytes:
     return _compress(_to_msgpack(result))
 

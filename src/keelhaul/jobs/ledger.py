@@ -5,7 +5,7 @@ from itertools import takewhile
 
 import msgspec
 
-from keelhaul.jobs.records import Accepted, Deleted, Entry, Expired, Failed, StepDone
+from keelhaul.jobs.records import Accepted, Deleted, Entry, Expired, Failed, StepDone, ends_job
 from keelhaul.jobs.row import Row
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -55,7 +55,7 @@ class Ledger:
                 return
             history.append(entry)
             self.live_bytes += entry.size
-            if record.last if isinstance(record, StepDone) else isinstance(record, Failed):
+            if ends_job(record):
                 self._end(index, record.slot)
 
     def rows_since(self, index: int) -> list[Row]:

@@ -47,6 +47,10 @@ Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired
 _ENTRY_OVERHEAD_BYTES = 64
 
 
+def ends_job(record: Record) -> bool:
+    return record.last if isinstance(record, StepDone) else isinstance(record, Failed)
+
+
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int
     # On the shard's clock, which may lag real time but never leads it.

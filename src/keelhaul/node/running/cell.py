@@ -5,9 +5,9 @@ The router acts only on committed steps, and what it decides becomes a proposal 
 
 from dataclasses import dataclass
 
-from keelhaul.jobs.history import JobState, pack_result
+from keelhaul.jobs.history import JobState, pack_result, unpacked_bytes
 from keelhaul.jobs.records import Accepted, Entry, Expired, Failed, RetrySpent, StepDone
-from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, JobRequest
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost
 from keelhaul.replication.replica import Replica
@@ -27,13 +27,13 @@ from keelhaul.telemetry.tally import Tally, add
 _SWEEP_S = 0.5
 # How much of a shard's clock a power loss on every node can cost a time-out.
 _SAVE_CLOCK_S = 2.0
-_DEFAULT_DEADLINE_S = 60.0
 
 
 @dataclass(slots=True, eq=False)
 class Run(Task):
     shard: int = 0
     slot: bytes = b""
+    request_bytes: int = 0
     # False until the job's acceptance is committed.
     accepted: bool = False
     # The step that is on its way through the log.
@@ -45,6 +45,8 @@ class Run(Task):
 class Cell:
     def __init__(self, replica: Replica, router: Router, tally: Tally) -> None:
         self.runs: dict[bytes, Run] = {}
+        # The size of their requests, which are kept unpacked here.
+        self.request_bytes = 0
         self.shards: set[int] = set()
         self._replica = replica
         self._router = router
@@ -57,7 +59,7 @@ class Cell:
     ) -> Refusal | None:
         run = Run(record.job_id, request, now, shard=shard, slot=record.slot)
         if (refusal := self._router.admit(now, run)) is None:
-            self.runs[run.slot] = run
+            self._enter(run, record)
             self._replica.propose(now, shard, record)
         return refusal
 
@@ -84,7 +86,7 @@ class Cell:
         elif isinstance(event, Lost):
             self.shards.discard(event.shard)
             for run in [run for run in self.runs.values() if run.shard == event.shard]:
-                del self.runs[run.slot]
+                self._forget(run)
                 self._router.drop(now, run)
 
     def tick(self, now: float, retention_s: float) -> None:
@@ -110,6 +112,15 @@ class Cell:
                     self._propose(now, run, action)
         return requests
 
+    def _enter(self, run: Run, record: Accepted) -> None:
+        self.runs[run.slot] = run
+        run.request_bytes = unpacked_bytes(record.body)
+        self.request_bytes += run.request_bytes
+
+    def _forget(self, run: Run) -> None:
+        del self.runs[run.slot]
+        self.request_bytes -= run.request_bytes
+
     def _propose(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
         if self.runs.get(run.slot) is not run or run.ending or not self._replica.serves(run.shard):
             return
@@ -132,7 +143,7 @@ class Cell:
         run = self.runs[record.slot]
         tally.commit_duration.observe(self._replica.shards[run.shard].clock(now) - entry.time_s)
         if isinstance(record, Failed):
-            del self.runs[run.slot]
+            self._forget(run)
             add(tally.jobs_failed, record.code)
             return
         last = False
@@ -145,10 +156,10 @@ class Cell:
             add(tally.steps_committed, result.model)
             add(tally.output_tokens, result.model, result.output_tokens)
         if last:
-            del self.runs[run.slot]
+            self._forget(run)
             took_s = now - run.accepted_at
             tally.jobs_completed += 1
-            tally.jobs_on_time += took_s <= (run.request.deadline_s or _DEFAULT_DEADLINE_S)
+            tally.jobs_on_time += took_s <= (run.request.deadline_s or DEFAULT_DEADLINE_S)
             tally.job_duration.observe(took_s)
         if last or not run.ending:
             self._router.advance(now, run)
@@ -159,7 +170,7 @@ class Cell:
         shard = self._replica.shards[number]
         for slot, history in shard.ledger.live.items():
             job = JobState.from_history(history)
-            run = self.runs[slot] = Run(
+            run = Run(
                 job.accepted.job_id,
                 job.request,
                 job.accepted_s - shard.clock_offset_s,
@@ -169,6 +180,7 @@ class Cell:
                 slot,
                 accepted=True,
             )
+            self._enter(run, job.accepted)
             self._router.advance(now, run)
 
     def _keep_time(self, now: float, number: int, retention_s: float) -> None:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Hashable
 
 from keelhaul.jobs.history import history_of
-from keelhaul.jobs.records import Entry, Expired, Failed, StepDone
+from keelhaul.jobs.records import Entry, Expired, ends_job
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.replication.outbox import Applied, Confirmed, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
@@ -93,7 +93,5 @@ class LocalJobs:
                 continue
             if record.slot in changed:
                 self.changed.wake(record.slot)
-            if record.slot in ended and (
-                record.last if isinstance(record, StepDone) else isinstance(record, Failed)
-            ):
+            if record.slot in ended and ends_job(record):
                 self.ended.wake(record.slot)

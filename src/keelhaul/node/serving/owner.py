@@ -1,6 +1,7 @@
 """What a shard's owner does for a client's request, whichever node the client called."""
 
 import asyncio
+from collections import OrderedDict
 from collections.abc import Callable
 
 from keelhaul.jobs.history import JobState, unpack_request
@@ -17,8 +18,11 @@ from keelhaul.routing.interface import Refusal, Router, Task
 NOT_OWNER = "not_owner"
 DEPOSED = "deposed"
 
-# Every node keeps the text of every unfinished job in memory.
+# Every node keeps the packed text of every unfinished job in memory.
 _LIVE_BYTES_A_LANE = 1 << 30
+# Its owner also keeps it unpacked, and repetitive text is thousands of times larger so.
+_UNPACKED_BYTES_A_CELL = 1 << 30
+_LABELS_REMEMBERED = 16_384
 
 
 class Owner:
@@ -40,6 +44,7 @@ class Owner:
         self._now = asyncio.get_running_loop().time
         self._locked: set[bytes] = set()
         self._unlocked = Signals()
+        self._labels: OrderedDict[Label, None] = OrderedDict()
 
     async def serve(self, request: OwnerRequest) -> str | int | None:
         """`Accept` returns the id of the slot's job, and `ConfirmCommit` the commit index."""
@@ -87,15 +92,23 @@ class Owner:
             raise not_found()
         now = self._now()
         if isinstance(request, Label):
-            job = JobState.from_history(history)
-            task = Task(request.job_id, job.request, now, job.results)
-            self._router.feedback(now, task, request.correct)
+            self._learn(now, request, history)
             return
         if isinstance(request, Erase):
             self._replica.propose(now, shard, Deleted(slot))
         elif (run := self._cell.runs.get(slot)) is not None:
             self._cell.fail(now, run, "cancelled", "The job was cancelled.")
         await self._settle(shard, term, DEPOSED)
+
+    def _learn(self, now: float, label: Label, history: list[Entry]) -> None:
+        """Clients repeat requests, and a repeated label is no more evidence than the first."""
+        if label in self._labels:
+            return
+        self._labels[label] = None
+        if len(self._labels) > _LABELS_REMEMBERED:
+            self._labels.popitem(last=False)
+        job = JobState.from_history(history)
+        self._router.feedback(now, Task(label.job_id, job.request, now, job.results), label.correct)
 
     async def _find(
         self, shard: int, term: int, slot: bytes, *, on_disk: bool
@@ -112,7 +125,11 @@ class Owner:
         if trouble := self._disk_trouble():
             return Refusal(trouble, 10.0)
         live_bytes = replica.shards[shard].ledger.live_bytes + replica.shards[shard].log.size
-        if replica.congested or live_bytes > _LIVE_BYTES_A_LANE / len(replica.shards):
+        if (
+            replica.congested
+            or live_bytes > _LIVE_BYTES_A_LANE / len(replica.shards)
+            or self._cell.request_bytes > _UNPACKED_BYTES_A_CELL
+        ):
             return Refusal("Too much text is already in flight.", 2.0)
         return None
 

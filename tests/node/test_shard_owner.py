@@ -1,0 +1,72 @@
+"""An owner on a one-node replica whose disk and network take no time."""
+
+import asyncio
+from random import Random
+from unittest.mock import Mock
+
+import pytest
+
+from keelhaul.jobs.history import pack_request
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.node.requests import Accept, Cancel, Label
+from keelhaul.node.running.cell import Cell
+from keelhaul.node.serving import owner
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.serving.naming import new_job_id, random_slot
+from keelhaul.replication.replay import founding_batch
+from keelhaul.replication.replica import Replica
+from keelhaul.telemetry.tally import Tally
+
+
+class Alone:
+    def __init__(self):
+        self.now = asyncio.get_running_loop().time
+        self.replica = replica = Replica(1, 0, archived={}, random=Random(0))
+        replica.load(self.now(), [founding_batch(1)], "clock")
+        replica.start()
+        self.router = Mock(**{"admit.return_value": None})
+        self.cell, self.jobs = Cell(replica, self.router, Tally()), LocalJobs(replica, None)
+        self.owner = owner.Owner(replica, self.cell, self.router, self.jobs, str, self.pump)
+
+    def pump(self):
+        while write := self.replica.take_write():
+            self.replica.synced(self.now(), write)
+        self.replica.take_frame(self.now())
+        for event in self.replica.take_events():
+            self.cell.handle(self.now(), event)
+            self.jobs.handle(event)
+
+    async def accept(self, text):
+        slot, body = random_slot(), pack_request(JobRequest(text, (StepRequest(),)))
+        record = Accepted(slot, new_job_id(slot), "tenant", 0.0, body)
+        return 0, slot, await self.owner.serve(Accept(0, record, may_exist=False))
+
+
+@pytest.fixture
+async def alone():
+    node = Alone()
+    while not node.cell.shards:
+        node.replica.tick(node.now())
+        node.pump()
+        await asyncio.sleep(0.01)
+    return node
+
+
+async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch):
+    monkeypatch.setattr(owner, "_UNPACKED_BYTES_A_CELL", 1_500_000)
+    jobs = [await alone.accept("a" * 1_000_000) for _ in range(2)]
+    with pytest.raises(Problem, match="Too much text"):
+        await alone.accept("a")
+    for job in jobs:
+        await alone.owner.serve(Cancel(*job))
+    assert alone.cell.request_bytes == 0
+    await alone.accept("a")
+
+
+async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
+    job = await alone.accept("Why?")
+    for correct in True, True, False, True, False:
+        await alone.owner.serve(Label(*job, correct))
+    assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
