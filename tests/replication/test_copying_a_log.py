@@ -6,7 +6,8 @@ import pytest
 from simulation.script import Script
 
 from keelhaul.jobs.ledger import LedgerImage
-from keelhaul.jobs.records import Entry
+from keelhaul.jobs.records import Accepted, Entry, Failed
+from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import NO_SERIAL, Append, Batch, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.replica import Replica
@@ -64,3 +65,16 @@ def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_rep
     replica.shards[0].commit_through(3)
     payloads.append(replica.take_write().payload)
     assert start_without_archive().shards[0].log.after(0) == winning
+
+
+def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():
+    cluster = Script(3, limits=Limits(tail_bytes=10_000, backlog_bytes=100_000))
+    owner, slots = cluster.nodes[0].process, [b"%d" % number for number in range(8)]
+    for slot in slots:
+        owner.replica.propose(owner.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(30_000)))
+        cluster.commit(0)
+    for slot in slots:
+        owner.replica.propose(owner.now, 0, Failed(slot, "cancelled", ""))
+    cluster.commit(0)
+    cluster.wait(0.3)
+    assert not any(process.replica.congested for process in cluster.running())

@@ -3,9 +3,11 @@ from copy import copy, deepcopy
 import pytest
 from simulation.script import Script
 
+from keelhaul.replication.limits import Limits
+
 
 def test_an_emptied_node_copies_pages_and_a_checkpoint_after_the_logs_are_trimmed():
-    cluster = Script(3, trims=True)
+    cluster = Script(3, limits=Limits(tail_s=0.2))
     cluster.commit(0, count=40)
     cluster.wait(1)
     cluster.wipe(2)

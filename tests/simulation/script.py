@@ -3,7 +3,6 @@
 The simulator's safety checks run all the while.
 """
 
-from dataclasses import replace
 from random import Random
 
 from keelhaul.replication.limits import Limits
@@ -12,8 +11,8 @@ from simulation.tuning import Setup
 
 
 class Script(Cluster):
-    def __init__(self, size, *, cells=None, seed=0, trims=False, settled=True):
-        limits = replace(Limits(), tail_s=0.2) if trims else Limits()
+    def __init__(self, size, *, cells=None, seed=0, limits=None, settled=True):
+        limits = limits or Limits()
         super().__init__(Setup(size, cells or size, limits, page_rows=2), Random(seed))
         if settled:
             self.wait(3)

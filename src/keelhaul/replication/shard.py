@@ -107,6 +107,9 @@ class Shard:
         self.log.trim(self.commit, older_than_s, keep_bytes)
         # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
         self.ledger.forget_rows(min(self.archived, self.log.base_index))
+        # A row holds a whole job, so a short tail of entries can stand for a great deal of them.
+        if self.ledger.row_bytes > 2 * keep_bytes:
+            self.ledger.forget_rows(self.archived)
 
     def _check_same_history(self, transfer: Transfer) -> None:
         """Only a fault past the protocol's limits can fail this, and going on would hide it."""
