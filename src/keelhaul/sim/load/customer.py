@@ -45,6 +45,7 @@ class Customer:
     def __init__(self, plan: LoadPlan, nodes: Nodes, ledger: Ledger, started_at: float) -> None:
         self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
+        self._limit_s = plan.duration_s + plan.drain_s
         self._read = self._read_events if plan.follow == "events" else self._poll
 
     async def offer(self, request: JobRequest, due_s: float) -> None:
@@ -141,6 +142,9 @@ class Customer:
         return job
 
     async def _back_off(self, action: str, node: NodeLink, error: Exception, tries: int) -> None:
+        # A cancellation that coincides with a time-out or a closed session comes out as that error.
+        if self._since(0) >= self._limit_s:
+            raise asyncio.CancelledError
         cause = str(error) if isinstance(error, _Refused) else type(error).__name__
         if isinstance(error, aiohttp.ClientConnectorError):
             cause = type(error.os_error).__name__
