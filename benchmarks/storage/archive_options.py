@@ -18,12 +18,15 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-from rival_stores import CheckedSqlite, Lmdb, PlainSqlite, Rocks
+from rival_stores import CheckedSqlite, Lmdb, PlainSqlite, Rocks, Unbuffered
 
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
 
-DESIGNS = {design.__name__: design for design in (Archive, PlainSqlite, CheckedSqlite, Rocks, Lmdb)}
+DESIGNS = {
+    design.__name__: design
+    for design in (Archive, Unbuffered, PlainSqlite, CheckedSqlite, Rocks, Lmdb)
+}
 SHARDS = 12
 ROWS_A_SHARD = 42
 MEASURED_BATCHES = 256

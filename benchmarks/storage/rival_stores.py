@@ -11,9 +11,18 @@ import msgspec
 import rocksdict
 
 from keelhaul.jobs.row import Row
+from keelhaul.storage.archive import Archive, recent_slots
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Row).decode
+
+
+class Unbuffered(Archive):
+    """The archive, but each commit writes all its entries of the slot index."""
+
+    def __init__(self, folder: Path):
+        recent_slots._ROWS_A_TURN = 1
+        super().__init__(folder)
 
 
 class PlainSqlite:
