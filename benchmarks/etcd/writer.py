@@ -49,6 +49,7 @@ class LogMember:
         self.peers = LanePeers(
             *(identity, 0, 1, lambda: config),
             serve=None,
+            in_reach=self.replica.roster.in_reach,
             on_message=lambda *what: self.feed(self.replica.receive, *what),
             on_disconnect=lambda node: self.feed(self.replica.disconnected, node),
         )
@@ -60,7 +61,7 @@ class LogMember:
 
     async def tick(self):
         while True:
-            self.commits.compact_if_due(time.monotonic())
+            self.commits.compact_if_due(time.monotonic(), short_of_space=False)
             self.feed(self.replica.tick)
             await asyncio.sleep(TICK_S)
 
@@ -117,7 +118,7 @@ async def main(system, name, target, folder, jobs_per_s, start, end):
     else:
         config, data = load_config(Path(target)), folder / name
         make_private_folder(data)
-        identity = await Formation(data, open_identity(data, name, config), config).run()
+        identity = await Formation(data, open_identity(data, name, config), lambda: config).run()
         writer = LogMember(identity, config, data / "worker-0")
     running, rng = asyncio.create_task(writer.run()), random.Random(name)
     due, offered = start, 0

@@ -21,6 +21,7 @@ from pathlib import Path
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, writer
+from keelhaul.storage.errors import Damaged
 from keelhaul.storage.log import WriteAheadLog
 
 SHUTDOWN_WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
@@ -68,7 +69,8 @@ class Node:
         self.archive.expire(0, self.archived - KEPT_ROWS)
 
     def step_until_refused(self):
-        with suppress(OSError):
+        # SQLite reports a read that the disk refuses as corruption.
+        with suppress(OSError, Damaged):
             while True:
                 self.step()
 

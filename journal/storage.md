@@ -1,0 +1,112 @@
+# How a node keeps its log and its ended jobs
+
+## The problem
+
+All 12 nodes store every job, so each microsecond and byte counts 12 times, and on one machine they
+share one disk of about 200 MB/s. A node appends about 10 KB to its log up to 200 times a second. It
+archives 500 jobs of 4 KB a second, 43 million a day, and finds them by a random 16-byte key for every
+keyed submission. All this runs on threads beside the event loop, so it must not hold the GIL while
+it waits for the disk. And a flipped bit must never give a wrong job, a false 404, or a page for a
+peer with a row left out.
+
+Everything was measured on a shared 32-core VM with other work running. CPU differences under about
+15% mean nothing, and neither do the p99 figures of appends.
+
+## The archive
+
+`benchmarks/storage/archive_options.py`: durable batches of 504 rows of 4,000 bytes, with the indexes
+for lookup and for listings. "Written" is the bytes passed to write calls. "Stall" is the longest wait
+of another thread during one batch, as a median of 21. Three alternating runs, from 150,000 rows:
+
+| design | CPU a row, µs | written, KB | stall, ms | checksums |
+| --- | --- | --- | --- | --- |
+| whole rows in SQLite | 88, 87, 89 | 26.7 | 2.9, 3.6, 3.7 | none |
+| the same through apsw with `cksumvfs` | 90, 86, 86 | 26.7 | 3.9, 3.0, 3.0 | main file |
+| LMDB | 55, 57, 56 | 15.6 | 1.5, 0.9, 1.3 | none |
+| RocksDB through rocksdict, with blob files | 46, 47, 48 | 10.1 | 19.2, 13.8, 14.4 | all |
+| row files and an SQLite catalog | 51, 53, 51 | 15.0 | 1.9, 2.1, 2.7 | all |
+| **the same, with new keys buffered** | 35, 35, 34 | 6.8 | 3.4, 3.7, 3.9 | all |
+
+One run each from 5 million rows, which were small ones, with everything in the page cache. The first
+five ran while the machine was overloaded, so their CPU compares only with each other:
+
+| design | CPU a row, µs | written, KB | MiB | find p50/p99, µs | unknown key | opens after a kill, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| whole rows in SQLite | 108 | 29.7 | 58 | 22/182 | 12/89 | 0.01 |
+| with `cksumvfs` | 108 | 29.7 | 60 | 20/91 | 11/22 | 0.07 |
+| LMDB | 77 | 18.9 | 63 | 9/23 | 4/7 | 0.00 |
+| RocksDB | 88 | 16.3 | 138 | 35/720 | 4/24 | 0.12 |
+| **chosen** | 57 | 9.2 | 44 | 45/180 | 14/70 | 0.29 |
+| **chosen**, on a quieter machine | 39 | 9.2 | 44 | 43/121 | 14/19 | 0.28 |
+| unbuffered, on a quieter machine | 60 | 17.0 | 36 | 42/252 | 14/23 | 0.28 |
+
+- **RocksDB** was the favourite: checksums throughout, and no random writes. But rocksdict 0.3.29
+  holds the GIL for a whole write, fsync included. One write of 276 ms stopped another thread for
+  276 ms. A slow disk would stop heartbeats and cause elections.
+- **LMDB** reads fastest, but a flipped bit in a branch page can hide a key, and no checksum of ours
+  on the values would show it.
+- **Whole rows in SQLite** would write 160 MB/s for 12 nodes. Each row is written twice, and each
+  dirties a random page of the key index, which is also written twice.
+- **Chosen:** rows are written once, to append-only files, with one call a batch. SQLite keeps the
+  transactions and the indexes. New keys wait in memory in 256 buckets that are written in turn, so
+  one page write carries many keys. That gain shrinks as the index grows, and by calculation is
+  mostly gone at 43 million rows, where the cost should be the unbuffered one. That size was not run.
+
+The price is code: erasing and freeing space are ours, and a hit costs twice what it does in plain
+SQLite. With expiry running too, a row cost 47 to 51 µs and 9.0 KB on the busy machine.
+
+### What was wrong at first
+
+- *`cksumvfs` covers SQLite.* It does not cover the `-wal` file. A byte changed there was read back
+  without an error, then copied into the main file under a fresh, valid checksum. Recovery does check
+  that file, but drops the commits from a bad frame on without a word. So each commit is now copied at
+  once, and `progress` records what recovery must find. The byte that turns checking on is not
+  protected either, so it is checked at every open.
+- *Listing indexes on the creation time only grow at the end.* Jobs end in another order than they
+  began, so each commit rewrote the last half minute of both. Indexing 8-second periods, and sorting
+  within one when listing, took 11.1 KB a row to 9.0, with expiry running. A listing of 100 went from
+  1-3 ms to 1-7 ms.
+- *On any damage, drop the archive and copy it again.* With a few different rows flipped on each of
+  three real nodes, one dropped its archive and never refilled, because every peer's page met a bad
+  row. Those jobs stayed unreadable although each had had two good copies. Now one row is fetched and
+  rewritten in place, and the same test gives no failed read.
+- *`write_bytes` in `/proc` is what reaches the disk.* It said 137 KB a row for LMDB, whose write
+  calls came to 15.6, probably because it counts whole multi-page folios.
+- SQLite reports a read that fails with EIO as corruption, and does not keep the errno. So an
+  unreadable catalog is treated as a damaged one.
+
+## The log
+
+`benchmarks/storage/append_options.py`: 12 processes, each appending 10 KB every 5 ms to one ext4 disk
+with no journal, in three alternating runs.
+
+| way | CPU an append, µs | median, ms |
+| --- | --- | --- |
+| write, then `fdatasync` | 272, 279, 180 | 1.60, 1.58, 1.30 |
+| `O_DSYNC` | 233, 260, 239 | 1.42, 1.51, 1.48 |
+| and `fallocate` | 221, 284, 244 | 1.48, 1.53, 1.58 |
+| `O_DSYNC` over zeros written ahead | 173, 196, 166 | 1.03, 1.09, 1.02 |
+| `O_DSYNC` and `O_DIRECT` | 237, 211, 223 | 1.37, 1.33, 1.23 |
+| both, over zeros | 178, 144, 68 | 1.05, 1.03, 0.82 |
+| **the log**: that, with framing and a checksum | 199, 171, 161 | 1.03, 0.98, 1.03 |
+
+`fallocate` buys nothing, since the first write to each block still changes metadata. Real zeros take
+about 30% off, at the cost of writing every block twice, so they are written only ahead of records up to
+32 KiB, in the same call as the record. Reusing old segments would avoid that cost but keep deleted
+text, and would lose the test below. On a journaled ext4 loop mount, a first trial showed direct writes
+over zeros at half the CPU and a third of the latency of plain `O_DSYNC`; a later run on a busy machine
+showed no difference. `O_DIRECT` stays because it also leaves no page of a failed write in the cache.
+
+Most of the cost is per call, so the pace of group commit matters more than any of this. XXH3 takes
+0.3 µs for 10 KB against 3.3 µs for zlib's CRC-32.
+
+The usual rule, that a bad last record is a torn write, would silently drop a confirmed record with a
+flipped bit. Here a torn write must show a sector of zeros or lack its closing mark; anything else is
+damage. A manifest, rather than headers in the segments, is what notices a missing first or last file.
+
+## Testing
+
+Besides the seeded tests, `benchmarks/storage/real_disk_faults.py` fills a real ext4 file system and
+shuts it down without a flush in mid-write. In 100 cuts, with 558 writes refused for room, none of 960
+confirmed records and 16,960 rows was lost or reported damaged at the next start. The order of writes,
+syncs and renames was read from `strace`.
