@@ -53,7 +53,7 @@ five ran while the machine was overloaded, so their CPU compares only with each 
   mostly gone at 43 million rows, where the cost should be the unbuffered one. That size was not run.
 
 The price is code: erasing and freeing space are ours, and a hit costs twice what it does in plain
-SQLite. With expiry running too, a row cost 47 to 51 µs and 9.0 KB on the busy machine.
+SQLite. With expiry running too, a row cost 51 µs and 9.0 KB in one run on the busy machine.
 
 ### What was wrong at first
 
