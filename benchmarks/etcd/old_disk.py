@@ -102,7 +102,9 @@ def run(system, folder, old_count, copied_after_outage):
         with_seven = describe(has, absent[0], keys)
         cluster.start(*cluster.names[7:])
         time.sleep(5)
-        return f"with 7: {with_seven}; with 12: {describe(has, absent[0], keys)}"
+        with_all = describe(has, absent[0], keys)
+        crashed = sum(not child.alive for child in cluster.children.values())
+        return f"with 7: {with_seven}; with 12: {with_all}; {crashed} crashed"
 
 
 if __name__ == "__main__":
