@@ -52,9 +52,10 @@ def meant_to_finish(job: Job) -> bool:
 def cause_of_miss(job: Job) -> str | None:
     if not job.acknowledgement:
         return "refused"
-    if job.abandoned:
+    # A job with no ending was erased before its client looked, or `never_lost` reports it.
+    if job.abandoned or not job.ending:
         return "late"
-    if not job.ending or job.ending[1].status != "completed":
+    if job.ending[1].status != "completed":
         return "failed"
     if job.ending[0].answered - job.offer.at > job.offer.deadline_s:
         return "late"

@@ -28,15 +28,15 @@ def released_in_time(history: History) -> Iterator[Violation]:
             server = history.server_behind.get(url, url)
             if reserved == 0:
                 continue
-            # A request counts from when it is sent, which is a little before the server has it.
-            begun = bisect_right(starts[server], sample.answered + 1)
+            # A request on its way to the server is a silent one, so it too may count for 5 s.
+            begun = bisect_right(starts[server], sample.answered + RELEASE_S)
             idle = not begun or busy_until[server][begun - 1] < since - CLOCK_SKEW_S
             if reserved < 0:
                 why = "which is negative"
             elif fault := next((f for f in silent if server in f.silent_servers), None):
                 why = f"{sample.sent - fault.start:.1f} s into {fault.kind}"
             elif idle and server not in unrecorded:
-                why = "with no request there for 5 s"
+                why = "with no request there within 5 s"
             else:
                 continue
             yield Violation(sample.sent, server, f"{sample.node} showed {reserved} reserved, {why}")

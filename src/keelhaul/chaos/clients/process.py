@@ -27,7 +27,7 @@ from keelhaul.local.cluster import api_url
 from keelhaul.sim import world as worlds
 from keelhaul.sim.servers.record import digest
 
-_JOBS_PER_S_A_PROCESS = 125
+_JOBS_PER_S_A_PROCESS = 75
 _SAMPLE_EVERY_S = 0.4
 _AUDITORS = 16
 _SLOWEST_AUDITS_PER_S = 200
@@ -135,11 +135,13 @@ class _Load:
                 bursting = 0 <= due - start - plan.burst_at_s < 1
                 rate = plan.jobs_per_s + plan.burst * bursting
                 due += self._rng.expovariate(rate / plan.processes)
-                await asyncio.sleep(due - time.time())
-                users.create_task(self._use(fleet, *self._next_job()))
+                # A job counts from when it was due, so that a slow client hides no delay.
+                if (early_s := due - time.time()) > 0:
+                    await asyncio.sleep(early_s)
+                users.create_task(self._use(fleet, *self._next_job(min(due, time.time()))))
             fleet.give_up_at = time.time() + self._plan.drain_s
 
-    def _next_job(self) -> tuple[Offer, JobRequest]:
+    def _next_job(self, due: float) -> tuple[Offer, JobRequest]:
         request = self._traffic.next_job().request
         if most := self._plan.max_tokens:
             capped = tuple(replace(step, max_tokens=most) for step in request.steps)
@@ -155,7 +157,7 @@ class _Load:
             request = replace(request, steps=steps, timeout_s=timeout_s)
         marker, tenant = digest(request.input), request.tenant or ""
         steps_asked = len(request.steps)
-        return Offer(marker, role, tenant, time.time(), steps_asked, deadline_s, timeout_s), request
+        return Offer(marker, role, tenant, due, steps_asked, deadline_s, timeout_s), request
 
     async def _use(self, fleet: Fleet, offer: Offer, request: JobRequest) -> None:
         plan = self._plan
