@@ -70,3 +70,14 @@ async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
     for correct in True, True, False, True, False:
         await alone.owner.serve(Label(*job, correct))
     assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
+
+
+async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
+    shard, slot, _ = await alone.accept("a" * 1_000_000)
+    history = alone.jobs.live(shard, slot)
+    readers = [asyncio.create_task(alone.jobs.unpack(history)) for _ in range(10)]
+    done = [0]
+    while done[-1] < len(readers):
+        await asyncio.sleep(0)
+        done.append(sum(reader.done() for reader in readers))
+    assert set(done) == set(range(11))

@@ -6,7 +6,7 @@ import msgspec
 import zstandard
 
 from keelhaul.jobs.ledger import acceptance
-from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Failed, Record, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.row import Row
@@ -32,8 +32,10 @@ def unpack_request(body: bytes) -> JobRequest:
     return _decode_request(_decompress(body))
 
 
-def unpacked_bytes(body: bytes) -> int:
-    return zstandard.frame_content_size(body)
+def unpacked_bytes(record: Record | None) -> int:
+    if isinstance(record, (Accepted, StepDone)):
+        return zstandard.frame_content_size(record.body)
+    return 0
 
 
 def pack_result(result: StepResult) -> bytes:

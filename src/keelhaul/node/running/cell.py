@@ -114,7 +114,7 @@ class Cell:
 
     def _enter(self, run: Run, record: Accepted) -> None:
         self.runs[run.slot] = run
-        run.request_bytes = unpacked_bytes(record.body)
+        run.request_bytes = unpacked_bytes(record)
         self.request_bytes += run.request_bytes
 
     def _forget(self, run: Run) -> None:

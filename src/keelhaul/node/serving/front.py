@@ -93,7 +93,7 @@ class Front:
             await self._owners.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
             if (history := await self._find(Read(slot, job_id, tenant))) is not None:
-                job = JobState.from_history(history)
+                job = await self._jobs.unpack(history)
                 if not same_request(job.request, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
@@ -111,9 +111,9 @@ class Front:
                 await signals.wait(read.slot, left_s)
             async with in_time(min(0.0, until - self._now())):
                 history = await self._find_current(shard, read)
-            if history is None:
-                raise not_found()
-            job = JobState.from_history(history)
+                if history is None:
+                    raise not_found()
+                job = await self._jobs.unpack(history)
             if job.ended or self._now() >= until:
                 return job
             if (

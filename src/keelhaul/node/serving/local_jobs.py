@@ -3,11 +3,14 @@
 import asyncio
 from collections.abc import Hashable
 
-from keelhaul.jobs.history import history_of
+from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.records import Entry, Expired, ends_job
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.replication.outbox import Applied, Confirmed, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
+
+# About a millisecond's work to unpack and render.
+_LARGE_BYTES = 512 << 10
 
 
 class Signals:
@@ -54,6 +57,7 @@ class LocalJobs:
         self.progressed = Signals()
         self._replica = replica
         self._archiver = archiver
+        self._unpacking = asyncio.Lock()
 
     def handle(self, event: Event) -> None:
         if isinstance(event, Applied):
@@ -84,6 +88,13 @@ class LocalJobs:
         if row is None or not row.records or row.ended_s <= ledger.expired_through_s:
             return None
         return history_of(row)
+
+    async def unpack(self, history: list[Entry]) -> JobState:
+        """Large jobs take a turn of the loop each, or a crowd of readers would stall the worker."""
+        if sum([unpacked_bytes(entry.record) for entry in history]) > _LARGE_BYTES:
+            async with self._unpacking:
+                await asyncio.sleep(0)
+        return JobState.from_history(history)
 
     def _wake_jobs(self, entries: list[Entry]) -> None:
         changed, ended = self.changed.waiting, self.ended.waiting
