@@ -81,6 +81,7 @@ def test_accepted_addresses(load, content):
         (MINIMAL + "[tls]\ncertificat = 1", 'the nearest known one is "certificate"'),
         (MINIMAL.replace("[[nodes]]", "[nodes]"), "write [[nodes]] with two brackets"),
         (MINIMAL + 'slots = "4"', "models[0].slots: expected a whole number, got a quoted string"),
+        (MINIMAL.replace("127.0.0.1:7500", "a..example:7500"), 'peer: "a..example" has an empty'),
         (MINIMAL + "slots = 0", "models[0].slots: must be 1 or more"),
         (MINIMAL + "slots =\xa04", "it has a no-break space there"),
         (MINIMAL + "model = \u201cid\u201d", "it has a left double quotation mark there"),

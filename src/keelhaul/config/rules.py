@@ -106,9 +106,18 @@ def _address(address: str, key: str, ports: int) -> tuple[str, int]:
     cause = f'"{address}" must be host:port, such as "127.0.0.1:7400" or "[::1]:7400"'
     _require(bool(_ADDRESS.fullmatch(address)), key, cause)
     host, port = split_address(address)
+    _require(_is_host_name(host), key, f'"{host}" has an empty or overlong part between dots')
     highest = 65_536 - ports
     _require(1 <= port <= highest, key, f"the port must be from 1 to {highest}")
     return "127.0.0.1" if host.lower() == "localhost" else host.lower(), port
+
+
+def _is_host_name(host: str) -> bool:
+    """Connecting to any other raises an error that is not an OSError."""
+    try:
+        return bool(host.encode("idna"))
+    except UnicodeError:
+        return False
 
 
 def _check_access(config: Config) -> None:
