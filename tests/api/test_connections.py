@@ -128,3 +128,11 @@ async def test_a_key_may_hold_any_bytes(api):
     for key in (b"\xe9", b"\xe8", "é".encode(), b"\xe9"):
         await reply_to(api, post(len(BODY), b"Idempotency-Key: %b\r\n" % key) + BODY)
     assert len({key.encode() for _, key in api.service.keys}) == len(api.service.jobs) == 3
+
+
+@pytest.mark.parametrize("sent", [b"", b"GET /healthz HTT"])
+async def test_a_connection_that_never_finishes_a_request_is_closed(api, monkeypatch, sent):
+    monkeypatch.setattr(limits, "IDLE_S", 0.05)
+    reader, writer = await api.connect(sent)
+    assert await asyncio.wait_for(reader.read(), 20) == b""
+    writer.close()
