@@ -13,7 +13,12 @@ from keelhaul.storage.errors import StorageError
 @click.command("node")
 @click.option("--config", required=True, type=Path, help="The cluster's TOML file.")
 @click.option("--name", required=True, help="Which node of the file to run.")
-@click.option("--data", required=True, type=Path, help="This node's own folder.")
+@click.option(
+    "--data",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="This node's own folder.",
+)
 @click.option(
     "--vouch",
     is_flag=True,

@@ -8,6 +8,7 @@ from keelhaul.replication.replica import Replica
 
 # A fail-over or a hiccup is shorter than this, and requests wait it out.
 _OUTAGE_S = 2.5
+_STARTING_S = 3.0
 _NO_MAJORITY = "No majority of the nodes is in reach."
 
 
@@ -43,7 +44,10 @@ class Condition:
             return "This node is stopping."
         if replica.recovery is not None:
             causes = describe_refusals(self._refusals, self._names)
-            return f"This node is recovering{causes}. It waits for {replica.recovery.waiting_for}."
+            # The details may suggest --vouch, which is bad advice while the others are starting.
+            starting = len(self._names) > 1 and replica.roster.waking_s < _STARTING_S
+            awaited = "the other nodes" if starting else replica.recovery.waiting_for
+            return f"This node is recovering{causes}. It waits for {awaited}."
         if not replica.has_majority and replica.roster.waking_s - self._majority_at >= _OUTAGE_S:
             return _NO_MAJORITY
         return None
