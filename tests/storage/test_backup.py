@@ -36,7 +36,8 @@ def read_worker(folder):
         closing(Archive(folder / "archive")) as rows,
     ):
         records = list(log.replay())
-        assert not log.damaged
+        # A restored disk is known to be old, so it must not count as intact.
+        assert log.damaged and not list(folder.glob("log/*.damaged-*"))
         return records, all_rows(rows, 0)
 
 

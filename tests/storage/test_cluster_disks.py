@@ -44,17 +44,19 @@ def archived_jobs(cluster):
 def test_a_cluster_restored_from_backups_of_running_nodes_has_their_jobs(tmp_path):
     with running_cluster(tmp_path) as (cluster, _):
         jobs = archived_jobs(cluster)
-        for name in cluster.names:
-            jobs[submit(cluster.url(name))] = None
+        majority = cluster.names[1:]
+        jobs[submit(cluster.urls[0])] = None
+        for name in majority:
             back_up(cluster.folder(name), tmp_path / "backups" / name)
         cluster.kill()
         for name in cluster.names:
             shutil.rmtree(cluster.folder(name))
+        for name in majority:
             restore(tmp_path / "backups" / name, cluster.folder(name))
-        cluster.start(vouch=True)
+        cluster.start(*majority, vouch=True)
+        cluster.start(cluster.names[0])
         cluster.wait_ready()
-        # The first node's backup was made before the last two jobs were submitted.
-        for job_id, before in list(jobs.items())[:-2]:
+        for job_id, before in jobs.items():
             answers = [read(url, job_id) for url in cluster.urls]
             assert answers[0][1]["status"] == "completed"
             assert answers == [before or answers[0]] * 3

@@ -33,5 +33,6 @@ def command(backup: Path, data: Path) -> None:
     click.echo(
         f"Restored the backup of {made_at:%F %T} UTC to {data}.\n"
         "If the rest of the cluster has its data, start the node as usual and it catches up.\n"
-        "If every node is being restored, start each once with --vouch: later jobs are lost."
+        "If all disks were lost, restore just a majority of the nodes, from the newest backups.\n"
+        "Start those once with --vouch, and the others on empty folders. Later jobs are lost."
     )

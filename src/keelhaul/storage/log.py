@@ -184,11 +184,14 @@ class WriteAheadLog:
 
 
 def copy_log(source: Path, target: Path) -> None:
-    """Copies a log, even one in use, as it stood at one moment. Refuses a damaged one."""
+    """Copies a log, even one in use, as it stood at one moment. Refuses a damaged one.
+
+    The copy lacks whatever was confirmed later, so it opens as `damaged`, with all its records.
+    """
     for _ in range(_COPY_TRIES):
         manifest = _read_manifest(source)
         if manifest.damaged:
-            raise Damaged(f"{source} was damaged, and its node has not recovered yet")
+            raise Damaged(f"{source} was damaged or restored, and its node has not recovered yet")
         with ExitStack() as stack:
             try:
                 opened = [
@@ -201,7 +204,7 @@ def copy_log(source: Path, target: Path) -> None:
             for segment, file in zip(manifest.segments, opened, strict=True):
                 size = _intact_bytes(file, segment)
                 files.copy_private(file, target / segment.name, size)
-            _write_manifest(target, manifest)
+            _write_manifest(target, replace(manifest, damaged=True))
             return
     raise Damaged(f"a segment of {source} is missing")
 
