@@ -15,6 +15,7 @@ from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving import owner
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.naming import new_job_id, random_slot
+from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replay import founding_batch
 from keelhaul.replication.replica import Replica
 from keelhaul.telemetry.tally import Tally
@@ -28,7 +29,9 @@ class Alone:
         replica.start()
         self.router = Mock(**{"admit.return_value": None})
         self.cell, self.jobs = Cell(replica, self.router, Tally()), LocalJobs(replica, None)
-        self.owner = owner.Owner(replica, self.cell, self.router, self.jobs, str, self.pump)
+        self.owner = owner.Owner(
+            replica, self.cell, self.router, self.jobs, Strain(), str, self.pump
+        )
 
     def pump(self):
         while write := self.replica.take_write():

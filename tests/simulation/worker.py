@@ -16,6 +16,7 @@ from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
 from keelhaul.node.serving.owner_calls import OwnerCalls
+from keelhaul.node.serving.strain import Strain
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Fault, Send
@@ -47,11 +48,13 @@ class Worker:
             self.calls = Calls(lambda request: owner.serve(_decode_request(request)))
             self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
             self._jobs = jobs = LocalJobs(replica, _Archiver(process))
-            owner = Owner(replica, self.cell, self.router, jobs, self._disk_trouble, process.settle)
+            owner = Owner(
+                replica, self.cell, self.router, jobs, Strain(), self._disk_trouble, process.settle
+            )
             mesh = SimpleNamespace(outgoing=self._outgoing)
             unusable = self._condition.unusable
             self._owners = OwnerCalls(replica, owner, jobs, mesh, self.calls, unusable)
-            self.front = Front(replica, jobs, self._owners, self._condition)
+            self.front = Front(replica, jobs, self._owners, self._condition, Strain())
 
     def handle(self, event):
         self.cell.handle(self.process.now, event)

@@ -12,6 +12,7 @@ from aiohttp import web
 from keelhaul.api import limits
 from keelhaul.api.call import Room
 from keelhaul.api.dispatch import Dispatcher
+from keelhaul.api.listener import Listener, bind
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
 from keelhaul.jobs.problem import Problem, unavailable
@@ -55,13 +56,12 @@ class ApiServer:
         service = self._service
         address = next(node.api for node in service.config.nodes if node.name == service.name)
         host, port = split_address(address)
-        self._listener = await asyncio.get_running_loop().create_server(
-            self._connect, host, port, reuse_port=reuse_port, ssl=tls, backlog=4096
-        )
+        sockets = bind(host, port, reuse_port=reuse_port)
         if sys.platform == "linux":
-            for listening in self._listener.sockets:
+            for listening in sockets:
                 unread_ms = limits.UNREAD_S * 1000
                 listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, unread_ms)
+        self._listener = Listener(sockets, self._connect, tls)
 
     async def stop(self) -> None:
         """Stop listening, and give the requests under way a few seconds to finish."""

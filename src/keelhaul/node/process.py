@@ -5,7 +5,6 @@ import logging
 import os
 import resource
 import signal
-import socket
 import sys
 import traceback
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ from typing import Any
 
 import uvloop
 
+from keelhaul.api.listener import bind
 from keelhaul.api.server import start_api
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
@@ -69,8 +69,8 @@ def _check_api_is_free(config: Config, name: str) -> None:
     address = next(node.api for node in config.nodes if node.name == name)
     host, port = split_address(address)
     try:
-        family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
-        socket.create_server((host, port), family=family).close()
+        for listening in bind(host, port, reuse_port=False):
+            listening.close()
     except OSError as error:
         raise CannotStart(f"cannot listen on {address}: {error.strerror}") from error
 

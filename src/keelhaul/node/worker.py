@@ -18,6 +18,7 @@ from keelhaul.node.disk.keeper import DiskKeeper
 from keelhaul.node.disk.opening import WorkerDisk
 from keelhaul.node.identity import Identity
 from keelhaul.node.lane_peers import LanePeers
+from keelhaul.node.napping import Napping
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.running.holding import Gossip, Holding
 from keelhaul.node.running.model_calls import ModelCalls
@@ -28,6 +29,7 @@ from keelhaul.node.serving.listing import list_jobs
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
 from keelhaul.node.serving.owner_calls import OwnerCalls
+from keelhaul.node.serving.strain import Strain
 from keelhaul.replication import limits
 from keelhaul.replication.messages import Message
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
@@ -52,6 +54,8 @@ class Worker:
         self._learned = disk.learned
         self._now = asyncio.get_running_loop().time
         self._has_news = asyncio.Event()
+        self._napping = Napping()
+        self._strain = strain = Strain()
         self._tasks = asyncio.TaskGroup()
         self._running = False
         self._replica = replica = disk.replica
@@ -75,11 +79,13 @@ class Worker:
         self._holding = Holding(self._now(), router, config, lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
         self._jobs = jobs = LocalJobs(replica, self._archiver)
-        self._owner = Owner(replica, self._cell, router, jobs, self._disk_trouble, self._pump)
+        self._owner = Owner(
+            replica, self._cell, router, jobs, strain, self._disk_trouble, self._pump
+        )
         self._owners = OwnerCalls(
             replica, self._owner, jobs, peers.mesh, peers.calls, self.condition.unusable
         )
-        self.front = Front(replica, jobs, self._owners, self.condition)
+        self.front = Front(replica, jobs, self._owners, self.condition, strain)
 
     def configure(self, config: Config) -> None:
         self._config = config
@@ -92,9 +98,7 @@ class Worker:
         try:
             async with self._tasks:
                 self._running = True
-                self.configure(self._config)
-                if self._learned:
-                    self._router.restore(self._learned)
+                self._start_router()
                 for part in self.peers, self._archiver, self._keeper:
                     self._spawn(part.run())
                 for timer in self._tick, self._gossip, self._keep_learning:
@@ -105,7 +109,7 @@ class Worker:
             self.condition.stopped = True
             self.end_waits()
             await self._models.client.aclose()
-            await self._keeper.save_learned(self._router.save())
+            await self._save_learning()
             await self._keeper.close()
 
     async def hand_over(self) -> None:
@@ -171,18 +175,24 @@ class Worker:
         if not self._running:
             return
         now = self._now()
-        for event in self._replica.take_events():
-            self._handle(now, event)
-        for request in self._cell.take_requests(now):
-            self._models.perform(request)
-        self._owners.notice_new_owners()
-        self._commits.schedule(now)
+        try:
+            for event in self._replica.take_events():
+                self._handle(now, event)
+            for request in self._cell.take_requests(now):
+                self._models.perform(request)
+            self._owners.notice_new_owners()
+            self._commits.schedule(now)
+        except Exception as error:
+            # The caller may be an API handler, which would answer 500 and carry on.
+            report = {"message": "a worker failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(report)
+        self._napping.stir(now)
 
     def _handle(self, now: float, event: Event) -> None:
         if isinstance(event, Applied):
             pass
         elif isinstance(event, SendTo):
-            self.peers.mesh.send([event.node], _encode(event.message))
+            self._send(event.node, event.message)
         elif isinstance(event, ReadPage):
             self._spawn(self._send_page(event))
         elif isinstance(event, StorePage):
@@ -200,25 +210,44 @@ class Worker:
         if self._holding.update(self._now(), shards, self._replica.roster.in_reach()):
             self._has_news.set()
 
+    def _start_router(self) -> None:
+        self.configure(self._config)
+        # Only once, in case these bytes are what breaks it.
+        learned, self._learned = self._learned, None
+        if learned:
+            self._router.restore(learned)
+
+    async def _save_learning(self) -> None:
+        if learned := self._router.save():
+            self._learned = learned
+            await self._keeper.save_learned(learned)
+
     async def _replace_router(self, culprit: routing.Task | None) -> None:
         self._models.close_all()
         # The pause keeps a fault that recurs from flooding the servers with restarted steps.
         await asyncio.sleep(_ROUTER_PAUSE_S)
         self._guard.replace()
-        self.configure(self._config)
+        self._start_router()
         self._cell.brief_new_router(self._now(), culprit)
         self._pump()
 
+    def _send(self, node: int, message: Message) -> None:
+        if node in self.peers.mesh.outgoing:
+            self.peers.mesh.send([node], _encode(message))
+        else:
+            # Otherwise the replica would wait out its patience for an answer.
+            asyncio.get_running_loop().call_soon(self._disconnected, node)
+
     async def _send_page(self, wanted: ReadPage) -> None:
         if (page := await self._archiver.read_page(wanted.shard, wanted.after)) is not None:
-            self.peers.mesh.send([wanted.node], _encode(page))
+            self._send(wanted.node, page)
 
     async def _tick(self) -> None:
-        replica, route_at = self._replica, 0.0
+        replica, route_at, due_at = self._replica, 0.0, self._now()
         while True:
             now = self._now()
-            troubled = self._commits.slow(now) or self._keeper.trouble
-            replica.able = not (troubled or self._holding.blind(now))
+            self._strain.observe(now, now - due_at)
+            replica.able = not (self._keeper.trouble or self._holding.blind(now))
             replica.cells = self._holding.deal.cells
             replica.tick(now)
             if self.condition.tick():
@@ -228,6 +257,7 @@ class Worker:
                 route_at = now + routing.TICK_S - limits.TICK_S / 2
                 self._cell.tick(now, self._config.cluster.retention_s)
                 self._pump()
+            due_at = now + limits.TICK_S
             await asyncio.sleep(limits.TICK_S)
 
     async def _gossip(self) -> None:
@@ -249,7 +279,7 @@ class Worker:
     async def _keep_learning(self) -> None:
         while True:
             await asyncio.sleep(_SAVE_LEARNING_S)
-            await self._keeper.save_learned(self._router.save())
+            await self._save_learning()
 
     def _unready(self) -> str | None:
         return self._commits.failure or self.condition.unready()

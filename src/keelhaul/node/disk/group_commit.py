@@ -21,8 +21,6 @@ _encode = msgspec.msgpack.Encoder().encode
 _CYCLE_S_A_NODE = 0.0006
 _LONGEST_CYCLE_S = 0.008
 _RETRY_S = 0.5
-_SLOW_WRITE_S = 1.0
-_SLOW_WRITE_MEMORY_S = 10.0
 _SEGMENT_BYTES = 64 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
 _SEGMENT_S = 120.0
@@ -51,17 +49,10 @@ class GroupCommit:
         self._cycled_at = 0.0
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
-        self._slow_until = 0.0
         self._compacted_at = self._loop.time()
         self._compacted_bytes = 0
         self._compacting = False
         self._closed = False
-
-    def slow(self, now: float) -> bool:
-        """Whether a write stalled lately, so that shards should not hurry back."""
-        if self._writing_since is not None and now - self._writing_since > _SLOW_WRITE_S:
-            self._slow_until = now + _SLOW_WRITE_MEMORY_S
-        return now < self._slow_until
 
     def schedule(self, now: float) -> None:
         replica = self._replica
@@ -119,6 +110,12 @@ class GroupCommit:
             write.starts_segment = False
         self._wal.append(write.payload)
 
+    def _drop_older(self) -> None:
+        try:
+            self._wal.drop_older()
+        except OSError as error:
+            _log.warning("old log stays until the next compaction", extra={"cause": str(error)})
+
     def _written(self, write: Write, outcome: asyncio.Future[None]) -> None:
         try:
             outcome.result()
@@ -136,7 +133,7 @@ class GroupCommit:
         if write.frees_older:
             self._compacting = False
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
-            self._janitor.run(self._wal.drop_older)
+            self._janitor.run(self._drop_older)
         self._replica.synced(now, write)
         self._send_frame(now)
         self._pump()

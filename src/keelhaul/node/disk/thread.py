@@ -6,6 +6,8 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
+from keelhaul.node.napping import end_nap
+
 _T = TypeVar("_T")
 
 
@@ -36,6 +38,7 @@ class DiskThread:
                 self._loop.call_soon_threadsafe(_settle, result, call(), None)
             except Exception as error:
                 self._loop.call_soon_threadsafe(_settle, result, None, error)
+            end_nap()
 
 
 def _settle(result: asyncio.Future[Any], value: object, error: Exception | None) -> None:

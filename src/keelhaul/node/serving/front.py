@@ -5,7 +5,7 @@ import time
 
 from keelhaul.jobs.history import JobState, same_request, unpack_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
-from keelhaul.jobs.problem import Problem, not_found, unavailable
+from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
@@ -14,6 +14,7 @@ from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.naming import new_job_id, redraw_shard, shard_of
 from keelhaul.node.serving.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
+from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replica import Replica
 
 # An ended job is served without asking the owner if no deletion older than this can be unheard of.
@@ -25,13 +26,19 @@ _OUT_OF_STEP_POLL_S = 0.25
 
 class Front:
     def __init__(
-        self, replica: Replica, jobs: LocalJobs, owners: OwnerCalls, condition: Condition
+        self,
+        replica: Replica,
+        jobs: LocalJobs,
+        owners: OwnerCalls,
+        condition: Condition,
+        strain: Strain,
     ) -> None:
         self.closing = False
         self._replica = replica
         self._jobs = jobs
         self._owners = owners
         self._condition = condition
+        self._strain = strain
         self._now = asyncio.get_running_loop().time
 
     async def submit(self, submit: Submit, request: JobRequest | None) -> tuple[Rendered, bool]:
@@ -72,6 +79,9 @@ class Front:
         self, submit: Submit, request: JobRequest, doubt: Doubt
     ) -> tuple[Rendered, bool]:
         slot, tenant = submit.slot, request.tenant or DEFAULT_TENANT
+        refusal = self._strain.refusal(tenant)
+        if refusal is not None and not (submit.keyed and await self._is_taken(slot)):
+            raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
         tries: dict[str, Accepted] = {}
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
@@ -97,6 +107,12 @@ class Front:
                 if not same_request(job.request, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
+
+    async def _is_taken(self, slot: bytes) -> bool:
+        """Asked of this replica, which costs the owner one confirmation for many requests."""
+        shard = shard_of(slot, len(self._replica.shards))
+        await self._owners.catch_up(shard)
+        return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
 
     async def _read(self, read: Read) -> JobState:
         shard, until = self._shard(read), self._now() + read.wait_s

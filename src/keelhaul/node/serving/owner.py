@@ -11,6 +11,7 @@ from keelhaul.jobs.records import Deleted, Entry
 from keelhaul.node.requests import Accept, Cancel, ConfirmCommit, Erase, Label, OwnerRequest
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
+from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replica import Replica
 from keelhaul.routing.interface import Refusal, Router, Task
 
@@ -32,6 +33,7 @@ class Owner:
         cell: Cell,
         router: Router,
         jobs: LocalJobs,
+        strain: Strain,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
     ) -> None:
@@ -39,6 +41,7 @@ class Owner:
         self._cell = cell
         self._router = router
         self._jobs = jobs
+        self._strain = strain
         self._disk_trouble = disk_trouble
         self._pump = pump
         self._now = asyncio.get_running_loop().time
@@ -73,8 +76,10 @@ class Owner:
         history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
-        refusal = self._no_room(shard) or self._cell.accept(
-            self._now(), shard, record, unpack_request(record.body)
+        refusal = (
+            self._no_room(shard)
+            or self._strain.refusal(record.tenant)
+            or self._cell.accept(self._now(), shard, record, unpack_request(record.body))
         )
         if refusal is not None:
             if request.may_exist:

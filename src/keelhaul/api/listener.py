@@ -1,0 +1,76 @@
+"""Accepts every connection that is waiting.
+
+uvloop takes one in each turn of the loop. At a busy node, a thousand clients that move over from a
+dead one would wait ten seconds for theirs.
+"""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import Callable
+
+_BACKLOG = 4096
+_MOST_A_TURN = 256
+_OUT_OF_FILES_PAUSE_S = 0.1
+
+
+def bind(host: str, port: int, *, reuse_port: bool) -> list[socket.socket]:
+    """A listening socket for each of the host's addresses."""
+    found = dict.fromkeys(
+        (family, address)
+        for family, *_, address in socket.getaddrinfo(
+            host, port, type=socket.SOCK_STREAM, flags=socket.AI_ADDRCONFIG * (host == "localhost")
+        )
+    )
+    return [
+        socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=reuse_port)
+        for family, address in found
+    ]
+
+
+class Listener:
+    def __init__(
+        self,
+        sockets: list[socket.socket],
+        connect: Callable[[], asyncio.Protocol],
+        tls: ssl.SSLContext | None = None,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._sockets = sockets
+        self._connect = connect
+        self._tls = tls
+        self._opening: set[asyncio.Task[None]] = set()
+        for listening in sockets:
+            listening.setblocking(False)
+            self._watch(listening)
+
+    def close(self) -> None:
+        while self._sockets:
+            listening = self._sockets.pop()
+            self._loop.remove_reader(listening)
+            listening.close()
+
+    def _watch(self, listening: socket.socket) -> None:
+        if listening in self._sockets:
+            self._loop.add_reader(listening, self._accept, listening)
+
+    def _accept(self, listening: socket.socket) -> None:
+        for _ in range(_MOST_A_TURN):
+            try:
+                connection, _ = listening.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError:
+                self._loop.remove_reader(listening)
+                self._loop.call_later(_OUT_OF_FILES_PAUSE_S, self._watch, listening)
+                return
+            task = self._loop.create_task(self._open(connection))
+            self._opening.add(task)
+            task.add_done_callback(self._opening.discard)
+
+    async def _open(self, connection: socket.socket) -> None:
+        # A client that hangs up or fails its handshake is no news.
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._loop.connect_accepted_socket(self._connect, connection, ssl=self._tls)
