@@ -1,18 +1,26 @@
 """Opening a worker's folder: its archive, its log, and the replica that they hold."""
 
 import logging
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
 from keelhaul.node.identity import CannotStart, Identity
+from keelhaul.replication.limits import Limits
+from keelhaul.replication.outbox import Outbox
+from keelhaul.replication.replay import replay
 from keelhaul.replication.replica import Replica
+from keelhaul.replication.shard import Shard
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import Damaged
 from keelhaul.storage.files import make_private_folder, read_checked, set_aside
 from keelhaul.storage.log import WriteAheadLog
 
 _log = logging.getLogger(__name__)
+_ONLY_COPY = (
+    "This is the only copy: restore a backup, or start with --vouch to go on without the ended jobs"
+)
 
 
 @dataclass
@@ -32,23 +40,20 @@ def open_worker_disk(
 ) -> WorkerDisk:
     """Blocks while the log is replayed."""
     make_private_folder(folder)
-    try:
-        archive = Archive(folder / "archive")
-        archived = archive.archived()
-    except Damaged as error:
-        if len(identity.nodes) == 1 and not vouched:
-            raise CannotStart(
-                f"{error}. This is the only copy: restore a backup, or start with --vouch to go "
-                "on without the ended jobs"
-            ) from error
-        _log.error("the archive is damaged, and is set aside", extra={"cause": str(error)})
-        set_aside(folder / "archive")
-        archive, archived = Archive(folder / "archive"), {}
-    log = WriteAheadLog(folder / "log")
-    replica = Replica(
-        len(identity.nodes), identity.number, archived=archived, random=Random(), lane=lane
-    )
-    replica.load(now, log.replay(), _clock_id())
+    size = len(identity.nodes)
+    archive = _open_archive(folder / "archive", dispensable=size > 1 or vouched)
+
+    def load() -> tuple[WriteAheadLog, Replica]:
+        log, archived = WriteAheadLog(folder / "log"), archive.archived()
+        replica = Replica(size, identity.number, archived=archived, random=Random(), lane=lane)
+        replica.load(now, log.replay(), _clock_id())
+        return log, replica
+
+    log, replica = load()
+    if size == 1 and not replica.shards[0].log.last_index:
+        log.close()
+        _cover_lone_log(folder, archive, vouched=vouched)
+        log, replica = load()
     if log.damaged:
         _log.error("the log is damaged, so this disk counts as empty until it has caught up")
     replica.start(damaged=log.damaged, vouched=vouched)
@@ -58,8 +63,37 @@ def open_worker_disk(
         learned = None
     leftovers = [*folder.parent.glob(f"{folder.name}.damaged-*"), *folder.glob("*.damaged-*")]
     leftovers += folder.glob("log/*.damaged-*")
-    only_copy = vouched or len(identity.nodes) == 1
+    only_copy = vouched or size == 1
     return WorkerDisk(folder, archive, log, replica, learned, [] if only_copy else leftovers)
+
+
+def _open_archive(folder: Path, *, dispensable: bool) -> Archive:
+    try:
+        return Archive(folder)
+    except Damaged as error:
+        if not dispensable:
+            raise CannotStart(f"{error}. {_ONLY_COPY}") from error
+        _log.error("the archive is damaged, and is set aside", extra={"cause": str(error)})
+        set_aside(folder)
+        return Archive(folder)
+
+
+def _cover_lone_log(folder: Path, archive: Archive, *, vouched: bool) -> None:
+    """A replica drops a log that its archive falls short of, to copy both from peers.
+
+    With no peers, that would lose the unfinished jobs along with the ended ones.
+    """
+    outbox = Outbox()
+    shard = Shard(0, 0, outbox)
+    with closing(WriteAheadLog(folder / "log")) as log:
+        replay(log.replay(), [shard], outbox, Limits())
+    if (needed := shard.ledger.rows_after) > archive.archived().get(0, 0):
+        if not vouched:
+            archive.close()
+            raise CannotStart(
+                f"{folder / 'archive'} is missing or older than the log. {_ONLY_COPY}"
+            )
+        archive.store([(0, [], needed)])
 
 
 def _clock_id() -> str:

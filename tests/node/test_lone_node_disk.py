@@ -1,0 +1,53 @@
+"""A single node's log is the only copy of its unfinished jobs, whatever befalls its archive."""
+
+import shutil
+
+import msgspec
+import pytest
+from support.archive_rows import job_row
+
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Accepted, Entry
+from keelhaul.node.disk.opening import open_worker_disk
+from keelhaul.node.identity import DISK_FORMAT, CannotStart, Identity
+from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
+
+ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
+LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}
+
+
+def open_disk(folder, *, vouched=False):
+    return open_worker_disk(folder, ALONE, 0, 0.0, vouched=vouched)
+
+
+def live_jobs(folder, *, vouched=False):
+    disk = open_disk(folder, vouched=vouched)
+    disk.archive.close()
+    disk.log.close()
+    return disk.replica.shards[0].ledger.live
+
+
+@pytest.fixture
+def folder(tmp_path):
+    """With one ended job that only the archive has, and one live job that only the log has."""
+    disk = open_disk(tmp_path)
+    disk.archive.store([(0, [job_row(0, 4)], 4)])
+    checkpoint = Transfer(0, 5, 1, 0.0, [], LedgerImage(LIVE, [], 4, -1.0, 0.0))
+    standing = Standing(False, False, (1, 1), [1], [NO_SERIAL], [1], [1], [5])
+    disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], standing, [5], [0.0], "")))
+    disk.archive.close()
+    disk.log.close()
+    assert live_jobs(tmp_path) == LIVE
+    return tmp_path
+
+
+@pytest.mark.parametrize("loss", ["missing", "damaged"])
+def test_without_its_archive_it_waits_for_the_operator_and_then_keeps_its_live_jobs(folder, loss):
+    if loss == "missing":
+        shutil.rmtree(folder / "archive")
+    else:
+        (folder / "archive" / "progress").write_bytes(b"spoilt")
+    with pytest.raises(CannotStart, match="restore a backup"):
+        open_disk(folder)
+    assert live_jobs(folder, vouched=True) == LIVE
+    assert live_jobs(folder) == LIVE
