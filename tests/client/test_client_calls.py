@@ -137,3 +137,14 @@ async def test_leaving_a_blocking_stream_early_closes_it(api):
     assert (await asyncio.to_thread(lambda: next(client.events(job_id)))).version == 1
     await until(lambda: not api.server.room.waiters)
     client.close()
+
+
+async def test_a_run_that_loses_the_cluster_names_the_job_that_goes_on(monkeypatch):
+    async def cut_off(*_):
+        raise unavailable("Cut off.")
+
+    async with scripted_api() as api, AsyncClient(api.url, patience_s=0) as client:
+        monkeypatch.setattr(api.service, "read", cut_off)
+        with pytest.raises(Unavailable) as raised:
+            await client.run("x", STEPS)
+        assert [raised.value.job_id] == list(api.service.requests)

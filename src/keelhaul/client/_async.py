@@ -12,7 +12,7 @@ from urllib.parse import quote
 import msgspec
 
 from keelhaul.api.shapes import ClusterStatus, JobPage
-from keelhaul.client._errors import JobFailed, KeelhaulError, WaitTimeout
+from keelhaul.client._errors import JobFailed, KeelhaulError, Unavailable, WaitTimeout
 from keelhaul.client._transport import Transport
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.view import Job, Status
@@ -73,7 +73,12 @@ class AsyncClient:
     ) -> Job:
         """Submit a job and return it completed. Raises `JobFailed` if it fails."""
         job = await self.submit(input, steps, **options)
-        job = job if job.status in _ENDED else await self.wait(job.id)
+        try:
+            job = job if job.status in _ENDED else await self.wait(job.id)
+        except Unavailable as error:
+            error.job_id = job.id
+            error.add_note(f"Job {job.id} was accepted, and goes on.")
+            raise
         if job.status == "failed":
             raise JobFailed(job)
         return job

@@ -48,7 +48,8 @@ class Busy(ApiError):
 
 
 class Unavailable(KeelhaulError):
-    pass
+    # Set by `run` if its job was accepted first. That job goes on.
+    job_id: str | None = None
 
 
 class OutcomeUnknown(KeelhaulError):
