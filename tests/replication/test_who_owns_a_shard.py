@@ -134,3 +134,13 @@ def test_shards_do_not_chase_disks_that_are_all_slow():
         assert cluster.within(8, lambda waited=proposals: all(done() for done in waited))
         cluster.wait(2)
     assert cluster.tally["election"] == 5
+
+
+def test_an_owner_whose_disk_stuck_for_a_moment_keeps_its_shard():
+    cluster = Script(3)
+    cluster.nodes[0].disk_failures = 1
+    cluster.propose(0)
+    cluster.wait(1.2)
+    cluster.nodes[0].disk_failures = 0
+    cluster.wait(8)
+    assert cluster.tally["election"] == 3

@@ -19,7 +19,7 @@ class Fitness:
         self.misses = roster.others
         self._leaving = False
         # On the waking clock: when each was last true.
-        self._fit_at = self._could_commit_at = self._disk_lagged_at = -math.inf
+        self._sound_at = self._could_commit_at = self._disk_lagged_at = -math.inf
         self._well_connected_at = 0.0
         self._roster = roster
         self._limits = limits
@@ -30,19 +30,22 @@ class Fitness:
         self.misses = [node for node in roster.others if node not in voters]
         if not self._outreached():
             self._well_connected_at = roster.waking_s
-        half_connected = roster.waking_s - self._well_connected_at > self._limits.settle_s
+        # Others may notice the same fault a silence later, and then show whose it is.
+        patience_s = max(self._limits.settle_s, 2 * self._limits.silence_s)
+        half_connected = roster.waking_s - self._well_connected_at > patience_s
         if disk_lags:
             self._disk_lagged_at = roster.waking_s
         self.saving = roster.waking_s - self._disk_lagged_at > self._limits.doubt_disk_s
-        savers = 1 + sum(frame.saving for frame in voters.values())
         self._leaving = leaving
         self.willing = up and not disk_lags and not leaving
-        self.can_commit = self.willing and self.saving and savers >= roster.quorum
-        self.fit = self.can_commit and able and not half_connected
-        if self.can_commit:
+        commits = self.willing and 1 + sum(f.saving for f in voters.values()) >= roster.quorum
+        sound = commits and able and not half_connected
+        if commits:
             self._could_commit_at = roster.waking_s
-        if self.fit:
-            self._fit_at = roster.waking_s
+        if sound:
+            self._sound_at = roster.waking_s
+        # A disk that is only in doubt gets no more shards, but keeps those that it has.
+        self.can_commit, self.fit = commits and self.saving, sound and self.saving
 
     def candidates(self) -> set[int]:
         """The nodes that should stand for a shard with no owner."""
@@ -60,7 +63,7 @@ class Fitness:
             # A peer that counts other cells has its own idea of home, and would send them back.
             return {node for node in settled if voters[node].cells == cells}
         # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
-        if roster.waking_s - self._fit_at < self._limits.hand_over_s:
+        if roster.waking_s - self._sound_at < self._limits.hand_over_s:
             return set()
         if fit or roster.waking_s - self._could_commit_at < self._limits.settle_s:
             return settled
