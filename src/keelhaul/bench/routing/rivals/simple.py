@@ -11,7 +11,7 @@ from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, Settings, occ
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.work import Choice, Draft, Step
 
-_FILLS = (0, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25)
+_FILLS = (0, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5, 2.0)
 
 
 class Ranking:
@@ -90,7 +90,7 @@ class Cascade(FixedSplit):
     """
 
     knobs: ClassVar = {
-        "escalated": Knob(0.1, (0, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6)),
+        "escalated": Knob(0.1, (0, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.45, 0.6, 0.8, 1.0)),
         "fill_middle": Knob(0.35, _FILLS),
         "fill_top": Knob(0, _FILLS),
         "to_strongest": Knob(1, (0, 1)),
