@@ -16,8 +16,9 @@ _TUNING_SCALE = 1 / 20
 _WORTH_A_MOVE = 0.001
 # One step that is no worse than this does not end a walk.
 _NOISE = 0.004
-# Outside these cases, a rival this far behind the best keeps the settings of the case before.
+# Outside these cases, each rival is tried as tuned for the case before, and the best tuned on.
 _ALWAYS_TUNED = ("steady-70", "overload")
+_CONTENDERS = 2
 _HOPELESS = 0.04
 # The case whose settings each case starts from.
 PARENTS = {
@@ -114,11 +115,12 @@ def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Seque
         return tries[misses.index(min(misses))], min(misses)
 
     starts = dict(zip(routers, runner.map(begin, routers), strict=True))
-    leader = min((found for name, (_, found) in starts.items() if name != BOUND), default=1.0)
+    ranked = sorted(found for _, found in starts.values())[:_CONTENDERS]
+    cutoff = min(ranked[-1], ranked[0] + _HOPELESS)
 
     def improve(router: str) -> tuple[Settings, float]:
         start, least = starts[router]
-        if least > leader + _HOPELESS and case not in _ALWAYS_TUNED:
+        if least > cutoff and case not in _ALWAYS_TUNED and router != BOUND:
             return start, least
         knobs = _knobs_that_matter(place, router, case)
         return descend(knobs, start, lambda settings: miss(router, settings), least)
