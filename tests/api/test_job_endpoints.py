@@ -27,6 +27,14 @@ async def test_a_repeat_with_its_key_gets_200(api):
     assert (again.status, again.data["id"]) == (200, job_id)
 
 
+@pytest.mark.parametrize("field", ["workflow", "tenant", "deadline_s", "timeout_s", "metadata"])
+async def test_null_is_the_same_as_leaving_a_field_out(api, field):
+    headers = {"Idempotency-Key": "k"}
+    job_id = await api.submit(headers=headers)
+    again = await api.ask("POST", "/v1/jobs", json=JOB | {field: None}, headers=headers)
+    assert (again.status, again.data["id"], again.data["metadata"]) == (200, job_id, {})
+
+
 @pytest.mark.parametrize(
     ("change", "words"),
     [

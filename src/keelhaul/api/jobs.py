@@ -21,8 +21,7 @@ async def submit(call: Call) -> web.Response:
     request = _decode_job(await call.body(), config)
     _check_min_models(request, config)
     tenant = acting_for(call.tenant, request.tenant) or DEFAULT_TENANT
-    if tenant != request.tenant:
-        request = msgspec.structs.replace(request, tenant=tenant)
+    request = msgspec.structs.replace(request, tenant=tenant, metadata=request.metadata or {})
     job, created = await call.service.submit(request, key)
     response = replies.encoded(job.json, 202 if created else 200)
     response.headers["Location"] = f"/v1/jobs/{job.id}"

@@ -108,7 +108,7 @@ class JobState:
             steps=steps,
             output=results[-1].output if status == "completed" else None,
             error=self.error,
-            metadata=request.metadata,
+            metadata=request.metadata or {},
             created_at=self.accepted.created_at,
             deadline_s=request.deadline_s,
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,

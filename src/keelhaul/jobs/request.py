@@ -28,7 +28,7 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
 
 
 class JobRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """Past the API, `tenant` is always set and every `min_model` was a configured name."""
+    """Past the API, `tenant` and `metadata` are set and every `min_model` was a configured name."""
 
     input: str
     steps: Annotated[tuple[StepRequest, ...], Meta(min_length=1, max_length=MAX_STEPS)]
@@ -36,4 +36,4 @@ class JobRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     tenant: Label | None = None
     deadline_s: Seconds | None = None
     timeout_s: Seconds | None = None
-    metadata: dict[str, Any] = {}
+    metadata: dict[str, Any] | None = {}
