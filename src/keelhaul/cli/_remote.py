@@ -16,7 +16,7 @@ from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
-from keelhaul.client import AsyncClient, CompletedStep, Job, KeelhaulError
+from keelhaul.client import AsyncClient, CompletedStep, Denied, Job, KeelhaulError
 
 _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
@@ -58,6 +58,9 @@ def remote(
                 sys.stdout.reconfigure(encoding="utf-8")
             try:
                 asyncio.run(connected())
+            except Denied as error:
+                hint = "Give the key in $KEELHAUL_KEY, or with --key."
+                raise click.ClickException(f"{harmless(str(error))} {hint}") from None
             except (KeelhaulError, ValueError, ssl.SSLError) as error:
                 raise click.ClickException(harmless(str(error))) from None
 

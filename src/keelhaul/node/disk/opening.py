@@ -55,7 +55,7 @@ def open_worker_disk(
         _cover_lone_log(folder, archive, vouched=vouched)
         log, replica = load()
     if log.damaged:
-        _log.error("the log is damaged, so this disk counts as empty until it has caught up")
+        _log.warning("the log is damaged or was restored, so it counts as empty until caught up")
     replica.start(damaged=log.damaged, vouched=vouched)
     try:
         learned = read_checked(folder / "learned")

@@ -45,8 +45,9 @@ class Condition:
         if replica.recovery is not None:
             causes = describe_refusals(self._refusals, self._names)
             # The details may suggest --vouch, which is bad advice while the others are starting.
-            starting = len(self._names) > 1 and replica.roster.waking_s < _STARTING_S
-            awaited = "the other nodes" if starting else replica.recovery.waiting_for
+            awaited = replica.recovery.waiting_for
+            if replica.roster.waking_s < _STARTING_S:
+                awaited = "the other nodes" if replica.roster.others else "its disk"
             return f"This node is recovering{causes}. It waits for {awaited}."
         if not replica.has_majority and replica.roster.waking_s - self._majority_at >= _OUTAGE_S:
             return _NO_MAJORITY
