@@ -32,7 +32,7 @@ SETTINGS = {
     "default_toast_compression": "lz4",
     "jit": "off",
 }
-CONNECTIONS = int(os.environ.get("PEER_CONNECTIONS", 4))
+CONNECTIONS = 2
 
 models = None
 results = {}

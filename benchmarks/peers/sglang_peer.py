@@ -44,8 +44,8 @@ async def await_workers(session, port, count):
 
 
 async def main():
-    # Its default, a thread for each core, spends most of its time waking idle threads.
-    os.environ.setdefault("TOKIO_WORKER_THREADS", "1")
+    # The fewest that carry the load. The default, a thread for each core, costs more a step.
+    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
     node = Node()
     routers = list(enumerate(node.models, node.shared_port))
     for port, model in routers if node.is_first else ():

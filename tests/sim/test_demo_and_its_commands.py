@@ -10,6 +10,7 @@ from click.testing import CliRunner
 from support.local_cluster import eventually
 
 from keelhaul.cli import main
+from keelhaul.config.load import load_config
 from keelhaul.local.ports import free_ports
 from keelhaul.local.processes import KEELHAUL, Child
 
@@ -67,8 +68,10 @@ def test_an_interrupted_demo_leaves_no_process(launch, tmp_path, monkeypatch, nu
     assert number == signal.SIGKILL or not list(scratch.iterdir())
 
 
-def test_sim_up_and_load_work_together(launch, tmp_path):
+def test_sim_up_and_load_work_together(launch, tmp_path, monkeypatch):
     config = tmp_path / "keelhaul.toml"
+    (tmp_path / "queue.py").write_text("raise SystemExit('a file of the user was imported')")
+    monkeypatch.chdir(tmp_path)
     options = "--servers", 3, "--nodes", 1, "--speed", 30, "--api-port", free_ports(17).start
     sim = launch("sim", "--config", config, *options, until="servers are ready")
     up = launch("up", "--config", config, "--data", tmp_path / "data", until="cluster is ready")
@@ -76,6 +79,8 @@ def test_sim_up_and_load_work_together(launch, tmp_path):
     total = result_of(launch("load", "--config", config, *options))["total"]
     assert total["completed"] == total["acknowledged"] > 0
     node = psutil.Process(int(re.search(r"pid (\d+)", up.log.read_text())[1]))
+    assert "code-review" in {workflow.name for workflow in load_config(config).workflows}
+    launch("up", "--config", config, "--data", tmp_path / "other", until="Cannot listen on")
     assert (up.stop(60), sim.stop(60)) == (0, 0)
     assert not is_running(node)
 

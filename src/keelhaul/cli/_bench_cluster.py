@@ -34,7 +34,7 @@ _LISTING = "\b\nScenarios:\n" + "\n".join(f"  {n:13} {s.about}" for n, s in SCEN
     metavar="NAME=COMMAND",
     help="Another engine behind the same job API, as in benchmarks/peers.",
 )
-@click.option("--peer-processes", type=click.IntRange(1, 32), default=16, show_default=True)
+@click.option("--peer-processes", type=click.IntRange(1, 32), default=18, show_default=True)
 @click.option("--without-self", is_flag=True, help="Run only the other systems and peers.")
 @click.option("--repeats", type=click.IntRange(1), default=1, show_default=True)
 @click.option(

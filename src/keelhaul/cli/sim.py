@@ -66,7 +66,8 @@ def command(servers: int, config: Path, nodes: int, api_port: int, **fields: Any
             raise click.ClickException(f"{config} is not ours to replace. Name another --config.")
         spec = PoolSpec.sized(servers, **fields)
         with LocalPool(spec) as pool:
-            write_config(config, lay_out(nodes, spec.models(), first_port=api_port), heading=_MARK)
+            cluster = lay_out(nodes, spec.models(), first_port=api_port, workflows=spec.workflows())
+            write_config(config, cluster, heading=_MARK)
             pace = f" --speed {spec.speed:g}" * (spec.speed != 1)
             pace += f" --world {spec.world_name}" * (spec.world_name != QUILLMARK.name)
             click.echo(

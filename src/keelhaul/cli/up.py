@@ -6,7 +6,9 @@ from pathlib import Path
 import click
 
 from keelhaul.cli._simulation import supervising
+from keelhaul.config.schema import split_address
 from keelhaul.local.cluster import LocalCluster
+from keelhaul.local.ports import require_free
 
 
 @click.command()
@@ -28,6 +30,9 @@ def command(config: Path, data: Path) -> None:
     SIGHUP makes them reread the file. A node that ends is reported, and not restarted.
     """
     with supervising(), LocalCluster(config, data) as cluster:
+        # Otherwise a cluster that is already running would pass for ours.
+        for node in cluster.config.nodes:
+            require_free(*split_address(node.api))
         cluster.start()
         signal.signal(signal.SIGHUP, lambda *_: cluster.reload())
         with suppress(KeyboardInterrupt):
@@ -46,5 +51,6 @@ def _report_endings(cluster: LocalCluster) -> None:
         time.sleep(0.2)
         for name in [name for name, child in running.items() if not child.alive]:
             child = running.pop(name)
-            click.echo(f"Node {name} ended with code {child.wait(0)}; see {child.log}.", err=True)
+            code, last_line = child.wait(0), child.last_output().splitlines()[-1]
+            click.echo(f"Node {name} ended with code {code}. Its log ends: {last_line}", err=True)
     raise click.ClickException("Every node has ended.")

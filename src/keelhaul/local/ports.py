@@ -1,5 +1,6 @@
 """Finding runs of free ports."""
 
+import os
 import random
 import socket
 from collections import deque
@@ -24,7 +25,7 @@ def free_ports(count: int, host: str = "127.0.0.1", below: int = 32_768) -> rang
         try:
             _claims.append(_claim(host, ports))
         except OSError as error:
-            cause = error.strerror or str(error)
+            cause = str(error).rstrip(".")
             continue
         if len(_claims) > _CLAIMS_KEPT:
             _claims.popleft().close()
@@ -34,7 +35,11 @@ def free_ports(count: int, host: str = "127.0.0.1", below: int = 32_768) -> rang
 
 def require_free(host: str, port: int) -> None:
     """Raises `OSError` unless we could listen there."""
-    socket.create_server((host, port), family=_family(host)).close()
+    try:
+        socket.create_server((host, port), family=_family(host)).close()
+    except OSError as error:
+        cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error.strerror
+        raise OSError(f"Cannot listen on {join_address(host, port)}: {cause}.") from error
 
 
 def _family(host: str) -> socket.AddressFamily:

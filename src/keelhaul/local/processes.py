@@ -14,7 +14,9 @@ from pathlib import Path
 
 from keelhaul.local import guardian
 
-KEELHAUL = (sys.executable, "-m", "keelhaul")
+# With -P, a queue.py in the working directory cannot stand in for the real one.
+PYTHON_MODULE = (sys.executable, "-P", "-m")
+KEELHAUL = (*PYTHON_MODULE, "keelhaul")
 
 # The child reports itself to the guardian, so there is no moment at which it runs unguarded.
 _REPORT_AND_RUN = 'echo "+$$" >&0; exec "$@" </dev/null'

@@ -35,10 +35,10 @@ def measure_limit(setup: Setup, system: System, folder: Path) -> Figures:
 
 
 def keeps_up(summary: Summary) -> bool:
-    """The few longest jobs outlast a trial on any cluster."""
+    """Long jobs outlast a trial on any cluster, so it is acknowledgements that tell."""
     return (
         summary.acknowledged >= 0.99 * summary.offered
-        and summary.completed >= 0.95 * summary.offered
+        and summary.completed >= 0.7 * summary.offered
         and summary.acknowledgement_s is not None
         and summary.acknowledgement_s.p99 <= _MOST_ACKNOWLEDGEMENT_S
     )

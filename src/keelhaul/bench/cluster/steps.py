@@ -11,10 +11,13 @@ class SeenSteps:
         self._first_asked: dict[tuple[str, int], float] = {}
         self._last_answered: dict[tuple[str, int], float] = {}
         self._requests: list[float] = []
+        self._repeated: set[tuple[str, int]] = set()
         answers = []
         for exchange in exchanges:
             step = exchange.job, exchange.step
             self._requests.append(exchange.started)
+            if step in self._first_asked:
+                self._repeated.add(step)
             self._first_asked[step] = min(exchange.started, self._first_asked.get(step, math.inf))
             if exchange.outcome in ("stop", "length"):
                 answers.append((step, exchange.ended))
@@ -31,11 +34,14 @@ class SeenSteps:
         return sum(start <= at < end for at in self._requests)
 
     def gaps_between(self, start: float, end: float) -> list[float]:
-        """From a step's last token to the next step's request, with any wait for a slot."""
+        """From a step's last token to the next step's request, with any wait for a slot.
+
+        Only steps of one attempt count: the others may rightly wait after their last answer.
+        """
         return [
             self._first_asked[_next(step)] - at
             for step, at in self._last_answered.items()
-            if start <= at < end and _next(step) in self._first_asked
+            if start <= at < end and _next(step) in self._first_asked and step not in self._repeated
         ]
 
     def last_token_by_job(self) -> dict[int, float]:

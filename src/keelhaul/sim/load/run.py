@@ -1,7 +1,6 @@
 """Running a plan in processes of its own."""
 
 import math
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -11,7 +10,7 @@ from typing import Self
 
 import msgspec
 
-from keelhaul.local.processes import Child, StartError
+from keelhaul.local.processes import PYTHON_MODULE, Child, StartError
 from keelhaul.sim.load import worker
 from keelhaul.sim.load.ledger import Ledger, Rows, read_notes, read_rows
 from keelhaul.sim.load.plan import LoadPlan
@@ -35,7 +34,7 @@ class LoadRun:
             folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="keelhaul-load-")))
             (folder / worker.PLAN_FILE).write_bytes(msgspec.json.encode(self.plan))
             for index in range(self.plan.process_count()):
-                argv = [sys.executable, "-m", worker.__name__, str(folder), str(index)]
+                argv = [*PYTHON_MODULE, worker.__name__, str(folder), str(index)]
                 self.children.append(Child(argv, log=folder / f"{index}.log"))
                 stack.callback(self.children[-1].kill)
             deadline = time.monotonic() + _START_TIMEOUT_S

@@ -1,6 +1,5 @@
 """A pool of simulated servers, running on this machine for as long as a `with` block."""
 
-import sys
 import time
 from pathlib import Path
 from typing import Self
@@ -8,7 +7,7 @@ from typing import Self
 import msgspec
 
 from keelhaul.local.ports import require_free
-from keelhaul.local.processes import Child
+from keelhaul.local.processes import PYTHON_MODULE, Child
 from keelhaul.sim.servers.control import PoolControl
 from keelhaul.sim.servers.spec import PoolSpec
 
@@ -25,8 +24,7 @@ class LocalPool:
         # Otherwise another pool's control port would pass for ours.
         require_free(self.spec.listen or self.spec.hosts[self.spec.part], self.spec.first_port)
         argv = [
-            sys.executable,
-            "-m",
+            *PYTHON_MODULE,
             "keelhaul.sim.servers",
             msgspec.json.encode(self.spec).decode(),
         ]

@@ -7,9 +7,9 @@ from typing import Any, Self
 
 import msgspec
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Model, Workflow
 from keelhaul.local.ports import free_ports, join_address
-from keelhaul.sim.world import QUILLMARK, WORLDS, Tier, World
+from keelhaul.sim.world import QUILLMARK, WORLDS, Tier, World, steps_of
 
 # The load at which a world's own `jobs_per_minute` puts its full pool.
 USUAL_LOAD = 0.7
@@ -105,6 +105,11 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
                 servers=tuple(self.urls(tier.name)),
             )
             for tier in self.world().tiers
+        )
+
+    def workflows(self) -> tuple[Workflow, ...]:
+        return tuple(
+            Workflow(name=each.name, steps=steps_of(each.kinds)) for each in self.world().workflows
         )
 
     @property
