@@ -141,6 +141,13 @@ async def test_probe(harness, script, alive):
     assert request.headers["authorization"] == "Bearer key"
 
 
+async def test_the_cause_of_failed_probes_is_logged_once(harness, caplog, refusing_url):
+    for _ in range(3):
+        await harness.client.probe(refusing_url, MODEL)
+    logged = [(record.server, record.cause) for record in caplog.records]
+    assert logged == [(refusing_url, "cannot connect: Connection refused")]
+
+
 async def test_a_silent_probe_gives_up_and_closes(harness, monkeypatch):
     monkeypatch.setattr(client, "PROBE_TIMEOUT_S", 0.1)
     async with ScriptedServer([HANG]) as server:

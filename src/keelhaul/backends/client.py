@@ -9,7 +9,7 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, brief
-from keelhaul.backends.pacing import SWEEP_S, Pacing
+from keelhaul.backends.pacing import MAX_SERVERS, SWEEP_S, Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
@@ -37,6 +37,7 @@ class ModelClient:
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
         self._scoring: dict[Attempt, asyncio.Task[None]] = {}
+        self._probe_failures: dict[str, str] = {}
         self._pacing = Pacing()
         self._sweeper: asyncio.TimerHandle | None = None
         self._unswept: list[list[Stream]] = []
@@ -62,9 +63,18 @@ class ModelClient:
         listing = route("GET", server, "/models", model.api_key)
         try:
             status, _ = await fetch(self._pool, listing, None, PROBE_TIMEOUT_S)
-        except FetchError:
-            return False
-        return status in (200, 429)  # a rate limit is a sign of life too
+            # A rate limit is a sign of life too.
+            cause = None if status in (200, 429) else f"HTTP {status}"
+        except FetchError as error:
+            cause = str(error)
+        if cause is None:
+            self._probe_failures.pop(server, None)
+        elif cause != self._probe_failures.get(server):
+            if len(self._probe_failures) >= MAX_SERVERS:
+                self._probe_failures.clear()
+            self._probe_failures[server] = cause
+            logger.warning("a probe failed", extra={"server": server, "cause": cause})
+        return cause is None
 
     async def aclose(self) -> None:
         for attempt in [*self._streams, *self._scoring]:
