@@ -35,7 +35,7 @@ def sized_demo(scale: float | None) -> Demo:
         cores = usable_cores()
         if cores < 4:
             return Demo(servers=10, nodes=3, speed=6.0, duration_s=20.0)
-        servers = 10 * min(3, cores // 4)
+        servers = 10 * min(2, cores // 4)
         return Demo(servers=servers, nodes=3 if cores < 12 else 5, speed=10.0, duration_s=20.0)
     nodes = min(FULL_NODES, max(3, round(FULL_NODES * scale)))
     return Demo(round(FULL_SERVERS * scale), nodes, 1.0, 300.0 if scale >= 1 else 60.0)

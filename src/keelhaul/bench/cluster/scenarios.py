@@ -40,9 +40,9 @@ SCENARIOS = {
         )
         for nodes in (1, 3, 5, 12)
     },
-    "workers-1": _limit("the most that one node with 1 worker carries", 1, 1, 0.03),
-    "workers-8": _limit("the most that one node with 8 workers carries", 1, 8, 0.2),
-    "limit": _limit("the most that 12 nodes of 1 worker carry on this machine", 12, 1, 0.14),
+    "workers-1": _limit("the most that one node with 1 worker carries", 1, 1, 0.02),
+    "workers-8": _limit("the most that one node with 8 workers carries", 1, 8, 0.13),
+    "limit": _limit("the most that 12 nodes of 1 worker carry on this machine", 12, 1, 0.11),
     "retained": Scenario(
         "memory, a restart and old reads on 3 nodes that keep many one-step jobs",
         Setup(
