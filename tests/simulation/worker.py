@@ -1,6 +1,6 @@
 """The production path of a request and a job, wired as `node/worker.py` wires it.
 
-Only the sockets, the archive and the model servers are stand-ins.
+Only the sockets, the archive, the measure of strain and the model servers are stand-ins.
 """
 
 import asyncio
@@ -16,10 +16,9 @@ from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
 from keelhaul.node.serving.owner_calls import OwnerCalls
-from keelhaul.node.serving.strain import Strain
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import Close, Completion, Fault, Send
+from keelhaul.routing.interface import Close, Completion, Fault, Refusal, Send
 from keelhaul.telemetry.tally import Tally
 from simulation.event_loop import EventLoop
 
@@ -49,12 +48,18 @@ class Worker:
             self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
             self._jobs = jobs = LocalJobs(replica, _Archiver(process))
             owner = Owner(
-                replica, self.cell, self.router, jobs, Strain(), self._disk_trouble, process.settle
+                replica,
+                self.cell,
+                self.router,
+                jobs,
+                _Strain(self._random),
+                self._disk_trouble,
+                process.settle,
             )
             mesh = SimpleNamespace(outgoing=self._outgoing)
             unusable = self._condition.unusable
             self._owners = OwnerCalls(replica, owner, jobs, mesh, self.calls, unusable)
-            self.front = Front(replica, jobs, self._owners, self._condition, Strain())
+            self.front = Front(replica, jobs, self._owners, self._condition, _Strain(self._random))
 
     def handle(self, event):
         self.cell.handle(self.process.now, event)
@@ -162,6 +167,16 @@ class _End:
         if self.worker.process.may_run(self.read, message) and not self.closed:
             with self.worker.loop.running():
                 self.worker.calls.received(self, message)
+
+
+class _Strain:
+    """No simulated process runs late, so this refuses at random instead."""
+
+    def __init__(self, random):
+        self._random = random
+
+    def refusal(self, tenant):
+        return Refusal("Too busy.", 1.0) if self._random.random() < 0.05 else None
 
 
 class _Archiver:
