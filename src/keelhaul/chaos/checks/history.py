@@ -93,10 +93,14 @@ class Job:
 
     def may_be_reborn(self, at: float, retention_s: float) -> bool:
         """Whether a submit that was held up could have found the key free again by then."""
-        return any(
+        # The job that clients know may be the second, after a first that expired unseen.
+        first = self.acknowledgement
+        if first and first.answered >= self.offer.at + retention_s:
+            return True
+        return self.may_be_erased(at, retention_s) and any(
             call.status in (UNANSWERED, 504) or self.may_be_erased(call.answered, retention_s)
             for call in self.possible_creators + self.made("submit_other_body")
-        ) and self.may_be_erased(at, retention_s)
+        )
 
     def violation(self, at: float, what: str) -> Violation:
         return Violation(at, self.offer.marker, what)

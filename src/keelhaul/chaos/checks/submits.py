@@ -93,6 +93,7 @@ def one_job_a_key(history: History) -> Iterator[Violation]:
 
 def cancelling_ends(history: History) -> Iterator[Violation]:
     """Cancel returns an ended job and closes its request. Nothing else cancels a job."""
+    timeline = history.timeline
     for job in history.jobs:
         cancels = [call for call in job.made("cancel") + job.made("give_up") if not refused(call)]
         for call in cancels:
@@ -102,8 +103,9 @@ def cancelling_ends(history: History) -> Iterator[Violation]:
                 yield job.violation(call.sent, f"{describe(call)} left it {call.view.status}")
             for attempt in job.attempts:
                 late_s = attempt.end - call.answered
-                # A frozen node cannot close a connection, nor a frozen server notice.
-                if late_s > 5 and not history.timeline.touching(attempt.start, attempt.end):
+                # A node that was away learns of it only as it returns, and so does a frozen server.
+                span = attempt.start, attempt.end
+                if late_s > 5 and not (timeline.any_hindered(*span) or timeline.touching(*span)):
                     yield job.violation(call.sent, f"its request ran {late_s:.1f} s past cancel")
         if job.ending and job.ending[1].error_code == "cancelled":
             seen = job.ending[0].answered

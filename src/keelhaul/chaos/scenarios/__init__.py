@@ -131,11 +131,18 @@ SCENARIOS = {
         expected=(targets.none_failed,),
         retention_s=600,
     ),
+    "busy-nodes": Scenario(
+        about="3 nodes of one worker each get 500 jobs a second, near the limit of their cores",
+        script=scripts.calm,
+        servers=150,
+        warm_s=20,
+    ),
     "soak": Scenario(
         about="200,000 jobs with 30 s of retention and 5% failed attempts",
         script=scripts.soak,
         expected=(targets.levels_off,),
         servers=150,
+        workers=4,
         retention_s=30,
     ),
 }
