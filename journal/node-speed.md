@@ -56,7 +56,7 @@ But the count is of allocations less frees, which barely rises in a steady state
 tripped the "young" generation was every job in flight. Now a quick collection runs ten times a
 second and freezes its survivors. The next run's acknowledgement p99 was 26 ms, without naps.
 
-## Two limits that only a flood showed
+## Three limits that only a flood showed
 
 - **uvloop accepts one connection in each turn of the loop.** On twelve machines, after a power loss,
   a thousand clients reconnected to a node that turned 100 times a second, and some waited 16 s. The
@@ -67,6 +67,10 @@ second and freezes its survivors. The next run's acknowledgement p99 was 26 ms, 
   first. A keyed request is refused from the local replica after a shared confirmation, so refusing
   it costs the owner almost nothing. The threshold is high on purpose: a refusal is a certain miss,
   and 30 ms of lateness is not.
+- **A thread gets few turns beside a busy loop.** With shedding in place, busy replies still took 2 s
+  while steps followed each other within 20 ms. Each keyed request made its own archive look-up on one
+  thread, which had to win the GIL several times for it. All the keys that are waiting now go in one
+  query.
 
 ## Not tried
 

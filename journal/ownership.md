@@ -48,8 +48,10 @@ frame a peer and one fsync a cycle would multiply. With lanes, worker *w* talks 
 workers *w*, and a node with 8 workers is 8 independent clusters behind one port. The price is that
 the number is fixed when the cluster forms and is the same on every node.
 
-Each lane pays for its own cycles whatever its load, so more lanes are not free. The default is one
-worker for each 50 servers a node, up to the cores and to 8.
+Each lane pays for its own cycles whatever its load, so more lanes are not free. The default was one
+worker for each 50 servers a node. On twelve machines with five killed, that left each survivor's one
+process saturated, and acknowledgements took 300 ms. It is now sized for a bare majority, up to the
+cores and to 8.
 
 ## Hand-over restarts running steps
 

@@ -60,7 +60,8 @@ def test_lanes_divide_the_pool_and_a_draining_server_gets_no_slots():
 
 
 def test_workers_grow_with_the_pool_as_far_as_the_cores_go():
-    assert default_workers(QUILLMARK, 12, 8) == 1
+    assert default_workers(QUILLMARK, 12, 8) == 2
+    assert default_workers(pool((600, 8), (2, 4)), 12, 8) == 1
     ten_times = pool((3600, 24), (1800, 32), (600, 32))
     assert [default_workers(ten_times, 12, cores) for cores in (0, 2, 8)] == [1, 2, 8]
 

@@ -156,3 +156,11 @@ def test_only_the_owner_can_read_its_files(archive, tmp_path):
     archive.store([(0, [job_row(0, 1)], 1)])
     modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in tmp_path.rglob("*")}
     assert modes == {(True, 0o700), (False, 0o600)}
+
+
+def test_screening_rules_out_only_slots_that_have_no_row(archive, small_limits):
+    rows = [job_row(0, index) for index in range(1, 601)]
+    for start in range(0, 600, 50):
+        archive.store([(0, rows[start : start + 50], start + 50)])
+    stored = {row.slot for row in rows}
+    assert archive.screen([*stored, b"a" * 16, b"\0" * 16]) == stored

@@ -135,8 +135,9 @@ class Formation:
         neighbours = max(Counter(host for host, _ in peers).values())
         # A worker needs a port, and nodes on one host may sit on consecutive ones.
         gaps = [b[1] - a[1] for a, b in pairwise(peers) if a[0] == b[0]]
-        cores = min([len(os.sched_getaffinity(0)) // neighbours, *gaps])
-        return default_workers(config.models, len(peers), cores)
+        # A machine that runs several nodes is likely to run their clients and servers too.
+        cores = len(os.sched_getaffinity(0)) // neighbours - (neighbours > 1)
+        return default_workers(config.models, len(peers), min([cores, *gaps]))
 
     def _join(self, charter: Charter) -> Identity:
         own = self._identity

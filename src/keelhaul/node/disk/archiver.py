@@ -44,6 +44,8 @@ class Archiver:
         # Two, so that no submission waits behind a listing or a peer's catch-up.
         self._finder = DiskThread("archive-finder")
         self._scanner = DiskThread("archive-scanner")
+        self._screening = asyncio.Lock()
+        self._next_screen: tuple[list[bytes], asyncio.Task[set[bytes] | None]] | None = None
 
     @property
     def failure(self) -> str:
@@ -59,6 +61,15 @@ class Archiver:
             await self._write(self._expire, expiries)
 
     async def find(self, slot: bytes) -> Row | None:
+        # Most slots are new keys. A busy loop lets a thread run only a few hundred times a
+        # second, so all that come up meanwhile are ruled out in one call.
+        if self._next_screen is None:
+            self._next_screen = [], asyncio.create_task(self._screen())
+        slots, screened = self._next_screen
+        slots.append(slot)
+        known = await asyncio.shield(screened)
+        if known is not None and slot not in known:
+            return None
         return await self._read(self._finder, partial(self.archive.find, slot))
 
     async def scan(self, call: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> _T:
@@ -88,6 +99,16 @@ class Archiver:
         for thread in self._finder, self._scanner, self._writer:
             await thread.close()
         await asyncio.to_thread(self.archive.close)
+
+    async def _screen(self) -> set[bytes] | None:
+        """None if it failed, so that each slot's own read meets the error."""
+        async with self._screening:
+            slots = self._next_screen[0] if self._next_screen else []
+            self._next_screen = None
+            try:
+                return await self._finder.run(partial(self.archive.screen, slots))
+            except (OSError, Damaged):
+                return None
 
     async def _read(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
         try:

@@ -24,7 +24,9 @@ _FAIR_ENOUGH = 0.9
 
 def default_workers(models: Sequence[Model], nodes: int, cores: int) -> int:
     servers = sum(len(model.servers) for model in models)
-    wanted = min(servers // (_SERVERS_A_WORKER * nodes), _scarcest(models) // nodes)
+    # Enough for a bare majority to carry it all, but not so many that cells get too small to pool.
+    needed = round(servers / (_SERVERS_A_WORKER * (nodes // 2 + 1)))
+    wanted = min(needed, _scarcest(models) // (_POOLING_SLOTS * nodes))
     return max(1, min(wanted, cores, _MOST_DEFAULT_WORKERS))
 
 

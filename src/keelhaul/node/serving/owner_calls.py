@@ -43,7 +43,7 @@ async def in_time(extra_s: float = 0.0) -> AsyncIterator[Doubt]:
         no_owner = unavailable("The job's owner or a majority is out of reach.")
         raise outcome_unknown() if doubt.raised else no_owner from None
     except Problem as problem:
-        if doubt.raised and problem.code in ("busy", "unavailable"):
+        if doubt.raised and problem.code in ("busy", "unavailable", "key_reused"):
             raise outcome_unknown() from None
         raise
 

@@ -98,6 +98,13 @@ class Archive:
             found = self._database.query(catalog.ADDRESS, shard << INDEX_BITS | row.index)
             return bool(found) and rewrite_row(self._rows_folder, found[0], row)
 
+    def screen(self, slots: Sequence[bytes]) -> set[bytes]:
+        """Those that `find` may have a row for. One query rules out all the others."""
+        known = {slot for slot in slots if self._writer.recent.get(slot) is not None}
+        asked = msgspec.json.encode([slot.hex() for slot in slots]).decode()
+        ((found,),) = self._database.query(catalog.KNOWN_SLOTS, asked)
+        return known.union(map(bytes.fromhex, msgspec.json.decode(found)))
+
     def find(self, slot: bytes) -> Row | None:
         """The slot's newest row, which may be a deletion."""
 

@@ -65,6 +65,12 @@ SELECT file, start, length, checksum, id, max(serial) FROM (
 )
 """
 
+# Those of a JSON list of slots, in hex, that have an entry.
+KNOWN_SLOTS = """
+SELECT json_group_array(value) FROM json_each(?)
+WHERE EXISTS (SELECT 1 FROM slots WHERE slot = unhex(value))
+"""
+
 ADDRESS = "SELECT file, start, length, checksum, id FROM rows WHERE id = ?"
 
 # The shard's archived index, and the addresses of up to ?3 of its rows after id ?2.
