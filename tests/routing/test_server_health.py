@@ -21,7 +21,6 @@ def test_a_lost_server_is_down_within_five_seconds_and_comes_back(ailment, jobs_
     for _ in range(30):
         assert (pool.load("only-0").state, pool.load("only-0").reserved_tokens) == ("down", 0)
         pool.run(0.5, jobs_per_s)
-    assert pool.router.down_servers() == {"only-0"}
     setattr(pool.servers["only-0"], ailment, False)
     pool.run(8, jobs_per_s)
     assert pool.load("only-0").state == "up"
@@ -143,7 +142,7 @@ def test_a_stalled_process_blames_no_server():
     for _ in range(4):
         pool.router.tick(pool.now)
     pool.perform()
-    assert not pool.router.down_servers()
+    assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
     assert len(pool.sent) == 1
 
 
@@ -209,18 +208,27 @@ def test_a_trickle_of_bad_jobs_costs_the_good_ones_nothing():
     assert (len(pool.completed), len(pool.failures), pool.refusals) == (300, 30, [])
 
 
-def test_a_prompt_that_is_slow_everywhere_is_sent_only_twice():
-    pool = one_model()
+def test_a_job_whose_prompt_is_slow_everywhere_is_given_time():
+    pool = one_model(servers=6)
     pool.run(10, 5)
     pool.run(2)
-    pool.sent.clear()
     for server in pool.servers.values():
         server.prefill_s = 20
-    tasks = [pool.submit() for _ in range(3)]
-    pool.run(25)
-    assert set(tasks) <= set(pool.completed)
-    assert len(pool.sent) == 6
+    tasks = [pool.submit(steps=2) for _ in range(3)]
+    pool.run(45)
+    assert [task.results[1].attempts for task in tasks] == [1, 1, 1]
     assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
+
+
+def test_steps_find_the_one_server_that_is_not_stuck():
+    pool = one_model(servers=4, slots=16)
+    pool.run(10, 5)
+    for url in ("only-0", "only-1", "only-2"):
+        pool.servers[url].stuck = True
+    pool.run(60, 4)
+    pool.run(20)
+    assert len(pool.completed) == 290
+    assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed) < 18
 
 
 def test_very_slow_servers_are_not_condemned():

@@ -27,6 +27,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         job_remaining_tokens=int(job.remaining_tokens),
         spread=cell.predictor.lengths.spread(job.forecast),
         predicted_rest=choice.tokens,
+        revise_at_chars=choice.tokens,
     )
     step.attempts += 1
     step.runs.append(run)

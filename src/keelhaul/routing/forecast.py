@@ -1,6 +1,6 @@
 """What is believed about one job."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from keelhaul.routing.features import Features
 from keelhaul.routing.regression import JobEffect
@@ -16,8 +16,12 @@ class Forecast:
     # How much longer its steps are than the usual (a logarithm), and how much easier (a margin).
     size: JobEffect
     ease: JobEffect
+    # How much longer each step is than the job's others, again as a logarithm.
+    bulks: list[float]
     # The chance that the steps committed so far leave it on course for a right answer.
     sound: float = 1.0
+    # How much better than expected each model, by position, suits it.
+    knacks: dict[int, JobEffect] = field(default_factory=dict)
 
     def sound_after(self, confidence: float) -> float:
         """What `sound` becomes if the next output committed is this likely to be right."""

@@ -178,9 +178,6 @@ class Router(Protocol):
 
     def model_loads(self, now: float) -> list[ModelLoad]: ...
 
-    def down_servers(self) -> frozenset[str]:
-        """Held servers that cannot take work, so that the live ones can be dealt out again."""
-
     def share(self, now: float) -> bytes | None:
         """What was learned since the last call, for the other cells. Called about once a second."""
 

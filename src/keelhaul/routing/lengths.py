@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.features import Features
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool import Tier
@@ -38,6 +39,12 @@ class Lengths:
                 forecast.features.steps[first:], steps[first:], strict=True
             )
         ]
+
+    def bulks(self, features: Features) -> list[float]:
+        weights = self.regression.weights
+        logs = [weights[kind] + weights[detail] for _, kind, detail in features.steps]
+        mean = sum(logs) / len(logs)
+        return [log - mean for log in logs]
 
     def verbosity(self, tier: Tier) -> float:
         return math.exp(self.regression.weights[tier.position])

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from keelhaul.routing import odds
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.forecast import HARM
-from keelhaul.routing.outlook import Outlook
+from keelhaul.routing.outlook import Outlook, Plan
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.prices import Prices
@@ -14,25 +14,27 @@ from keelhaul.routing.rationing import Offer, Rationing
 from keelhaul.routing.work import Choice, Job, Step
 
 MAX_DRAFTS = 4
-SURE_ENOUGH = 0.98
-LEAST_GAIN = 0.001
+LEAST_DOUBT = 0.02
+# What any further request must gain, for the work that it causes outside the model server.
+LEAST_GAIN = 0.002
 # A second output also tells more about the first, which the arithmetic leaves out.
 SECOND_OPINION = 1.2
 # Each further draft is this much less likely to succeed where the earlier ones failed.
 FATIGUE = 0.6
-OPTION = 1.0
 EXPLORATION = 0.003
 EARLY_EXPLORATION = 0.1
 EARLY_SAMPLES = 25
 # The parts of a job's spare time that one step may lose in a queue, and on a slow server.
-QUEUE_SHARE = 0.5
+QUEUE_SHARE = 0.25
 SLOW_SERVER_SHARE = 0.3
+# How much of the pool's queueing a job does before its first step.
 FIRST_STEP_WAIT = 1.5
 # A job is refused if queueing would take it past this part of its deadline.
 PATIENCE = 0.75
 # While the queue is younger than this part of the deadline, no better job may be coming.
 BURST = 0.1
 BURST_PATIENCE = 1.0
+# Under overload, jobs are ranked by this power of their chance, over their work.
 MERIT = 0.5
 RATIONING_S = 0.45
 
@@ -55,31 +57,32 @@ class Planner(Policy):
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
         outlook = self._look(now, step, choices)
         if explored := self._explore(choices):
+            step.reason = "explore" if step.reason == "first" else step.reason
             return explored
         forecast = step.job.forecast
-        best, most, best_right, best_s = choices[0], -math.inf, 0.0, 0.0
+        best, best_plan, most = choices[0], Plan(), -math.inf
         for choice in choices:
-            seconds = choice.seconds + choice.wait_s
-            worth, right, sway, total_s = outlook.plan(
-                forecast.sound_after(choice.confidence), seconds
-            )
-            worth -= choice.price * choice.seconds
-            if choice.tier.scale.separation and worth + sway * (1 - choice.confidence) > most:
-                stake = sway * forecast.stake
-                worth += OPTION * self._second_chance(
-                    choice, choices, outlook, stake, right, total_s
-                )
+            sound = forecast.sound_after(choice.confidence)
+            plan = outlook.plan(sound, choice.seconds + choice.wait_s)
+            worth = plan.worth - choice.price * choice.seconds
+            stake, harmless_doubt = plan.sway * forecast.stake, 0.0
+            if choice.tier.scale.separation and worth + stake * (1 - choice.confidence) > most:
+                gain, harmless_doubt = self._second_chance(choice, choices, outlook, plan, stake)
+                worth += gain
             if worth > most:
-                best, most, best_right, best_s = choice, worth, right, total_s
-        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - best_s)
-        lost = best_right * (outlook.if_right(best_s) - outlook.if_right(1.1 * best_s))
-        self._prices.note_haste(best.tier, lost / (0.1 * best_s + 1e-9) + outlook.time_cost)
+                best, best_plan, most = choice, plan, worth
+                step.harmless_doubt = harmless_doubt
+        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - best_plan.seconds)
+        if not step.options:
+            self._prices.note_haste(best.tier, outlook.haste(best_plan), best.seconds)
         return best
 
     def is_content(self, step: Step) -> bool:
         draft = self.best_draft(step)
+        # An output that came out shorter than predicted is also cheaper to try again.
+        shortness = min(draft.completion.output_tokens / draft.run.choice.tokens, 1.0)
         return (
-            draft.confidence > SURE_ENOUGH
+            1 - draft.confidence < max(step.harmless_doubt * shortness, LEAST_DOUBT)
             or len(step.drafts) >= MAX_DRAFTS
             or draft.completion.quality_score is None
             or not draft.run.choice.tier.scale.separation
@@ -89,7 +92,7 @@ class Planner(Policy):
         draft, forecast = self.best_draft(step), step.job.forecast
         outlook = self._look(now, step, choices)
         confidence, tried = draft.confidence, [d.run.choice.tier for d in step.drafts]
-        best, most = None, outlook.plan(forecast.sound_after(confidence), 0.0)[0] + LEAST_GAIN
+        best, most = None, outlook.plan(forecast.sound_after(confidence), 0.0).worth + LEAST_GAIN
         for choice in choices:
             seconds = choice.seconds + choice.wait_s
             if choice.price * choice.seconds > 1 - confidence:
@@ -101,7 +104,7 @@ class Planner(Policy):
                 confidence * (1 - if_right),
                 choice.tier.scale.separation,
             )
-            worth = outlook.plan(forecast.sound_after(confidence + gain), seconds)[0]
+            worth = outlook.plan(forecast.sound_after(confidence + gain), seconds).worth
             worth -= choice.price * choice.seconds
             if worth > most:
                 best, most = choice, worth
@@ -179,25 +182,29 @@ class Planner(Policy):
         return Outlook(now, step, choices, self.cell.predictor, weight)
 
     def _second_chance(
-        self,
-        first: Choice,
-        choices: Sequence[Choice],
-        outlook: Outlook,
-        stake: float,
-        right: float,
-        total_s: float,
-    ) -> float:
-        """The worth of being able to see this attempt's score and then make another."""
-        separation, kinship = first.tier.scale.separation, self.cell.predictor.quality.kinship
+        self, first: Choice, choices: Sequence[Choice], outlook: Outlook, plan: Plan, stake: float
+    ) -> tuple[float, float]:
+        """The worth of being able to see this attempt's score and then make another.
+
+        Also gives the doubt in its output below which no other attempt could pay.
+        """
+        separation, quality = first.tier.scale.separation, self.cell.predictor.quality
         # A better output counts only if its score shows it.
         stake *= odds.chance(separation / math.sqrt(2))
-        luck, if_right, most = odds.bad_luck(first.margin), outlook.if_right(total_s), 0.0
-        for second in choices:
+        luck, doubt = odds.bad_luck(first.margin), 1 - first.confidence
+        most, harmless_doubt = 0.0, 1.0
+        for second in reversed(choices):
             seconds = second.seconds + second.wait_s
             cost = second.price * second.seconds + outlook.time_cost * seconds
-            gain = stake * odds.rescue(luck, second.margin, kinship(second is first))
-            if (gain - cost) * (1 - first.confidence) > most:
-                cost += right * (if_right - outlook.if_right(total_s + seconds))
-                gain, loss = (gain - cost) * (1 - first.confidence), cost * first.confidence
-                most = max(most, odds.worth_of_looking(gain, loss, separation))
-        return most
+            if cost >= stake:
+                continue
+            gain = stake * odds.rescue(luck, second.margin, quality.kinship(second is first))
+            if cost + LEAST_GAIN < harmless_doubt * gain:
+                harmless_doubt = (cost + LEAST_GAIN) / gain
+            if (gain - cost) * doubt > most:
+                cost += plan.right * (plan.if_right - outlook.if_right(plan.seconds + seconds))
+                looking = odds.worth_of_looking(
+                    (gain - cost) * doubt, cost * (1 - doubt), separation
+                )
+                most = max(most, looking)
+        return most, harmless_doubt / SECOND_OPINION

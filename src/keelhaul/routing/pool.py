@@ -85,7 +85,7 @@ class Tier:
                 cost -= WARM_CACHE_SAVING * tokens
             if server.slowness > SPEED_TOLERANCE:
                 cost *= server.slowness / SPEED_TOLERANCE
-            if server.awaited_at < silent_since and server.runs:
+            if server.awaited_at < silent_since and (server.runs or step.runs):
                 cost *= SILENT_PENALTY
             if cost < least:
                 best, least = server, cost

@@ -49,6 +49,7 @@ class Predictor:
             features,
             self.lengths.regression.job_effect(features.job),
             self.quality.regression.job_effect(features.job),
+            self.lengths.bulks(features),
         )
 
     def judge(self, now: float, run: Run, completion: Completion) -> Draft:
@@ -61,7 +62,7 @@ class Predictor:
 
     def conclude(self, forecast: Forecast) -> None:
         self.lengths.regression.conclude(forecast.features.job, forecast.size)
-        self.quality.regression.conclude(forecast.features.job, forecast.ease)
+        self.quality.conclude(forecast)
 
     def feedback(self, task: Task, correct: bool) -> None:
         """A label teaches about the steps that had no score. A score has said more already."""

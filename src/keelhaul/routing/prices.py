@@ -15,12 +15,13 @@ from keelhaul.routing.pool import Tier
 LEAST_PRICE = 0.001
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
-# When every model is full, the cheapest costs about this much and admission does the rest.
-MOST_BASE_PRICE = 0.02
+# Once even the cheapest model costs this much, prices only fall, and admission does the rest.
+MOST_BASE_PRICE = 0.015
 # The backlog that multiplies a price by e, in slots: a part of them, and a multiple of their root.
 WIDTH = 0.12
 ROOT_WIDTH = 1.0
-TARGET = 0.0
+# The backlog to settle at, in widths.
+TARGET = 0.3
 # A price creeps by a factor of e in this many steps' time, under a backlog of one width.
 SETTLING_STEPS = 2.0
 # The share of a full server's time for a token that is due to the other requests on it.
@@ -49,23 +50,24 @@ class Prices:
             prices.append(price / market.step_s + market.haste * crowding / (1 - crowding))
         return prices
 
-    def note_haste(self, tier: Tier, haste: float) -> None:
+    def note_haste(self, tier: Tier, haste: float, seconds: float) -> None:
+        """A step that loses `haste` for each second's delay will run there for `seconds`."""
         market = self._market(tier)
-        market.haste += HASTE_RATE * (haste - market.haste)
+        market.haste += min(HASTE_RATE * seconds / market.step_s, 0.2) * (haste - market.haste)
 
     def update(self, elapsed_s: float, step_s: dict[Tier, float], least_weight: float) -> None:
         """`step_s` is a typical step's time on each model that has slots."""
         for tier, seconds in step_s.items():
             self._market(tier).step_s = max(seconds, 0.001)
-        markets = []
-        for _, market, pressure in self._pressures(list(step_s)):
+        rows = self._pressures(list(step_s))
+        cheapest = min((m.level * math.exp(min(p, 8.0)) for _, m, p in rows), default=0.0)
+        relief = 0.0
+        if cheapest > MOST_BASE_PRICE * least_weight:
+            relief = max(0.0, *(pressure for _, _, pressure in rows))
+        for _, market, pressure in rows:
             rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
-            market.level *= math.exp(rate * min(max(pressure, -1.5), 1.5))
-            markets.append(market)
-        cheapest = min([market.level for market in markets], default=0.0)
-        excess = max(cheapest - MOST_BASE_PRICE * least_weight, 0.0)
-        for market in markets:
-            market.level = min(max(market.level - excess, LEAST_PRICE), MOST_PRICE)
+            market.level *= math.exp(rate * min(max(pressure - relief, -1.5), 1.5))
+            market.level = min(max(market.level, LEAST_PRICE), MOST_PRICE)
 
     def _market(self, tier: Tier) -> _Market:
         return self._markets.get(tier.name) or self._markets.setdefault(tier.name, _Market())

@@ -14,7 +14,7 @@ from keelhaul.routing.features import OVERALL, pair_positions
 from keelhaul.routing.forecast import HARM, Forecast
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool import Tier
-from keelhaul.routing.regression import Regression
+from keelhaul.routing.regression import JobEffect, Regression
 from keelhaul.routing.work import Draft, Run
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
@@ -24,7 +24,12 @@ JOB_VARIANCE = 0.4
 MOST_JOB_VARIANCE = 1.0
 # Scores of one job share noise too, which makes its attempts look more alike than they are.
 MOST_KINSHIP = (0.75, 0.95)
+# How far a step's predicted ease is trusted when a model's error rate is inferred.
 SELECTION = 0.8
+# Until scores say otherwise, the longer steps of a job are taken to be the harder ones.
+BULK_SLOPE = -0.2
+KNACK_VARIANCES = (0.01, 0.8)
+KNACK_RATE = 0.01
 
 
 class Slope(msgspec.Struct, array_like=True):
@@ -49,6 +54,8 @@ class Traits(msgspec.Struct):
     # Running means over all steps, of their labels' weights and of their jobs' ease.
     usual_labels: float = 0.0
     usual_ease: float = 0.0
+    # How much a model's margin varies from job to job, apart from the other models'.
+    knack_variance: float = 0.03
 
 
 def ordered_margin(rank: int, models: int) -> float:
@@ -64,11 +71,12 @@ class Quality:
         weights, workflow = self.regression.weights, forecast.features.workflow
         overall, kind, detail = forecast.features.steps[index]
         base = weights[overall] + weights[kind] + weights[detail] + self._ease(forecast)
+        base += BULK_SLOPE * forecast.bulks[index]
         shrink = 1 / math.sqrt(1 + forecast.ease.variance)
         margins = []
         for tier in tiers:
             by_kind, by_workflow = pair_positions(kind, workflow, tier.position)
-            own = tier.margin + weights[tier.position] + weights[by_kind] + weights[by_workflow]
+            own = self._skill(forecast, tier) + weights[by_kind] + weights[by_workflow]
             margins.append(odds.bounded((base + own) * shrink))
         return margins
 
@@ -77,7 +85,20 @@ class Quality:
         weights = self.regression.weights
         base = weights[OVERALL.start] + self.traits.usual_labels + self._ease(forecast)
         shrink = 1 / math.sqrt(1 + forecast.ease.variance)
-        return [odds.chance((base + t.margin + weights[t.position]) * shrink) for t in tiers]
+        return [odds.chance((base + self._skill(forecast, tier)) * shrink) for tier in tiers]
+
+    def conclude(self, forecast: Forecast) -> None:
+        """The job has ended. If it met several models, it shows how much knacks vary."""
+        self.regression.conclude(forecast.features.job, forecast.ease)
+        knacks, variance = forecast.knacks.values(), self.traits.knack_variance
+        if len(knacks) < 2:
+            return
+        mean = sum([knack.mean for knack in knacks]) / len(knacks)
+        for knack in knacks:
+            seen = (knack.mean - mean) ** 2 * len(knacks) / (len(knacks) - 1) + knack.variance
+            slope = (seen - knack.prior_variance) / knack.prior_variance**2
+            variance *= math.exp(KNACK_RATE * min(max(slope, -6.0), 6.0))
+        self.traits.knack_variance = min(max(variance, KNACK_VARIANCES[0]), KNACK_VARIANCES[1])
 
     def kinship(self, same_model: bool) -> float:
         return min(max(self.traits.kinship[same_model].value, 0.0), MOST_KINSHIP[same_model])
@@ -110,6 +131,9 @@ class Quality:
         if_wrong, if_right = odds.second_chances(best.margin, margin, kinship)
         prior = if_wrong + best.confidence * (if_right - if_wrong)
         best.confidence *= (1 + (evidence - 1) * if_right) / (1 + (evidence - 1) * prior)
+        if not same_model and score is not None:
+            gradient, _ = odds.surprise(margin, evidence, 1.0)
+            self._learn_knack(run.step.job.forecast, tier, margin, gradient)
         if len(drafts) == 1 and tier.scale.separation and score is not None:
             luck, _ = odds.surprise(best.margin, best.evidence, 1.0)
             shifted = odds.bounded(margin + kinship * luck)
@@ -127,6 +151,10 @@ class Quality:
             evidence = 1 / (1 - HARM) if correct else (1 - others) / (1 - others * (1 - HARM))
             lesson = odds.surprise(margin, evidence, 0.5 + 2 * others)
             self._learn(forecast, index, tier, margin, *lesson)
+
+    def _skill(self, forecast: Forecast, tier: Tier) -> float:
+        knack = forecast.knacks.get(tier.position)
+        return tier.margin + self.regression.weights[tier.position] + (knack.mean if knack else 0.0)
 
     def _ease(self, forecast: Forecast) -> float:
         return forecast.ease.mean + self.traits.size.value * forecast.size.mean
@@ -151,10 +179,21 @@ class Quality:
     ) -> None:
         ease, labels = forecast.ease, forecast.features.steps[index]
         pairs = pair_positions(labels[1], forecast.features.workflow, tier.position)
+        self._learn_knack(forecast, tier, margin, gradient)
         stretch = 1 + ease.variance
         residual = gradient * math.sqrt(stretch) / information
         self.regression.observe((*labels, tier.position, *pairs), residual, stretch / information)
-        narrowing = ease.variance * gradient * (gradient + margin) / stretch
-        ease.mean += ease.variance * gradient / math.sqrt(stretch)
-        ease.variance *= min(max(1 - narrowing, 0.3), 1.5)
+        _update(ease, stretch, margin, gradient)
         ease.evidence += information
+
+    def _learn_knack(self, forecast: Forecast, tier: Tier, margin: float, gradient: float) -> None:
+        variance = self.traits.knack_variance
+        knack = forecast.knacks.setdefault(tier.position, JobEffect(0.0, variance, 0.0, variance))
+        _update(knack, 1 + forecast.ease.variance + knack.variance, margin, gradient)
+
+
+def _update(effect: JobEffect, spread: float, margin: float, gradient: float) -> None:
+    """Match the mean and variance of an effect that is one part of a margin's `spread`."""
+    narrowing = effect.variance * gradient * (gradient + margin) / spread
+    effect.mean += effect.variance * gradient / math.sqrt(spread)
+    effect.variance *= min(max(1 - narrowing, 0.3), 1.5)

@@ -10,9 +10,10 @@ from collections import Counter, defaultdict, deque
 from typing import NamedTuple
 
 MAX_OFFERS = 400
+FEW_OFFERS = 20
 # As parts of the usual deadline: how far back offers count, and the queueing to settle at.
 WINDOW = 0.25
-TARGET_WAIT = 0.15
+TARGET_WAIT = 0.17
 # A wait that is off target by a whole deadline changes the intake by this power of e.
 RESPONSE = 10.0
 USUAL_SHARE_S = 180.0
@@ -51,7 +52,8 @@ class Rationing:
     def update(self, now: float, elapsed_s: float, wait_s: float, tokens_per_s: float) -> None:
         offers, deadline_s = self._offers, math.exp(self._log_deadline)
         window_s = WINDOW * deadline_s
-        while offers and offers[0].at < now - window_s:
+        # A small pool sees few offers, so it looks further back.
+        while offers and offers[0].at < now - window_s * (1 if len(offers) > FEW_OFFERS else 10):
             offers.popleft()
         self._least_merits = {}
         # A burst's jobs are in flight for a while after it, so a weight comes back slowly.
@@ -60,6 +62,7 @@ class Rationing:
         if not offers:
             return
         self._weigh_tenants(elapsed_s)
+        window_s = max(window_s, now - offers[0].at)
         if len(offers) == MAX_OFFERS:
             window_s = max(now - offers[0].at, window_s / 10)
         if wait_s > 0:

@@ -157,9 +157,6 @@ class CellRouter:
             for tier in self.cell.tiers
         ]
 
-    def down_servers(self) -> frozenset[str]:
-        return frozenset(url for url, s in self.cell.servers.items() if s.down_at is not None)
-
     def share(self, now: float) -> bytes | None:
         return self.cell.predictor.share()
 
@@ -202,6 +199,8 @@ class CellRouter:
             ratio = min(max((now - run.started_at) / usual_s, 0.2), 10.0)
             server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)
         first_at = now if run.first_heard_at is None else min(run.first_heard_at, now)
+        extra_s = first_at - run.started_at - 2 * speed.first_token_s(prompt_chars)
+        run.step.job.extra_prefill_s = extra_s if speed.samples and extra_s > 1 else 0.0
         speed.observe(
             prompt_chars,
             max(first_at - run.started_at, 0.0),

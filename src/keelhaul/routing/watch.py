@@ -21,9 +21,9 @@ OWN_STALL_S = 1.0
 SILENT_TRIAL_S = 10.0
 UNMEASURED_PREFILL_S = 12.0
 MAX_LIVE_ATTEMPTS = 3
-SECOND_PATIENCE = 8
-# A request's rest is predicted again after about a quarter of it, at four characters a token.
-REVISION_CHARS = 1.0
+SECOND_PATIENCE = 3
+# A request's rest is predicted again after about half of it, at four characters a token.
+REVISION_CHARS = 2.0
 # A request is closed for silence only after this many times its patience, and never sooner than:
 ABANDON_FACTOR = 10
 ABANDON_PREFILL_S = 120.0
@@ -182,6 +182,8 @@ def _patience_s(run: Run) -> float:
         usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
     else:
         usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
+    if run.last_heard_at is None:
+        usual_s += 1.5 * run.step.job.extra_prefill_s
     return max(usual_s, SILENCE_S)
 
 

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
-from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
+from keelhaul.jobs.request import DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Attempt, Completion, Task
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from keelhaul.routing.server import Server
 
 DEFAULT_DEADLINE_S = 60.0
+# Timing out is worse than being late, so a job aims to end by this part of its time-out.
+TIMEOUT_MARGIN = 0.8
 DEFAULT_MAX_TOKENS = 8192
 # A request that has been silent for this long reserves nothing.
 SILENCE_S = 3.0
@@ -34,11 +36,15 @@ class Job:
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
+    # How much longer than usual its last prompt took to read.
+    extra_prefill_s: float = 0.0
 
     def __post_init__(self) -> None:
         self.remaining_tokens = sum(self.step_tokens)
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
-        self.deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
+        deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
+        timeout_s = self.task.request.timeout_s or DEFAULT_TIMEOUT_S
+        self.deadline_s = min(deadline_s, TIMEOUT_MARGIN * timeout_s)
         self.due_at = self.task.accepted_at + self.deadline_s
 
 
@@ -60,8 +66,9 @@ class Step:
     attempts: int = 0
     # Its place in any queue. It is kept if the step moves to another model.
     priority: float | None = None
-    # The delay that it can bear, if its policy says.
+    # The delay that it can bear, and the doubt in an output, if its policy says.
     spare_s: float = math.inf
+    harmless_doubt: float = 0.0
     # Why the next attempt is being made.
     reason: str = "first"
     # Its place in a queue, or among the steps that are backing off or have nowhere to go.
@@ -125,7 +132,7 @@ class Run(Attempt):
     job_remaining_tokens: int
     # `remaining_tokens` as last worked out, and the progress at which that is due again.
     predicted_rest: float
-    revise_at_chars: float = 1.0
+    revise_at_chars: float
     longest_pause_s: float = 0.0
     stalled: bool = False
     live: bool = True
