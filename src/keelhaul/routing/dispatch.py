@@ -44,7 +44,7 @@ class Dispatcher:
         for tier, margin in zip(tiers, margins, strict=True):
             limit = fitting.max_tokens(step, tier)
             tokens = min(step.tokens * predictor.lengths.verbosity(tier), limit)
-            seconds = tier.speed.seconds(step.prompt_chars, tokens) + step.job.extra_prefill_s
+            seconds = tier.speed.seconds(step.prompt_chars, tokens) + step.job.extra_s
             choices.append(Choice(tier, odds.chance(margin), margin, tokens, seconds, limit))
         return choices
 

@@ -68,7 +68,7 @@ class Outlook:
             seconds = later * tier.speed.seconds(
                 step.prompt_chars, tokens * lengths.verbosity(tier) / later
             )
-            seconds += later * job.extra_prefill_s
+            seconds += later * job.extra_s
             cost = seconds * (choice.price + self.time_cost)
             seconds += later * tier.wait_s()
             fastest_s = min(fastest_s, seconds)

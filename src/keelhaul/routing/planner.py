@@ -27,13 +27,15 @@ EARLY_SAMPLES = 25
 # The parts of a job's spare time that one step may lose in a queue, and on a slow server.
 QUEUE_SHARE = 0.25
 SLOW_SERVER_SHARE = 0.3
+# As the pool's queueing nears this part of the usual deadline, a step may lose this much more.
+JAM = 0.05
+JAM_SHARE = 0.7
 # How much of the pool's queueing a job does before its first step.
 FIRST_STEP_WAIT = 1.5
 # A job is refused if queueing would take it past this part of its deadline.
-PATIENCE = 0.75
-# While the queue is younger than this part of the deadline, no better job may be coming.
+PATIENCE = 0.85
+# A queue younger than this part of the deadline may be a passing burst, so all the deadline counts.
 BURST = 0.1
-BURST_PATIENCE = 1.0
 # Under overload, jobs are ranked by this power of their chance, over their work.
 MERIT = 0.5
 RATIONING_S = 0.45
@@ -120,7 +122,10 @@ class Planner(Policy):
             delay_s = job.deadline_s / 2
         else:
             steps = len(job.task.request.steps) - step.index
-            delay_s = QUEUE_SHARE * max(slack_s - 1.5 * quickest_s, 0.0) / steps
+            share = QUEUE_SHARE + JAM_SHARE * min(
+                self._wait_s / (JAM * self._rationing.deadline_s), 1.0
+            )
+            delay_s = share * max(slack_s - 1.5 * quickest_s, 0.0) / steps
         if not step.index and not step.attempts:
             # A job does its queueing before it starts, so that those under way are not all slowed.
             delay_s += FIRST_STEP_WAIT * self._wait_s
@@ -131,8 +136,9 @@ class Planner(Policy):
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
         is_burst = self._ticked_at - self._calm_at < BURST * job.deadline_s
-        patience = BURST_PATIENCE if is_burst else PATIENCE
-        return max(patience * job.deadline_s - service_s, 0.1 * job.deadline_s)
+        return max(
+            (1.0 if is_burst else PATIENCE) * job.deadline_s - service_s, 0.1 * job.deadline_s
+        )
 
     def wants(self, now: float, job: Job) -> bool:
         tiers, request = self.cell.tiers, job.task.request

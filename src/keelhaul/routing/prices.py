@@ -16,7 +16,7 @@ LEAST_PRICE = 0.001
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
 # Once even the cheapest model costs this much, prices only fall, and admission does the rest.
-MOST_BASE_PRICE = 0.015
+MOST_BASE_PRICE = 0.02
 # The backlog that multiplies a price by e, in slots: a part of them, and a multiple of their root.
 WIDTH = 0.12
 ROOT_WIDTH = 1.0

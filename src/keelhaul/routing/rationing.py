@@ -13,9 +13,9 @@ MAX_OFFERS = 400
 FEW_OFFERS = 20
 # As parts of the usual deadline: how far back offers count, and the queueing to settle at.
 WINDOW = 0.25
-TARGET_WAIT = 0.17
+TARGET_WAIT = 0.25
 # A wait that is off target by a whole deadline changes the intake by this power of e.
-RESPONSE = 10.0
+RESPONSE = 6.0
 USUAL_SHARE_S = 180.0
 BURST_TOLERANCE = 1.3
 BURST_POWER = 1.5
@@ -42,6 +42,11 @@ class Rationing:
         self._observed_s = 0.0
         self.weights: dict[str, float] = {}
 
+    @property
+    def deadline_s(self) -> float:
+        """The usual deadline of the jobs offered."""
+        return math.exp(self._log_deadline)
+
     def accepts(self, offer: Offer, deadline_s: float) -> bool:
         self._offers.append(offer)
         self._offers_seen += 1
@@ -50,7 +55,7 @@ class Rationing:
         return offer.merit >= self._least_merits.get(offer.tenant, 0.0)
 
     def update(self, now: float, elapsed_s: float, wait_s: float, tokens_per_s: float) -> None:
-        offers, deadline_s = self._offers, math.exp(self._log_deadline)
+        offers, deadline_s = self._offers, self.deadline_s
         window_s = WINDOW * deadline_s
         # A small pool sees few offers, so it looks further back.
         while offers and offers[0].at < now - window_s * (1 if len(offers) > FEW_OFFERS else 10):

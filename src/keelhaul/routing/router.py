@@ -1,11 +1,10 @@
 """The front door: takes the driver's events and hands each to the part that it concerns."""
 
 import contextlib
-import math
 from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.routing import admission, attempts, fitting, record
+from keelhaul.routing import admission, attempts, fitting, record, timing
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.dispatch import Dispatcher
 from keelhaul.routing.interface import (
@@ -22,8 +21,6 @@ from keelhaul.routing.policy import Policy
 from keelhaul.routing.retries import Retries
 from keelhaul.routing.watch import Watch
 from keelhaul.routing.work import SILENCE_S, Job, Run, Step
-
-SLOWNESS_RATE = 0.15
 
 
 class CellRouter:
@@ -89,7 +86,8 @@ class CellRouter:
         run, step, tier = attempt, attempt.step, attempt.choice.tier
         attempts.release(now, run)
         run.host.succeed(now)
-        self._measure(now, run, completion)
+        self._watch.notice_own_stall(now)
+        timing.measure(now, run, completion, self._watch.woke_at)
         tier.scored = completion.quality_score is not None
         draft = self.cell.predictor.judge(now, run, completion)
         if not step.drafts:
@@ -184,28 +182,4 @@ class CellRouter:
         forecast, lengths = self.cell.predictor.forecast(task), self.cell.predictor.lengths
         return Job(
             task, forecast, lengths.step_tokens(forecast, task.request.steps, len(task.results))
-        )
-
-    def _measure(self, now: float, run: Run, completion: Completion) -> None:
-        speed, server, prompt_chars = run.choice.tier.speed, run.host, run.step.prompt_chars
-        if completion.prompt_tokens is not None:
-            speed.observe_prompt(prompt_chars, completion.prompt_tokens)
-        self._watch.notice_own_stall(now)
-        if run.started_at < self._watch.woke_at and speed.samples:
-            return
-        tokens = completion.output_tokens
-        if speed.samples:
-            usual_s = max(speed.seconds(prompt_chars, tokens), 0.02)
-            ratio = min(max((now - run.started_at) / usual_s, 0.2), 10.0)
-            server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)
-        first_at = now if run.first_heard_at is None else min(run.first_heard_at, now)
-        extra_s = first_at - run.started_at - 2 * speed.first_token_s(prompt_chars)
-        run.step.job.extra_prefill_s = extra_s if speed.samples and extra_s > 1 else 0.0
-        speed.observe(
-            prompt_chars,
-            max(first_at - run.started_at, 0.0),
-            tokens,
-            max(run.streamed_chars, len(completion.text)),
-            now - first_at,
-            run.longest_pause_s,
         )

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
-from keelhaul.jobs.request import DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Attempt, Completion, Task
@@ -15,7 +15,6 @@ if TYPE_CHECKING:
     from keelhaul.routing.pool import Tier
     from keelhaul.routing.server import Server
 
-DEFAULT_DEADLINE_S = 60.0
 # Timing out is worse than being late, so a job aims to end by this part of its time-out.
 TIMEOUT_MARGIN = 0.8
 DEFAULT_MAX_TOKENS = 8192
@@ -36,7 +35,8 @@ class Job:
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
-    # How much longer than usual its last prompt took to read.
+    # How much longer than usual its last request took, and its prompt alone.
+    extra_s: float = 0.0
     extra_prefill_s: float = 0.0
 
     def __post_init__(self) -> None:

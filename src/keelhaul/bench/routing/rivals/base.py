@@ -5,9 +5,10 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from keelhaul.bench.routing.engine import Engine
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.work import DEFAULT_DEADLINE_S, Choice, Job
+from keelhaul.routing.work import Choice, Job
 
 Settings = dict[str, float]
 

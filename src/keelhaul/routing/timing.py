@@ -1,0 +1,44 @@
+"""What a finished request shows of the speed of its model, its server and its job."""
+
+import math
+
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.server import MOST_SLOWNESS
+from keelhaul.routing.work import Run
+
+SLOWNESS_RATE = 0.15
+# A request that takes this many times the usual suggests that its job's others will be slow too.
+UNUSUAL = 2.0
+
+
+def measure(now: float, run: Run, completion: Completion, woke_at: float) -> None:
+    speed, prompt_chars = run.choice.tier.speed, run.step.prompt_chars
+    if completion.prompt_tokens is not None:
+        speed.observe_prompt(prompt_chars, completion.prompt_tokens)
+    first_at = now if run.first_heard_at is None else min(run.first_heard_at, now)
+    prefill_s, tokens = max(first_at - run.started_at, 0.0), completion.output_tokens
+    if speed.samples:
+        if run.started_at < woke_at:
+            # This process was stalled for some of that time.
+            return
+        _compare(
+            run, prefill_s, now - run.started_at, max(speed.seconds(prompt_chars, tokens), 0.02)
+        )
+    chars = max(run.streamed_chars, len(completion.text))
+    speed.observe(prompt_chars, prefill_s, tokens, chars, now - first_at, run.longest_pause_s)
+
+
+def _compare(run: Run, prefill_s: float, took_s: float, usual_s: float) -> None:
+    tier, server, job = run.choice.tier, run.host, run.step.job
+    job.extra_s = job.extra_prefill_s = 0.0
+    if took_s > UNUSUAL * usual_s:
+        # Only what the server is known to add is no sign of things to come.
+        best = min([other.slowness for other in tier.servers if other.counted_slots], default=1.0)
+        excuse = min(server.slowness / best, UNUSUAL * 2) if server.slowness > UNUSUAL else 1.0
+        if took_s > UNUSUAL * usual_s * excuse:
+            job.extra_s = took_s - usual_s
+            job.extra_prefill_s = max(
+                prefill_s - tier.speed.first_token_s(run.step.prompt_chars), 0.0
+            )
+    ratio = min(max(took_s / usual_s, 0.2), MOST_SLOWNESS)
+    server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)
