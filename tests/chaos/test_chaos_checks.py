@@ -12,6 +12,7 @@ from keelhaul.chaos.record import (
     UNSENT,
     Attempt,
     Call,
+    ClusterSample,
     Fault,
     Footprint,
     Grade,
@@ -190,6 +191,8 @@ BREACHES = [
     ("pool_is_honest", [replace(CUT_OFF, isolated=["c"])]),
     ("nothing_left", {"final a": PoolSample("a", 310, 311, 200, {"s1": (1, 0)}, final=True)}),
     ("nothing_left", {"final a": None}),
+    ("nodes_shown_truly", [ClusterSample("b", 120, 121, {"a": "down"})]),
+    ("nodes_shown_truly", [ClusterSample("b", 120, 121, {"a": "up"}), CUT_OFF]),
 ]
 
 ALLOWED = {

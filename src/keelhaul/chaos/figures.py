@@ -8,8 +8,8 @@ import msgspec
 from keelhaul.chaos.checks.history import History, Job
 from keelhaul.chaos.record import Fault
 
-# Their clients end these jobs early, or give up at the first refusal.
-_NOT_MEANT_TO_FINISH = ("cancel", "time_out", "once")
+# Their clients cut these jobs short, or give up at the first refusal.
+_NOT_MEANT_TO_FINISH = ("cancel", "time_out", "once", "keyless")
 _STALL_WINDOW_S = 10.0
 
 

@@ -32,7 +32,17 @@ Operation = Literal[
     "foreign_cancel",
 ]
 Role = Literal[
-    "wait", "poll", "stream", "repeat", "reuse", "snoop", "cancel", "delete", "time_out", "once"
+    "wait",
+    "poll",
+    "stream",
+    "repeat",
+    "reuse",
+    "snoop",
+    "cancel",
+    "delete",
+    "time_out",
+    "once",
+    "keyless",
 ]
 
 
@@ -134,6 +144,15 @@ class PoolSample(Line):
     final: bool = False
 
 
+class ClusterSample(Line):
+    """One GET /v1/cluster that was answered with 200."""
+
+    node: str
+    sent: float
+    answered: float
+    states: dict[str, str]
+
+
 class Lag(Line):
     """The longest that a client process was kept from running, so that readers can discount it."""
 
@@ -203,7 +222,20 @@ class Footprint(Line):
     metric_series: int
 
 
-Entry = Run | Offer | Call | Grade | Probe | PoolSample | Lag | Fault | Server | Attempt | Footprint
+Entry = (
+    Run
+    | Offer
+    | Call
+    | Grade
+    | Probe
+    | PoolSample
+    | ClusterSample
+    | Lag
+    | Fault
+    | Server
+    | Attempt
+    | Footprint
+)
 
 
 class Writer:

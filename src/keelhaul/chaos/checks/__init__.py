@@ -37,6 +37,7 @@ PROMISES: tuple[Check, ...] = (
     timing.exits_cleanly,
     pool.released_in_time,
     pool.pool_is_honest,
+    pool.nodes_shown_truly,
     pool.nothing_left,
 )
 

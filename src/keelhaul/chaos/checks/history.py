@@ -14,6 +14,7 @@ from keelhaul.chaos.record import (
     UNSENT,
     Attempt,
     Call,
+    ClusterSample,
     Entry,
     Fault,
     Footprint,
@@ -127,6 +128,7 @@ class History:
             raise ValueError(f"this record has format {self.run.format}; {FORMAT} is supported")
         self.probes: list[Probe] = sorted_out[Probe]
         self.samples: list[PoolSample] = sorted_out[PoolSample]
+        self.cluster_samples: list[ClusterSample] = sorted_out[ClusterSample]
         self.footprints: list[Footprint] = sorted_out[Footprint]
         self.servers: dict[str, Server] = {server.url: server for server in sorted_out[Server]}
         self.server_behind = {s.proxy: s.url for s in self.servers.values() if s.proxy}

@@ -1,4 +1,4 @@
-"""Promises about reserved tokens."""
+"""Promises about what nodes say of the pool and of each other."""
 
 from bisect import bisect_right
 from collections import defaultdict
@@ -52,6 +52,20 @@ def pool_is_honest(history: History) -> Iterator[Violation]:
                 yield Violation(sample.sent, sample.node, f"summed the pool during {fault.kind}")
             elif counted := sorted(set(fault.isolated) - set(sample.missing_nodes)):
                 yield Violation(sample.sent, sample.node, f"counted {counted} during {fault.kind}")
+
+
+def nodes_shown_truly(history: History) -> Iterator[Violation]:
+    """A sound node shows another as up if it is sound, and as down 5 s after it was cut off."""
+    timeline = history.timeline
+    for sample in history.cluster_samples:
+        span = sample.sent - RELEASE_S, sample.answered
+        if timeline.hindered(sample.node, *span):
+            continue
+        gone = {node for fault in timeline.throughout(*span) for node in fault.isolated}
+        for node, state in sample.states.items():
+            sound = not timeline.hindered(node, *span)
+            if (sound and state != "up") or (node in gone and state != "down"):
+                yield Violation(sample.sent, node, f"{sample.node} showed it {state}")
 
 
 def nothing_left(history: History) -> Iterator[Violation]:

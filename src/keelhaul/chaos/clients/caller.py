@@ -10,7 +10,16 @@ import msgspec
 
 from keelhaul.chaos.checks.timing import ANSWER_S
 from keelhaul.chaos.clients.replies import MALFORMED, Document, problem_of, view_of
-from keelhaul.chaos.record import UNANSWERED, UNSENT, Call, Operation, PoolSample, Probe, Writer
+from keelhaul.chaos.record import (
+    UNANSWERED,
+    UNSENT,
+    Call,
+    ClusterSample,
+    Operation,
+    PoolSample,
+    Probe,
+    Writer,
+)
 
 # Longer than a node may take, so that a late answer is seen as late.
 _PATIENCE_S = ANSWER_S + 2
@@ -113,6 +122,13 @@ class Caller:
                     sample.down.append(server["url"])
         self._writer.write(sample)
         return status == 200 and not sample.busy
+
+    async def sample_cluster(self, node: str, headers: dict[str, str]) -> None:
+        sent = time.time()
+        status, body = await self._get(node, "/v1/cluster", headers, _PATIENCE_S)
+        if status == 200:
+            states = {each["name"]: each["state"] for each in msgspec.json.decode(body)["nodes"]}
+            self._writer.write(ClusterSample(node, sent, time.time(), states))
 
     async def _get(
         self, node: str, path: str, headers: dict[str, str], timeout_s: float

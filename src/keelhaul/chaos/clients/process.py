@@ -43,6 +43,7 @@ _SPECIAL_ROLES: dict[Role, int] = {
     "delete": 2,
     "time_out": 1,
     "once": 3,
+    "keyless": 4,
 }
 
 
@@ -143,12 +144,13 @@ class _Load:
 
     def _next_job(self, due: float) -> tuple[Offer, JobRequest]:
         request = self._traffic.next_job().request
-        if most := self._plan.max_tokens:
-            capped = tuple(replace(step, max_tokens=most) for step in request.steps)
-            request = replace(request, steps=capped)
         role: Role = "wait"
         if self._rng.random() < min(0.5, _SPECIAL_PER_S / self._plan.jobs_per_s):
             [role] = self._rng.choices(list(_SPECIAL_ROLES), list(_SPECIAL_ROLES.values()))
+        # Nobody may learn a keyless job's id, so it must end by itself before the run does.
+        if most := 50 if role == "keyless" else self._plan.max_tokens:
+            capped = tuple(replace(step, max_tokens=most) for step in request.steps)
+            request = replace(request, steps=capped)
         deadline_s, timeout_s = request.deadline_s or 0.0, request.timeout_s or DEFAULT_TIMEOUT_S
         if role == "time_out":
             # Long enough to be still running if its time-out were late.
@@ -182,6 +184,7 @@ class _Load:
     async def _sample_pool(self, fleet: Fleet) -> None:
         for node in cycle(fleet.nodes):
             fleet.begin(fleet.caller.sample_pool(node, self._plan.operator_headers))
+            fleet.begin(fleet.caller.sample_cluster(node, self._plan.operator_headers))
             await asyncio.sleep(_SAMPLE_EVERY_S)
 
     async def _watch_self(self) -> None:

@@ -32,7 +32,8 @@ class User:
 
     async def run(self) -> Document | None:
         """Returns the ended job, if it was accepted and seen to end."""
-        accepted = await self._submit()
+        keyless = self._offer.role == "keyless"
+        accepted = await (self._submit_without_key() if keyless else self._submit())
         if not accepted or not accepted.job:
             return None
         self._path = f"/v1/jobs/{accepted.job['id']}"
@@ -75,6 +76,17 @@ class User:
 
         at_once = 3 if role == "repeat" else 1
         return await self._fleet.insist(self._submission(), settled, at_once=at_once)
+
+    async def _submit_without_key(self) -> Reply | None:
+        """Without a key, a request may be repeated only if it surely did nothing."""
+        fleet, request = self._fleet, self._submission()
+        del request.headers["Idempotency-Key"]
+        while fleet.patient:
+            reply = await fleet.caller.send(fleet.pick(), request)
+            if reply.call.code == "busy" or not refused(reply.call):
+                return reply
+            await asyncio.sleep(fleet.rng.uniform(0.1, 1))
+        return None
 
     async def _meddle(self) -> None:
         fleet, role = self._fleet, self._offer.role

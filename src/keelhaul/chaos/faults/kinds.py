@@ -75,6 +75,12 @@ async def restart(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
         yield
 
 
+def reload(stage: Stage, nodes: list[str]) -> InForce:
+    """SIGHUP, which excuses nothing."""
+    signal = partial(stage.cluster.reload, *nodes)
+    return stage.applying(Fault("reload"), signal, signal)
+
+
 def stalled_disk(stage: Stage, nodes: list[str]) -> InForce:
     too_many = len(nodes) > stage.largest_minority
     fault = Fault("stalled-disk", hindered=nodes, no_durable_majority=too_many)

@@ -65,6 +65,7 @@ DRAWS: dict[str, Callable[[Stage], InForce]] = {
     "even-split": partial(_majority, kinds.partition),
     "power-loss-all": partial(_all, kinds.power_loss),
     "restart-all": partial(_all, kinds.restart),
+    "reload": partial(_all, kinds.reload),
     "clock-step": _clock_step,
     "dead-servers": partial(_servers, ["dead"]),
     "hung-servers": partial(_servers, ["frozen", "stuck"]),
