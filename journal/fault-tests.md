@@ -1,0 +1,87 @@
+# Checking the promises from outside
+
+## The problem
+
+The model check and the simulator run the cores. Neither sees sockets, the event loop, the HTTP
+layer or a real disk, and a check that looks inside a node shares its authors' assumptions. So the
+checks of `keelhaul chaos` were written from the API contract before any of the scheduler's code was
+read, and they judge only what clients and model servers saw.
+
+## Options
+
+| question | tried or weighed | chosen, and why |
+| --- | --- | --- |
+| How to judge reads | A general linearizability search; a rule for each promise | Rules. A job's state only grows, so "no less than any read that finished earlier" is a running maximum. A record of 295,000 jobs and 3 million calls is checked in about a minute. |
+| How to see a step that was run and thrown away | Asking the nodes; the servers' record | The servers' record. Every output is unique, so a prompt names the very attempts that it was built on. This also shows a second job that no client was told of. |
+| Partitions | Network namespaces; proxies | Proxies, which need no root and can deliver held-back bytes late. Nodes must all know a server by one URL, so that proxy tells them apart by API key. |
+| Disks and clocks | FUSE, `LD_PRELOAD`, `RLIMIT_FSIZE`; wrapping Python's calls | Wrapping: no root and no compiler. It misses SQLite's own writes, which the runs on separate machines cover with real power loss and a really full disk. |
+| Fail-over time | Nodes' logs; clients' waits | The longest wait for a verdict on a job sent only to sound nodes. It includes queueing at the survivors, so it reads higher than the election does. |
+
+## Bugs that it found
+
+1. **A deleted job came back under its old id, with other outputs.** A node whose reply was lost
+   kept retrying its submit. Meanwhile the client repeated it elsewhere, saw the job end and deleted
+   it. It first showed as unexplained extra violations under a planted bug. Jobs 20 times faster than
+   usual then reproduced it on the real code. Fixed in c7c7165: each try has its own id.
+2. **Reservations on a server that answers probes but generates nothing.** Each new request sent
+   there reserved for its first 3 s, so the server never reached zero. Fixed in the router.
+3. **Answers after 10 to 16 s.** Ten seconds after all 12 machines lost power, one node answered in
+   0.2 s on old connections and in 10 s on new ones. uvloop accepts one connection for each turn of
+   its loop: 300 turns for 300 connections, where asyncio takes 3. Slow answers make clients open
+   more connections, so it feeds itself: 3 one-worker nodes at 500 jobs a second stopped answering
+   for good within seconds. With batched accepts and shedding, that load gets 60% accepted and 40%
+   `busy`, all in time. It is now the scenario `busy-nodes`.
+4. **Recovery took 5 s too long** when a first request for a peer's log was dropped. Fixed.
+
+## Where the test was wrong
+
+No seed, load or promised limit was changed to get a pass. These were changed:
+
+| false alarm | cause | replaced by |
+| --- | --- | --- |
+| Clusters never came back from a power loss | The rig zeroed writes that no `fsync` followed, but the log is opened with `O_DSYNC`. | The rig reads the descriptor's flags. |
+| A second chain of outputs after a deletion or retention | A held-up submit may rightly start a new job once the key is free. | Allowed only with a new id, and only if a submit was unresolved. |
+| A job "never seen to end" | Its deletion beat its last read. | Allowed only if a server finished its last step. |
+| 30 of 240,000 jobs "lost" | They were still streaming. The longest jobs take over 7 minutes, and the run waited 3. | Such jobs are cancelled after 60 s, and must have had a request at a server in the last 5 s. |
+| Descriptors rose from 142 to 247 | They were counted under load, with the clients' connections. | Counted at rest before and after, with the same limit. |
+| Tokens reserved on a server with no request | The requests arrived 2 s later, and the check allowed 1 s. | The 5 s that the promise gives any silent request. This is looser than before. |
+| A request 57 s after its job was cancelled | A resumed owner sent it in the second before it learned that it was deposed. | The excuse for a paused node lasts until it is ready. |
+| Acknowledgements of 1.2 s in calm running | Full garbage collections in the clients. | None are run, and the report states the clients' worst lag. |
+
+The test was also too weak twice. Clients that fell behind offered fewer jobs, which hid delay; jobs
+now count from when they were due. And the planted bug that reports an unknown outcome as a refusal
+went unseen at first, because the client's retry hid the job that it had created. A 200 with no
+earlier submit that could have created the job is now a violation. A second planted bug, no sync,
+was missed once only because its patch kept the nodes from starting.
+
+## Runs on one machine
+
+32 cores, shared, with a load average from 35 to over 400, so their timings mean little. `mixed` is
+every kind of fault once, with 2,700 to 8,600 jobs.
+
+| commit | run | result |
+| --- | --- | --- |
+| 9b89049 | kill, pause, partition; 3 nodes, seed 1 | passed |
+| 1e2b547 | `mixed` on 1, 3, 5 and 12 nodes | stopped: the rig's `O_DSYNC` mistake |
+| 579e7b9 | the same, seeds 1, 3, 5 and 12 | bug 2 in all four; two false alarms about deletion |
+| 579e7b9 | partition, pause and deaf at speed 20, seeds 1 and 2 | bug 1 with seed 1, which passed on a703bba |
+| eda2a25, f14c781 | `returning-server`, `failing-server`, `racing-outputs`, `retry-storm`, `cut-and-restart`, `interrupted-recovery`, `deposed-owner`, `full-disk`, `clock-steps` | passed |
+| eda2a25, d5b7345 | `abandoned-work` | the false alarm about descriptors; then passed |
+| d5b7345, 85d617b | `burst` | the false alarm about long jobs; then passed |
+| a703bba | `mixed` on 3 and 4 nodes of 2 workers, and on 5 and 12 | bug 2 in three; 12 passed |
+| 2303d90 | `mixed` on 1 node | passed |
+| 2303d90 | `soak`, with one worker a node | collapsed: bug 3 |
+| 5a59eb7 | `busy-nodes` | passed |
+| 132fb17 | `mixed` on 3 and 12 nodes; `slow-probes` | passed |
+
+## Runs on separate machines
+
+12 virtual machines of 3 cores, two of 6 for the 600 servers and one of 8 for the clients, at 30,000
+jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core on each node.
+
+| commit | faults | jobs | result |
+| --- | --- | --- | --- |
+| eda2a25 | 5 killed; 5 paused; a rolling restart | 239,957 | Only the false alarm about long jobs. Waits of 1.13 s and 1.79 s, with client pauses of up to 1.26 s in them. No job was refused. |
+| a703bba | Dead and frozen servers; power loss on 5 and on 12; a partition, an even split, a one-way cut; a node without servers; 30 ms with 2% loss; 5 disks at 20 operations a second; a replaced machine | 294,703 | Bugs 3 and 4, and the false alarm about requests on their way. Nothing lost or wrong. |
+| 2303d90 | One node away for 5 minutes; a full disk; clocks stepped an hour each way | 195,670 | Every promise held. Ready in 10.9 s. The full disk cost 38 `busy` replies within a second, which that scenario's target of no refusal flagged. |
+| 94be975 | 5 killed; 5 paused | 130,566 | Only the false alarm about a resumed owner. Waits of 1.61 s and 2.83 s missed the target of 1.5 s: with 7 nodes left, one worker each was saturated, and the median acknowledgement went from 20 to 250 ms. Misses were 14.2% and 16.3%, against 13.3%. |
