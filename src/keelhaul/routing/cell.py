@@ -29,7 +29,8 @@ class Cell:
         self.actions: list[Action] = []
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
-        old_tiers = {tier.name: tier for tier in self.tiers}
+        old_tiers = {server.tier.name: server.tier for server in self.leaving.values()}
+        old_tiers |= {tier.name: tier for tier in self.tiers}
         old_servers = self.leaving | self.servers
         self.tiers.clear()
         self.servers = {}

@@ -24,6 +24,8 @@ FATIGUE = 0.6
 EXPLORATION = 0.003
 EARLY_EXPLORATION = 0.1
 EARLY_SAMPLES = 25
+TELLING_SCORES = 200
+USUAL_DOUBT = 0.15
 # The parts of a job's spare time that one step may lose in a queue, and on a slow server.
 QUEUE_SHARE = 0.25
 SLOW_SERVER_SHARE = 0.3
@@ -53,10 +55,13 @@ class Planner(Policy):
         self._step_tokens = 100.0
         self._steps_seen = 0
         self._wait_s = 0.0
+        # The running mean of the likeliest model's chance of being wrong.
+        self._best_doubt = 0.0
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         self._steps_seen += 1
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
+        self._best_doubt += 0.02 * (1 - max([c.confidence for c in choices]) - self._best_doubt)
         outlook = self._look(now, step, choices)
         if explored := self._explore(choices):
             step.reason = "explore" if step.reason == "first" else step.reason
@@ -173,7 +178,12 @@ class Planner(Policy):
     def _explore(self, choices: Sequence[Choice]) -> Choice | None:
         draw = self.cell.rng.random() * len(choices)
         choice = choices[int(draw)]
-        rate = EARLY_EXPLORATION if choice.tier.speed.samples < EARLY_SAMPLES else EXPLORATION
+        tier, rate = choice.tier, EXPLORATION
+        if tier.speed.samples < EARLY_SAMPLES:
+            rate = EARLY_EXPLORATION
+        elif tier.scored and (tier.scale.total < TELLING_SCORES or not tier.running):
+            # If even the favourite does badly, that may be the model's fault and not the jobs'.
+            rate += 3 * max(self._best_doubt - USUAL_DOUBT, 0.0)
         return choice if draw % 1 < rate and choice.tier.open else None
 
     def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> Outlook:

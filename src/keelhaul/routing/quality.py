@@ -28,6 +28,8 @@ MOST_KINSHIP = (0.75, 0.95)
 SELECTION = 0.8
 # Until scores say otherwise, the longer steps of a job are taken to be the harder ones.
 BULK_SLOPE = -0.2
+# Below this a label hardly moves a margin, so it could never climb back.
+HOPELESS_MARGIN = -1.0
 KNACK_VARIANCES = (0.01, 0.8)
 KNACK_RATE = 0.01
 
@@ -149,6 +151,9 @@ class Quality:
         for (index, tier), margin, survival in zip(steps, margins, survivals, strict=True):
             others = math.prod(survivals) / survival
             evidence = 1 / (1 - HARM) if correct else (1 - others) / (1 - others * (1 - HARM))
+            if margin < HOPELESS_MARGIN and not correct:
+                continue
+            margin = max(margin, HOPELESS_MARGIN)
             lesson = odds.surprise(margin, evidence, 0.5 + 2 * others)
             self._learn(forecast, index, tier, margin, *lesson)
 

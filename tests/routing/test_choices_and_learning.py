@@ -1,0 +1,148 @@
+import random
+from collections import Counter
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.routing import scores
+from keelhaul.routing.interface import Task
+
+
+class GradedPool(ScriptedPool):
+    """Each output is right by chance, and its score hints at that on the model's own scale."""
+
+    def __init__(self, chances, biases=None, pool=None, seed=1):
+        super().__init__(pool or models(2, 16), seed)
+        self.chances, self.biases = chances, biases or {}
+        self.rng, self.right = random.Random(seed), {}
+        self.score = self._score
+
+    def _score(self, attempt):
+        chance = self.chances[attempt.model]
+        right = self.rng.random() < (chance(attempt.task) if callable(chance) else chance)
+        score = 0.3 + self.biases.get(attempt.model, 0) + 0.35 * right + self.rng.gauss(0, 0.1)
+        score = min(max(score, 0.0), 1.0)
+        self.right[attempt.task, score] = right
+        return score
+
+    def share_right(self, tasks):
+        return sum(self.right[task, task.results[0].quality_score] for task in tasks) / len(tasks)
+
+
+def share_on(model, tasks):
+    return Counter(task.results[0].model for task in tasks)[model] / len(tasks)
+
+
+def first_option(pool, model, **job):
+    task = pool.submit(**job)
+    pool.run(30)
+    return next(o for o in task.results[0].routing[0].options if o.model == model)
+
+
+def test_an_idle_pool_uses_its_strongest_model_and_a_busy_one_keeps_it_full():
+    pool = ScriptedPool()
+    pool.run(60, 1)
+    assert share_on("large", pool.completed) > 0.85
+    pool.completed.clear()
+    pool.run(60, 12)
+    assert len(pool.completed) * share_on("large", pool.completed) > 0.9 * 60 * 8 / 1.2
+    assert not pool.refusals
+
+
+def test_a_job_in_a_hurry_gets_the_fast_model():
+    pool = ScriptedPool(models(2, 16))
+    for url in ("large-0", "large-1"):
+        pool.servers[url].tokens_per_s = 10
+    pool.run(100, 3)
+    pool.run(30)
+    hurried, patient = pool.submit(deadline_s=5), pool.submit(deadline_s=60)
+    pool.run(20)
+    assert (hurried.results[0].model, patient.results[0].model) == ("small", "large")
+
+
+def test_low_scores_are_tried_again_and_the_record_says_so():
+    pool = GradedPool({"small": 0.6, "large": 0.8})
+    pool.run(90, 8)
+    assert pool.share_right(pool.completed[-400:]) > 0.93
+    retried = next(task.results[0] for task in pool.completed if task.results[0].attempts == 2)
+    assert retried.routing[1].reason == "low_score"
+    assert {decision.outcome for decision in retried.routing} == {"committed", "outscored"}
+
+
+@pytest.mark.parametrize("score", [None, 0.2, 0.9])
+def test_scores_that_say_nothing_cause_no_second_attempts(score):
+    pool = ScriptedPool()
+    pool.score = lambda attempt: score
+    pool.run(60, 8)
+    assert {task.results[0].attempts for task in pool.completed} == {1}
+
+
+def test_a_model_that_flatters_itself_is_not_preferred():
+    pool = GradedPool({"small": 0.6, "large": 0.9}, {"small": 0.25})
+    pool.run(90, 8)
+    assert share_on("large", pool.completed[-300:]) > 0.7
+
+
+def test_the_configured_order_gives_way_to_evidence():
+    pool = GradedPool({"small": 0.9, "large": 0.4})
+    pool.run(160, 8)
+    assert share_on("small", pool.completed[-300:]) > 0.8
+
+
+def test_a_model_that_gets_worse_is_left():
+    pool = GradedPool({"small": 0.8, "large": 0.95})
+    pool.run(150, 30)
+    pool.chances["large"] = 0.3
+    pool.run(40, 15)
+    assert share_on("small", pool.completed[-150:]) > 0.8
+
+
+def test_words_that_mark_long_and_hard_jobs_are_learned_kept_and_shared():
+    def teach(pool, listener=None):
+        pool.length = lambda attempt: 200 if "prove" in attempt.task.request.input else 20
+        for _ in range(150):
+            for text in ("prove it", "greet me") * 4:
+                pool.submit(text=text, steps=2)
+            pool.run(1)
+            if shared := pool.router.share(pool.now):
+                listener.router.absorb(pool.now, shared)
+        pool.run(20)
+
+    def chance(task):
+        return 0.5 if "prove" in task.request.input else 0.97
+
+    teacher = GradedPool({"small": chance, "large": chance})
+    listener, restarted = ScriptedPool(), ScriptedPool()
+    teach(teacher, listener)
+    restarted.router.restore(teacher.router.save())
+    for pool in (teacher, listener, restarted):
+        hard, easy = (first_option(pool, "large", text=text) for text in ("prove it", "greet me"))
+        assert hard.predicted_tokens > 4 * easy.predicted_tokens
+        assert hard.confidence < easy.confidence - 0.15
+
+
+def test_labels_teach_a_pool_without_scores():
+    pool = ScriptedPool()
+    pool.run(60, 12)
+    before = first_option(pool, "large").confidence
+    for task in pool.completed:
+        stored = Task(task.id, task.request, 0.0, task.results)
+        pool.router.feedback(pool.now, stored, task.results[0].model == "small")
+    assert first_option(pool, "large").confidence < first_option(pool, "small").confidence
+    assert before > 0.9
+
+
+@pytest.mark.parametrize("saved", [b"", b"junk", b"\x81\xa6format\x01"])
+def test_unusable_saved_learning_is_refused(saved):
+    with pytest.raises(ValueError):
+        ScriptedPool().router.restore(saved)
+
+
+@pytest.mark.parametrize("error_rate", [0.1, 0.3, 0.6])
+def test_a_clear_scale_gives_away_its_error_rate(error_rate):
+    rng, scale = random.Random(1), scores.Scale()
+    for _ in range(2000):
+        scale.add(0.3 + 0.4 * (rng.random() > error_rate) + rng.gauss(0, 0.1), 1.0)
+    scores.calibrate([scale])
+    assert scores.chance(-scale.margin) == pytest.approx(error_rate, abs=0.05)
+    assert scale.odds(0.3) < 0.05 < 20 < scale.odds(0.7)
