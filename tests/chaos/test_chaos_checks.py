@@ -111,6 +111,7 @@ GIVEN_UP = failing_job(
 
 BREACHES = [
     ("never_lost", [*GIVEN_UP, Attempt("k", "s1", 101, 250, [])]),
+    ("never_lost", [*GIVEN_UP, *(Attempt("k", "s1", t, t + 4, []) for t in range(220, 260, 4))]),
     ("never_lost", DELETED_UNSEEN),
     ("did_work", dict.fromkeys(("end", "audit", "grade"))),
     ("never_lost", other_job(call("submit", 100, view(id="job_2"), job="k", status=202))),

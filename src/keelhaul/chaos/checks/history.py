@@ -96,7 +96,8 @@ class Job:
         """Whether a submit that was held up could have found the key free again by then."""
         # The job that clients know may be the second, after a first that expired unseen.
         first = self.acknowledgement
-        if first and first.answered >= self.offer.at + retention_s:
+        was_repeated = len(self.possible_creators) > 1
+        if first and was_repeated and first.answered >= self.offer.at + retention_s:
             return True
         return self.may_be_erased(at, retention_s) and any(
             call.status in (UNANSWERED, 504) or self.may_be_erased(call.answered, retention_s)

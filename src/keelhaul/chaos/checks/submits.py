@@ -1,10 +1,13 @@
 """Promises about acknowledgements, refusals and idempotency keys."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe, refused
 
 _RUNNING_S = 5.0
+# Well after the last fault, no step needs more requests than this in that time.
+_LIVELOCK_REQUESTS, _LIVELOCK_S = 8, 45.0
 
 
 def never_lost(history: History) -> Iterator[Violation]:
@@ -30,8 +33,10 @@ def never_lost(history: History) -> Iterator[Violation]:
 
 
 def _was_running(job: Job, at: float) -> bool:
-    """A run cannot wait out the longest jobs, so those must show that a server was at work."""
-    return any(attempt.end > at - _RUNNING_S for attempt in job.attempts)
+    """A run cannot wait out the longest jobs, so those must show that they were advancing."""
+    lately = Counter(a.step for a in job.attempts if a.start > at - _LIVELOCK_S)
+    is_repeating = max(lately.values(), default=0) > _LIVELOCK_REQUESTS
+    return not is_repeating and any(attempt.end > at - _RUNNING_S for attempt in job.attempts)
 
 
 def _erased_unseen(job: Job, retention_s: float) -> bool:
