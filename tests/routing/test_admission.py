@@ -90,3 +90,11 @@ def test_jobs_wait_for_servers_that_have_not_started_yet():
         server.dead = False
     pool.run(30)
     assert len(pool.completed) == 256
+
+
+def test_a_job_that_can_wait_is_taken_while_hurried_ones_are_refused():
+    pool = ScriptedPool()
+    for _ in range(60):
+        pool.run(1, 30, deadline_s=3)
+        assert pool.submit(steps=3, deadline_s=3600) is not None
+    assert len(pool.refusals) > 500

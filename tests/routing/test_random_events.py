@@ -55,7 +55,7 @@ class Storm:
             pick(["", "hello \ud800", "word " * 5000]),
             (step,) * pick([1, 3, 32]),
             tenant=pick([None, "x", str(self.rng.random())]),
-            deadline_s=pick([None, 1e-300, 2, 60, 2e6]),
+            deadline_s=pick([None, 5e-324, 2, 60, 2e6]),
         )
         task = Task(f"job_{self.rng.random()}", request, self.now - pick([0, 0, 500]))
         if self.rng.random() < 0.2 or self.router.admit(self.now, task) is None:
@@ -104,6 +104,7 @@ class Storm:
         elif 0.79 < draw < 0.795:
             chosen = rng.sample(self.all_models, rng.randint(1, 3))
             chosen[0] = replace(chosen[0], draining=chosen[0].servers[: rng.randint(0, 1)])
+            chosen[-1] = replace(chosen[-1], name=rng.choice([chosen[-1].name, "renamed"]))
             self.hold(chosen, lambda: rng.randint(0, 3))
         else:
             self.now += rng.choices([0, 0.1, 0.9, 200], [10, 80, 10, 0.3])[0]
@@ -129,7 +130,7 @@ class Storm:
                 self.perform()
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 108, 195])
 def test_every_job_ends_and_nothing_is_left(seed):
     storm = Storm(seed)
     for number in range(3000):

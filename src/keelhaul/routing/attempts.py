@@ -51,7 +51,7 @@ def release(now: float, run: Run) -> None:
         server.awaited_at = math.inf
     tier.running -= 1
     tier.running_tokens = tier.running_tokens - rest if tier.running else 0.0
-    tier.recount(server)
+    server.tier.recount(server)
 
 
 def abandon(cell: Cell, now: float, run: Run) -> None:

@@ -29,8 +29,7 @@ class Cell:
         self.actions: list[Action] = []
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
-        old_tiers = {server.tier.name: server.tier for server in self.leaving.values()}
-        old_tiers |= {tier.name: tier for tier in self.tiers}
+        old_tiers = {tier.name: tier for tier in self.tiers}
         old_servers = self.leaving | self.servers
         self.tiers.clear()
         self.servers = {}
@@ -42,10 +41,14 @@ class Cell:
             for url in model.servers:
                 if url not in slots:
                     continue
-                if url in old_servers and old_servers[url].tier is tier:
-                    server = old_servers.pop(url)
-                else:
+                server = old_servers.pop(url, None)
+                if server is None:
                     server = Server(url, tier, now + self.rng.uniform(0, FIRST_PROBES_S))
+                elif server.tier is not tier:
+                    # It moves with its requests, which still take up its slots.
+                    server.slots = 0
+                    server.tier.recount(server)
+                    server.tier = tier
                 server.draining = url in model.draining
                 server.slots = 0 if server.draining else slots[url]
                 self.servers[url] = server

@@ -40,6 +40,8 @@ PATIENCE = 0.85
 BURST = 0.1
 # Under overload, jobs are ranked by this power of their chance, over their work.
 MERIT = 0.5
+# A job with this many times the usual deadline can wait out the others, so it is not rationed.
+PATIENT = 10.0
 RATIONING_S = 0.45
 
 
@@ -153,7 +155,10 @@ class Planner(Policy):
         # Identical jobs must not all fall on the same side of the line.
         right *= 1 + 0.01 * self.cell.rng.random()
         offer = Offer(right / job.remaining_tokens, job.remaining_tokens, job.tenant, now)
-        return self._rationing.accepts(offer, job.deadline_s) or request.deadline_s is None
+        can_wait = (
+            request.deadline_s is None or job.deadline_s > PATIENT * self._rationing.deadline_s
+        )
+        return self._rationing.accepts(offer, job.deadline_s) or can_wait
 
     def price(self, tier: Tier) -> float:
         tiers = [tier for tier in self.cell.tiers if tier.slots]

@@ -24,8 +24,6 @@ JOB_VARIANCE = 0.4
 MOST_JOB_VARIANCE = 1.0
 # Scores of one job share noise too, which makes its attempts look more alike than they are.
 MOST_KINSHIP = (0.75, 0.95)
-# How far a step's predicted ease is trusted when a model's error rate is inferred.
-SELECTION = 0.8
 # Until scores say otherwise, the longer steps of a job are taken to be the harder ones.
 BULK_SLOPE = -0.2
 # Below this a label hardly moves a margin, so it could never climb back.
@@ -53,9 +51,8 @@ class Traits(msgspec.Struct):
     overrun: Slope = msgspec.field(default_factory=lambda: Slope(-0.2))
     # The luck that two attempts at a step share, on different models and on the same one.
     kinship: tuple[Slope, Slope] = msgspec.field(default_factory=lambda: (Slope(0.5), Slope(0.75)))
-    # Running means over all steps, of their labels' weights and of their jobs' ease.
+    # The running mean, over all steps, of their labels' weights.
     usual_labels: float = 0.0
-    usual_ease: float = 0.0
     # How much a model's margin varies from job to job, apart from the other models'.
     knack_variance: float = 0.03
 
@@ -114,7 +111,10 @@ class Quality:
         score, evidence = completion.quality_score, 1.0
         if score is not None:
             evidence = tier.scale.odds(score)
-            tier.scale.add(score, self._margin_by_order(forecast, run.step.index, tier))
+            # The order's margin is for a middling job. Over all jobs, a model is right less often.
+            tier.scale.add(score, tier.margin / math.sqrt(1 + 1.5 * forecast.ease.variance))
+            labels = self.regression.total(forecast.features.steps[run.step.index][1:])
+            traits.usual_labels += 0.005 * (labels - traits.usual_labels)
             if tier.scale.separation:
                 gradient, information = odds.surprise(margin, evidence, tier.scale.separation)
                 traits.size.learn(forecast.size.mean, gradient, information)
@@ -163,15 +163,6 @@ class Quality:
 
     def _ease(self, forecast: Forecast) -> float:
         return forecast.ease.mean + self.traits.size.value * forecast.size.mean
-
-    def _margin_by_order(self, forecast: Forecast, index: int, tier: Tier) -> float:
-        """What the order alone suggests, allowing for a model being given the harder steps."""
-        traits, labels = self.traits, self.regression.total(forecast.features.steps[index][1:])
-        ease = self._ease(forecast)
-        traits.usual_labels += 0.005 * (labels - traits.usual_labels)
-        traits.usual_ease += 0.005 * (ease - traits.usual_ease)
-        easier = labels - traits.usual_labels + ease - traits.usual_ease
-        return (tier.margin + SELECTION * easier) / math.sqrt(1 + 1.5 * forecast.ease.variance)
 
     def _learn(
         self,

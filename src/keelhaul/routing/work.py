@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 # Timing out is worse than being late, so a job aims to end by this part of its time-out.
 TIMEOUT_MARGIN = 0.8
+LEAST_DEADLINE_S = 0.1
 DEFAULT_MAX_TOKENS = 8192
 # A request that has been silent for this long reserves nothing.
 SILENCE_S = 3.0
@@ -44,7 +45,7 @@ class Job:
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
         timeout_s = self.task.request.timeout_s or DEFAULT_TIMEOUT_S
-        self.deadline_s = min(deadline_s, TIMEOUT_MARGIN * timeout_s)
+        self.deadline_s = max(min(deadline_s, TIMEOUT_MARGIN * timeout_s), LEAST_DEADLINE_S)
         self.due_at = self.task.accepted_at + self.deadline_s
 
 

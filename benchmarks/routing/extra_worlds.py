@@ -1,0 +1,103 @@
+"""Worlds whose scores and luck work differently from the packaged ones, to test the router's
+assumptions. They were written while tuning, so none of them is held out."""
+
+import math
+import random
+from dataclasses import replace
+from statistics import NormalDist
+
+from keelhaul.bench.routing.ground import Ground
+from keelhaul.sim.world.quillmark import QUILLMARK
+from keelhaul.sim.world.spec import Tier
+from keelhaul.sim.world.tuning import TUNING
+
+STRICT = tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds)
+
+
+class Rescored(Ground):
+    def __init__(self, name, score, skills=None, **changes):
+        if skills:
+            pairs = zip(QUILLMARK.tiers, skills, strict=True)
+            changes["tiers"] = tuple(replace(tier, skill=skill) for tier, skill in pairs)
+        super().__init__(replace(QUILLMARK, name=name, **changes))
+        self._score = score
+
+    def attempt(self, job, step, tier, **given):
+        outcome = super().attempt(job, step, tier, **given)
+        nonce = given["nonce"] if self.world.fresh_luck else 0
+        rng = random.Random(hash((job.truth.seed, step, tier, nonce)))
+        chance = self.prospect(job, step, tier, given["skill_drop"]).chance
+        outcome.score = round(min(1, max(0, self._score(rng, tier, outcome.right, chance))), 3)
+        return outcome
+
+
+def clipped(rng, tier, right, chance):
+    return (0.5, 0.35, 0.25)[tier] + 0.35 * right + rng.gauss(0, 0.15)
+
+
+def only_the_chance(rng, tier, right, chance):
+    return (0.1, 0, -0.1)[tier] + 0.8 * chance + rng.gauss(0, 0.12)
+
+
+def beta(rng, tier, right, chance):
+    shapes = ((7, 2), (6, 2.5), (8, 2)) if right else ((4, 3), (3, 4), (3, 3))
+    return rng.betavariate(*shapes[tier])
+
+
+def clear(rng, tier, right, chance):
+    return (0.35, 0.3, 0.35)[tier] + 0.4 * right + rng.gauss(0, 0.13)
+
+
+def graded(rng, tier, right, chance):
+    """How far the output is above or below the line between right and wrong."""
+    probit, chance = NormalDist().inv_cdf, min(max(chance, 1e-6), 1 - 1e-6)
+    draw = rng.random() * 0.9998 + 0.0001
+    merit = probit(chance) - probit(chance * draw if right else chance + (1 - chance) * draw)
+    return 1 / (1 + math.exp(-(0.8, 0, -0.6)[tier] - 0.7 * (merit + rng.gauss(0, 0.8))))
+
+
+_EXTRA = (
+    Rescored(
+        "clip",
+        clipped,
+        (1.3, 2.0, 2.7),
+        kinds=STRICT,
+        shared_luck=0,
+        fresh_luck=1.0,
+        wrong_stretch=1,
+        size_follows_difficulty=0,
+    ),
+    Rescored(
+        "chance",
+        only_the_chance,
+        (1.3, 2.1, 2.9),
+        kinds=STRICT,
+        shared_luck=0.5,
+        fresh_luck=0.0,
+        step_spread=0.7,
+        wrong_stretch=1,
+    ),
+    Rescored(
+        "beta",
+        beta,
+        shared_luck=0.2,
+        fresh_luck=0.8,
+        workflows=tuple(replace(w, deadline_s=1.2 * w.deadline_s) for w in QUILLMARK.workflows),
+        tiers=(
+            Tier("s", 96, 64, 3, 0.35, 30_000, skill=0.7),
+            Tier("m", 48, 64, 6, 0.7, 15_000, skill=1.6),
+            Tier("l", 24, 64, 10, 1.2, 8_000, skill=2.4),
+        ),
+    ),
+    Rescored("swap", clear, (1.5, 2.7, 1.7), kinds=STRICT, shared_luck=0.3, fresh_luck=0.4),
+    Rescored(
+        "latent",
+        graded,
+        (1.0, 1.8, 2.5),
+        kinds=STRICT,
+        shared_luck=0.2,
+        fresh_luck=0.8,
+        wrong_stretch=1,
+    ),
+)
+GROUNDS = {ground.world.name: ground for ground in (*map(Ground, TUNING), *_EXTRA)}
