@@ -72,6 +72,15 @@ second and freezes its survivors. The next run's acknowledgement p99 was 26 ms, 
   thread, which had to win the GIL several times for it. All the keys that are waiting now go in one
   query.
 
+## Overload unseated owners
+
+At ten times the load, a worker that lost part of its core to a neighbour passed its shard to another,
+which passed it back: 47 take-overs in 45 s. Two things fed each other. A take-over restarted about a
+thousand jobs in one turn of the loop, and a frame needed three turns to go out (timer, write, send),
+so a worker with long turns fell silent while it was working hardest. Jobs now restart 50 at a time,
+and a frame that is 120 ms overdue goes out from inside the turn. Both come from reading the logs and
+the code; the bouncing itself needed a noisy neighbour, and was not reproduced on demand.
+
 ## Not tried
 
 - **Sending eagerly to only 8 of 11 peers** would save a fifth of the frames, about 3% in all.

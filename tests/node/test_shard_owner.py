@@ -16,6 +16,7 @@ from keelhaul.node.serving import owner
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.naming import new_job_id, random_slot
 from keelhaul.node.serving.strain import Strain
+from keelhaul.replication.outbox import Gained
 from keelhaul.replication.replay import founding_batch
 from keelhaul.replication.replica import Replica
 from keelhaul.telemetry.tally import Tally
@@ -84,3 +85,15 @@ async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
         await asyncio.sleep(0)
         done.append(sum(reader.done() for reader in readers))
     assert set(done) == set(range(11))
+
+
+async def test_a_new_owner_restarts_every_job_but_only_some_in_each_turn(alone):
+    job_ids = {(await alone.accept("Why?"))[2] for _ in range(120)}
+    router = Mock(**{"take_actions.return_value": []})
+    heir, restarted = Cell(alone.replica, router, Tally()), []
+    heir.handle(0.0, Gained(0))
+    for now in 0.0, 0.0, 0.1, 0.2:
+        heir.take_requests(now)
+        restarted.append(router.advance.call_count)
+    assert restarted == [50, 50, 100, 120]
+    assert {call.args[1].id for call in router.advance.call_args_list} == job_ids

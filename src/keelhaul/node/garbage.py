@@ -11,7 +11,7 @@ import sys
 
 _QUICK_S = 0.1
 _QUICK_LOOKS_A_CHECK = 50
-_GROWTH = 1.5
+_GROWTH = 2.0
 _MOST_CHECKS_A_FULL_SCAN = 60
 
 

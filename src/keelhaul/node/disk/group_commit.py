@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -20,6 +21,7 @@ _encode = msgspec.msgpack.Encoder().encode
 # A cycle costs a frame to and from each peer, so larger clusters take longer ones.
 _CYCLE_S_A_NODE = 0.0006
 _LONGEST_CYCLE_S = 0.008
+_OVERDUE_S = 0.12
 _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
@@ -47,6 +49,7 @@ class GroupCommit:
         self._janitor = DiskThread("log-janitor")
         self._cycle_s = min(_CYCLE_S_A_NODE * replica.roster.size, _LONGEST_CYCLE_S)
         self._cycled_at = 0.0
+        self._overdue_at = 0.0
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
         self._compacted_at = self._loop.time()
@@ -56,6 +59,9 @@ class GroupCommit:
 
     def schedule(self, now: float) -> None:
         replica = self._replica
+        # In a long turn of the loop no timer runs, and peers would take the silence for death.
+        if time.monotonic() > self._overdue_at and replica.roster.size > 1:
+            self._send_frame(now)
         if self._timer is None and (
             replica.wants_frame or (replica.wants_write and self._writing_since is None)
         ):
@@ -98,6 +104,7 @@ class GroupCommit:
     def _send_frame(self, now: float) -> None:
         if (taken := self._replica.take_frame(now)) is not None:
             self._mesh.send(taken[1], _encode(taken[0]))
+            self._overdue_at = time.monotonic() + _OVERDUE_S
 
     def _start(self, write: Write) -> None:
         if not self._closed:

@@ -3,6 +3,7 @@
 The router acts only on committed steps, and what it decides becomes a proposal to the log.
 """
 
+from collections import deque
 from dataclasses import dataclass
 
 from keelhaul.jobs.history import JobState, pack_result, unpacked_bytes
@@ -27,6 +28,9 @@ from keelhaul.telemetry.tally import Tally, add
 _SWEEP_S = 0.5
 # How much of a shard's clock a power loss on every node can cost a time-out.
 _SAVE_CLOCK_S = 2.0
+# Restarting a thousand jobs at once would stall a new owner for long enough to unseat it.
+_RESUMED_AT_ONCE = 50
+_RESUME_EVERY_S = 0.025
 
 
 @dataclass(slots=True, eq=False)
@@ -51,6 +55,8 @@ class Cell:
         self._replica = replica
         self._router = router
         self._tally = tally
+        self._to_resume: deque[Run] = deque()
+        self._resume_at = 0.0
         self._sweep_at = 0.0
         self._expire_at: dict[int, float] = {}
 
@@ -73,8 +79,8 @@ class Cell:
         for run in self.runs.values():
             if run is culprit:
                 self.fail(now, run, "internal_error", "Routing this job raised an error.")
-            elif run.accepted and not run.ending and run.proposed is None:
-                self._router.advance(now, run)
+            elif run.accepted:
+                self._to_resume.append(run)
 
     def handle(self, now: float, event: Event) -> None:
         if isinstance(event, Applied):
@@ -82,7 +88,7 @@ class Cell:
                 for entry in event.entries:
                     self._committed(now, entry)
         elif isinstance(event, Gained):
-            self._take_over(now, event.shard)
+            self._take_over(event.shard)
         elif isinstance(event, Lost):
             self.shards.discard(event.shard)
             for run in [run for run in self.runs.values() if run.shard == event.shard]:
@@ -103,6 +109,8 @@ class Cell:
 
     def take_requests(self, now: float) -> list[Send | Close | Probe]:
         """Propose what the router decided, and return what it wants from the model servers."""
+        if self._to_resume and now >= self._resume_at:
+            self._resume_some(now)
         requests: list[Send | Close | Probe] = []
         while actions := self._router.take_actions():
             for action in actions:
@@ -164,7 +172,7 @@ class Cell:
         if last or not run.ending:
             self._router.advance(now, run)
 
-    def _take_over(self, now: float, number: int) -> None:
+    def _take_over(self, number: int) -> None:
         self.shards.add(number)
         self._tally.elections_won += 1
         shard = self._replica.shards[number]
@@ -181,7 +189,14 @@ class Cell:
                 accepted=True,
             )
             self._enter(run, job.accepted)
-            self._router.advance(now, run)
+            self._to_resume.append(run)
+
+    def _resume_some(self, now: float) -> None:
+        self._resume_at = now + _RESUME_EVERY_S
+        for _ in range(min(_RESUMED_AT_ONCE, len(self._to_resume))):
+            run = self._to_resume.popleft()
+            if self.runs.get(run.slot) is run and not run.ending and run.proposed is None:
+                self._router.advance(now, run)
 
     def _keep_time(self, now: float, number: int, retention_s: float) -> None:
         """Expire ended jobs, and get the shard's clock onto disk while any job depends on it."""

@@ -16,8 +16,8 @@ from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica
 
-# How long a request may take, beside its own wait.
-PATIENCE_S = 8.0
+# How long a request may take, beside its own wait. The rest of 10 s is slack for a busy process.
+PATIENCE_S = 6.0
 RETRY_S = 0.02
 
 
