@@ -184,6 +184,13 @@ BREACHES = [
     ("recovers_unaided", [Fault("kill", 110, 120, stopped=["c"])]),
     ("recovers_unaided", [Fault("kill", 170, 180, stopped=["c"])]),
     ("recovers_unaided", [replace(CUT_OFF, start=110), Probe("a", 120, 120.1, 200)]),
+    (
+        "recovers_unaided",
+        [
+            Fault("kill", 110, 160, stopped=["b"]),
+            Fault("restart", 120, 121, stopped=["c"], recovers_regardless=True),
+        ],
+    ),
     ("exits_cleanly", [Fault("restart", 150, 160, stopped=["c"], exit_codes=[-9])]),
     ("released_in_time", [PoolSample("a", 110, 110.1, 200, busy={"s1": (1, 80)})]),
     ("released_in_time", [PoolSample("a", 102, 102.1, 200, busy={"s1": (1, -3)})]),

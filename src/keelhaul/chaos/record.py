@@ -174,6 +174,8 @@ class Fault(Line):
     isolated: list[str] = []
     # Whether it is sure that no majority can save anything.
     no_durable_majority: bool = False
+    # Whether its nodes must become ready even though another fault goes on.
+    recovers_regardless: bool = False
     # Servers that send nothing, and servers that some or all nodes get no good answer from.
     silent_servers: list[str] = []
     faulty_servers: list[str] = []

@@ -91,7 +91,8 @@ def recovers_unaided(history: History) -> Iterator[Violation]:
             ready = timeline.ready_again(node, fault)
             # A fault that follows at once takes over the duty to be ready.
             later = [f.end for f in timeline.touching(fault.end, ready) if f.nodes]
-            if ready - max([fault.end, *later]) > READY_S:
+            due_from = fault.end if fault.recovers_regardless else max([fault.end, *later])
+            if ready - due_from > READY_S:
                 what = f"ready {ready - fault.end:.1f} s after {fault.kind}"
                 yield Violation(fault.end, node, what)
     for probe in history.probes:

@@ -4,15 +4,17 @@ import asyncio
 import errno
 import random
 from collections.abc import AsyncIterator, Callable
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import partial
 from itertools import product
 from typing import Any
 
+from keelhaul.chaos.checks.timing import READY_S
 from keelhaul.chaos.faults.machine import Machine
 from keelhaul.chaos.faults.network import SERVERS, Link
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.record import Fault
+from keelhaul.local.processes import StartError
 from keelhaul.sim.servers.condition import Condition
 
 InForce = AbstractAsyncContextManager[None]
@@ -57,6 +59,30 @@ async def old_disk(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
             await asyncio.to_thread(stage.cluster.machines[node].keep_copy)
     await asyncio.sleep(4)
     async with kill(stage, nodes, "old-disk", Machine.restore_copy):
+        yield
+
+
+@asynccontextmanager
+async def restored_disk(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
+    for node in nodes:
+        await asyncio.to_thread(stage.cluster.machines[node].back_up)
+    await asyncio.sleep(4)
+    async with kill(stage, nodes, "restored-disk", Machine.restore_backup):
+        yield
+
+
+@asynccontextmanager
+async def bare_majority_restart(stage: Stage) -> AsyncIterator[None]:
+    """With the largest minority down, one more node restarts. An even cluster then goes on."""
+    cluster = stage.cluster
+    last, *down = stage.rng.sample(stage.nodes, stage.largest_minority + 1)
+    fault = Fault("bare-majority-restart", stopped=[last], recovers_regardless=True)
+    async with kill(stage, down):
+        await asyncio.sleep(2)
+        async with stage.applying(fault, lambda: cluster.kill(last), lambda: cluster.start(last)):
+            pass
+        with suppress(StartError):
+            await asyncio.to_thread(cluster.wait_ready, last, timeout_s=READY_S + 1)
         yield
 
 

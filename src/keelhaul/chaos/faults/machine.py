@@ -4,10 +4,12 @@ import contextlib
 import os
 import random
 import shutil
+import subprocess
 from collections import defaultdict
 from pathlib import Path
 
 from keelhaul.chaos.faults.rig import sitecustomize as rig
+from keelhaul.local.processes import KEELHAUL
 
 _PAGE = 4096
 
@@ -69,6 +71,15 @@ class Machine:
         shutil.rmtree(self._data)
         (self._scratch / "copy").rename(self._data)
 
+    def back_up(self) -> None:
+        """Unlike the others, this is for use while the node runs."""
+        _keelhaul("backup", "--data", self._data, "--to", self._scratch / "backup")
+
+    def restore_backup(self, _: random.Random) -> None:
+        shutil.rmtree(self._data)
+        _keelhaul("restore", "--from", self._scratch / "backup", "--data", self._data)
+        shutil.rmtree(self._scratch / "backup")
+
     def tear(self, rng: random.Random) -> None:
         """Cut the files that were written last short of their end, and leave garbage there."""
         for path in sorted(self._files(), key=lambda path: path.stat().st_mtime)[-2:]:
@@ -91,3 +102,7 @@ class Machine:
 
     def _files(self) -> list[Path]:
         return sorted(path for path in self._data.rglob("*") if path.is_file())
+
+
+def _keelhaul(*arguments: str | Path) -> None:
+    subprocess.run([*KEELHAUL, *arguments], check=True, stdout=subprocess.DEVNULL)

@@ -21,6 +21,7 @@ def _minority(fault: NodeFault, stage: Stage) -> InForce:
 
 
 def _majority(fault: NodeFault, stage: Stage) -> InForce:
+    """Just enough nodes to leave no majority, which in an even cluster is half."""
     return fault(stage, stage.some_nodes(stage.largest_minority + 1))
 
 
@@ -45,6 +46,7 @@ _ON_A_MINORITY: dict[str, NodeFault] = {
     "power-loss": kinds.power_loss,
     "empty-disk": kinds.empty_disk,
     "old-disk": kinds.old_disk,
+    "restored-disk": kinds.restored_disk,
     "torn-disk": kinds.torn_disk,
     "flipped-disk": kinds.flipped_disk,
     "stalled-disk": kinds.stalled_disk,
@@ -63,6 +65,8 @@ DRAWS: dict[str, Callable[[Stage], InForce]] = {
     "full-disk-majority": partial(_majority, kinds.full_disk),
     "stalled-disk-majority": partial(_majority, kinds.stalled_disk),
     "even-split": partial(_majority, kinds.partition),
+    "empty-half": partial(_majority, kinds.empty_disk),
+    "bare-majority-restart": kinds.bare_majority_restart,
     "power-loss-all": partial(_all, kinds.power_loss),
     "restart-all": partial(_all, kinds.restart),
     "reload": partial(_all, kinds.reload),
@@ -76,8 +80,10 @@ NEED_SERVER_PROXIES = frozenset({"no-servers"})
 
 
 def possible(name: str, nodes: int) -> bool:
-    if name == "even-split":
+    if name in ("even-split", "empty-half"):
         return nodes % 2 == 0
+    if name == "bare-majority-restart":
+        return nodes % 2 == 0 and nodes >= 4
     return nodes >= 3 or name not in _ON_A_MINORITY
 
 
