@@ -82,7 +82,7 @@ def cost_of(fault: Fault, history: History) -> FaultCost:
         kind=fault.kind,
         at_s=fault.start - history.run.start,
         held_s=fault.end - fault.start,
-        nodes=nodes,
+        nodes=[node for node in nodes if node in (fault.stopped or nodes)],
         stall_s=max(stalls, default=None),
         ready_s=max(ready, default=None),
         next_minute=misses(history.offered(first, first + 60)),
