@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import ClassVar
 
-from keelhaul.bench.routing.odds import chance_after_mistake, chance_of, worth_of_looking
 from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival
+from keelhaul.routing import odds
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import TICK_S, Refusal, Task
 from keelhaul.routing.router import CellRouter
@@ -119,7 +119,8 @@ class Bound(Rival):
             for second, cost in enumerate(costs):
                 if separation and cost < weight and self._seconds(known, second) < spare_s:
                     gain = weight * self._rescue(known, first, second) - cost
-                    worth = worth_of_looking(known.chances[first], gain, cost, separation)
+                    right = known.chances[first]
+                    worth = odds.worth_of_looking((1 - right) * gain, right * cost, separation)
                     looking = max(looking, worth)
             return weight * known.chances[first] - costs[first] + looking
 
@@ -170,7 +171,7 @@ class Bound(Rival):
             known = _Known(self._world.kind_of(request.instruction), [], [], [])
             for tier, model in enumerate(self._world.tiers):
                 prospect = ground.prospect(job, index, tier, self._engine.skill_drops[tier])
-                chance = chance_of(prospect.margin)
+                chance = odds.chance(prospect.margin)
                 tokens = prospect.tokens * (chance + (1 - chance) * self._world.wrong_stretch)
                 prefill = model.prefill_s(int(prompt_tokens)) / model.token_s(model.slots)
                 known.margins.append(min(6.0, max(-6.0, prospect.margin)))
@@ -209,18 +210,20 @@ class Bound(Rival):
         if score is None:
             return _carry(plan.sound, chance, known.kind)
         job = self._engine.arrivals[step.job.task.id].job.truth
-        odds, sees_chain = truth.read_score(self._world, job, tier, score)
+        evidence, sees_chain = truth.read_score(self._world, job, tier, score)
         repaired = _carry(plan.sound, 1.0, known.kind)
-        sound = chance * repaired * odds + (1 - chance) * _carry(plan.sound, 0.0, known.kind)
+        sound = chance * repaired * evidence + (1 - chance) * _carry(plan.sound, 0.0, known.kind)
         looks_right = chance * (repaired if sees_chain else 1.0)
-        return sound / (looks_right * odds + 1 - looks_right)
+        return sound / (looks_right * evidence + 1 - looks_right)
 
     def _rescue(self, known: _Known, first: int, second: int) -> float:
         """The chance that a second attempt is right, and seen to be, after a wrong one."""
         world = self._world
         correlation = 1 - world.fresh_luck if first == second else world.shared_luck
-        chance = chance_after_mistake(known.margins[first], known.margins[second], correlation)
-        return chance * chance_of((world.score_separation or 0) / 1.2)
+        chance = odds.rescue(
+            odds.bad_luck(known.margins[first]), known.margins[second], correlation
+        )
+        return chance * odds.chance((world.score_separation or 0) / 1.2)
 
     def _costs(self, plan: _Plan, known: _Known) -> list[float]:
         rates = zip(known.tokens, self._token_prices, self._token_s, strict=True)

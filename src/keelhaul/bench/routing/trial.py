@@ -20,6 +20,7 @@ from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router
 from keelhaul.routing.router import CellRouter
 from keelhaul.sim.world import CHARS_PER_TOKEN, WORLDS
+from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS
 
 OURS, BOUND = "ours", "bound"
 TUNABLE: dict[str, type[Rival]] = {**RIVALS, BOUND: Bound}
@@ -66,7 +67,13 @@ def throughputs(place: Place) -> list[float]:
             prompt_tokens = len(job.request.input) // CHARS_PER_TOKEN
             for step in range(len(job.request.steps)):
                 tokens = ground.attempt(
-                    job, step, index, sound=True, nonce=0, max_tokens=8192, skill_drop=0
+                    job,
+                    step,
+                    index,
+                    sound=True,
+                    nonce=0,
+                    max_tokens=DEFAULT_MAX_TOKENS,
+                    skill_drop=0,
                 ).tokens
                 slot_s[index] += tier.prefill_s(prompt_tokens) + tokens * tier.token_s(tier.slots)
                 prompt_tokens += tokens
