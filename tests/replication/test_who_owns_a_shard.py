@@ -107,6 +107,15 @@ def test_when_one_link_is_down_shards_move_to_where_both_ends_can_reach_them():
     assert cluster.within(4, lambda: cluster.owner_numbers() == [0, 1, 2])
 
 
+@pytest.mark.parametrize(("size", "both_ways"), [(3, True), (3, False), (5, True), (5, False)])
+def test_a_link_that_stays_down_moves_the_shards_of_its_ends_only_once(size, both_ways):
+    cluster = Script(size)
+    cluster.cut([0], [2], both_ways=both_ways)
+    cluster.wait(20)
+    assert not {0, 2, None} & set(cluster.owner_numbers())
+    assert cluster.tally["election"] == size + 2
+
+
 def test_a_node_that_reaches_a_bare_majority_gives_up_its_shard_and_no_other_moves():
     cluster = Script(5)
     cluster.cut([4], [0, 1])
