@@ -48,6 +48,14 @@ No seed, load or promised limit was changed to get a pass. These were changed:
 | A request 57 s after its job was cancelled | A resumed owner sent it in the second before it learned that it was deposed. | The excuse for a paused node lasts until it is ready. |
 | Acknowledgements of 1.2 s in calm running | Full garbage collections in the clients. | None are run, and the report states the clients' worst lag. |
 
+Checked independently: none of the eight hides a lost job or a wrong answer. The rig, the deletion,
+the descriptors and the collections are as strict as before. Two were looser than they had to be, and
+were tightened: a job that outlasts the run must not be in a loop of retries, and a second chain
+always needs a second submit. Two remain looser, and match what is promised. The 5 s for a request
+on its way still catches the planted leak, 150 times. The excuse for a resumed owner admits a real,
+harmless request for a cancelled job. One change is not in the table: `soak` went from 1 worker a
+node to 4 after it collapsed, and `busy-nodes` keeps that load for 40 s, not 7 minutes.
+
 The test was also too weak twice. Clients that fell behind offered fewer jobs, which hid delay; jobs
 now count from when they were due. And the planted bug that reports an unknown outcome as a refusal
 went unseen at first, because the client's retry hid the job that it had created. A 200 with no

@@ -79,6 +79,11 @@ again, and a node stops rather than join its log to another history's.
   it now demands that every healthy node can follow every shard.
 - Simulated servers went on hanging after the faults had ended, which alone could use up the 15 s.
 
+Checked independently: none of the four hides a fault. The first, second and fourth remove a load or
+fault that the property never covered, and leave its 15 s and every safety check alone; the tiny
+backlog still runs in every storm and in the other endings. The third was looser, since nothing then
+bounded how often the two ends' shards move. A scripted test now demands exactly once.
+
 ## What planting bugs showed
 
 The first schedules missed 5 of 31 planted bugs in 2,000 seeds each, and took 724 seeds to notice a
