@@ -113,7 +113,8 @@ def _outcomes(report: Report) -> Figures:
     return {
         "jobs_verified": total.completed,
         "jobs_busy": total.busy,
-        "jobs_failed": total.failed + total.rejected + total.unanswered,
+        "jobs_failed": total.failed + total.rejected,
+        "jobs_unanswered": total.unanswered,
         "jobs_unfinished": total.unfinished,
         "requests_repeated": sum(n for cause, n in report.causes.items() if "repeated" in cause),
         "miss_rate": warm.miss_rate if waited else None,
