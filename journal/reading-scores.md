@@ -2,8 +2,8 @@
 
 ## The problem
 
-A score is on its model's own scale. In `pair` the weak model's scores are the higher ones, and the
-first version, which took scores at face value, kept choosing it. Choosing between two outputs, and
+A score is on its model's own scale. The first version took scores at face value. At full scale it
+rated the large model below the small one, and gave it 0.4% of the steps. Choosing between two outputs, and
 deciding whether to pay for a third, needs each one's chance of being right. Labels are rare or absent.
 
 ## Options

@@ -4,7 +4,7 @@
 
 The first rule (`routing/first_rule.py` at the tag `first-version`) took the most confident model
 among those not much more loaded than the least loaded one. It had no idea of a deadline and committed
-whatever came back. At 70% load in `quillmark` it missed 28.9% of jobs: 21.2 wrong and 7.6 late, with
+whatever came back. Given the present predictors, at 70% load in `quillmark` it missed 28.9% of jobs: 21.2 wrong and 7.6 late, with
 two thirds of the small model's slots empty. Over ten worlds and three loads it missed 39.2%. The first
 draft of the present policy, on the same predictors, missed 20.2%.
 
