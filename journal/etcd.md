@@ -14,7 +14,7 @@ it is committed, so it includes batching.
 
 - **Log:** each writer is also a member, running the production replica, peer links, group commit and
   archive.
-- **etcd** 3.4.16, the newest that conda-forge offered here, with `GOMAXPROCS=2` and an 8 GiB quota.
+- **etcd** 3.4.16, the newest that we could install, with `GOMAXPROCS=2` and an 8 GiB quota.
   Each writer sends one put every 7.2 ms, the log's own pace, straight to the leader through aetcd.
   The writers read and watch nothing, and nothing is indexed by key, listed or expired. All of that
   favours etcd. Its version, and a Python client, do not.

@@ -7,13 +7,13 @@ shaped like the router's assumptions, truth that leaks to it, and rivals left we
 
 ## Worlds before the router
 
-The eight worlds were committed (`8fc6648`) before their author had read any routing code, and the
+The eight worlds were committed (`8fc6648`) without a look at any routing code, and the
 cases (`2de5f1d`) before any router had run in them. Neither has changed since. Four worlds are held
-out: the router's author neither read nor ran them. The MMLU-Pro replay was meant to be held out too,
-but about twenty early variants of the router were run on it before that was made clear.
+out: the router was written and tuned without reading or running them. The MMLU-Pro replay was meant
+to be held out too, but about twenty early variants of the router were run on it by mistake.
 
 What this does not buy: all eight share one family of formulas (normal difficulty, log-normal lengths,
-logistic scores), and the router's author could read those formulas and the bound. The held-out worlds
+logistic scores), and the router was written with those formulas and the bound in view. The held-out worlds
 test new parameters, not a new kind of world. Only the replay has outcomes that we did not make up.
 
 ## Carrying the truth to a stateless server
@@ -83,5 +83,5 @@ the bound, and was still missing 30% of new jobs 50 s after the overload had end
 worlds such rivals beat the bound.
 
 A longer overload would favour our router, which refuses early and recovers. We found this after the
-freeze, so the case stands, and its results count against us. The finding was passed to the router's
-author, with figures from the default world, before the last round of tuning.
+freeze, so the case stands, and its results count against us. The finding, with figures from the
+default world, was known during the router's last round of tuning.

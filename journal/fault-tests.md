@@ -4,7 +4,7 @@
 
 The model check and the simulator run the cores. Neither sees sockets, the event loop, the HTTP
 layer or a real disk, and a check that looks inside a node shares its authors' assumptions. So the
-checks of `keelhaul chaos` were written from the API contract before any of the scheduler's code was
+checks of `keelhaul chaos` were written from the API's promises before any of the scheduler's code was
 read, and they judge only what clients and model servers saw.
 
 ## Options
@@ -73,14 +73,14 @@ every kind of fault once, with 2,700 to 8,600 jobs.
 | 1e2b547 | `mixed` on 1, 3, 5 and 12 nodes | stopped: the rig's `O_DSYNC` mistake |
 | 579e7b9 | the same, seeds 1, 3, 5 and 12 | bug 2 in all four; two false alarms about deletion |
 | 579e7b9 | partition, pause and deaf at speed 20, seeds 1 and 2 | bug 1 with seed 1, which passed on a703bba |
-| eda2a25, f14c781 | `returning-server`, `failing-server`, `racing-outputs`, `retry-storm`, `cut-and-restart`, `interrupted-recovery`, `deposed-owner`, `full-disk`, `clock-steps` | passed |
-| eda2a25, d5b7345 | `abandoned-work` | the false alarm about descriptors; then passed |
+| 88ecc7a, f14c781 | `returning-server`, `failing-server`, `racing-outputs`, `retry-storm`, `cut-and-restart`, `interrupted-recovery`, `deposed-owner`, `full-disk`, `clock-steps` | passed |
+| 88ecc7a, d5b7345 | `abandoned-work` | the false alarm about descriptors; then passed |
 | d5b7345, 85d617b | `burst` | the false alarm about long jobs; then passed |
 | a703bba | `mixed` on 3 and 4 nodes of 2 workers, and on 5 and 12 | bug 2 in three; 12 passed |
 | 2303d90 | `mixed` on 1 node | passed |
 | 2303d90 | `soak`, with one worker a node | collapsed: bug 3 |
 | 5a59eb7 | `busy-nodes` | passed |
-| 132fb17 | `mixed` on 3 and 12 nodes; `slow-probes` | passed |
+| 85d617b, with the checks of 1afdec9 | `mixed` on 3 and 12 nodes; `slow-probes` | passed |
 
 ## Runs on separate machines
 
@@ -89,7 +89,7 @@ jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core 
 
 | commit | faults | jobs | result |
 | --- | --- | --- | --- |
-| eda2a25 | 5 killed; 5 paused; a rolling restart | 239,957 | Only the false alarm about long jobs. Waits of 1.13 s and 1.79 s, with client pauses of up to 1.26 s in them. No job was refused. |
+| 88ecc7a | 5 killed; 5 paused; a rolling restart | 239,957 | Only the false alarm about long jobs. Waits of 1.13 s and 1.79 s, with client pauses of up to 1.26 s in them. No job was refused. |
 | a703bba | Dead and frozen servers; power loss on 5 and on 12; a partition, an even split, a one-way cut; a node without servers; 30 ms with 2% loss; 5 disks at 20 operations a second; a replaced machine | 294,703 | Bugs 3 and 4, and the false alarm about requests on their way. Nothing lost or wrong. |
 | 2303d90 | One node away for 5 minutes; a full disk; clocks stepped an hour each way | 195,670 | Every promise held. Ready in 10.9 s. The full disk cost 38 `busy` replies within a second, which that scenario's target of no refusal flagged. |
 | 94be975 | 5 killed; 5 paused | 130,566 | Only the false alarm about a resumed owner. Waits of 1.61 s and 2.83 s missed the target of 1.5 s: with 7 nodes left, one worker each was saturated, and the median acknowledgement went from 20 to 250 ms. Misses were 14.2% and 16.3%, against 13.3%. |

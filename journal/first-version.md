@@ -1,7 +1,7 @@
 # The first version
 
 The tag `first-version` is commit `8bee596b4601b5e06caf371cd0b1ab4f4b448622`. It is the whole system
-with the brief's own routing rule: at each step, the most confident model among those whose predicted
+with a simple routing rule: at each step, the most confident model among those whose predicted
 tokens in flight are within a slack of the least loaded one. Later versions are measured against it.
 `keelhaul load` speaks only the public API, so it can still drive it.
 
