@@ -55,6 +55,8 @@ class User:
             return None
         if role != "wait":
             self._read_elsewhere(ended)
+        if role == "repeat":
+            self._fleet.begin(self._meddle())
         if role == "delete":
             self._fleet.begin(self._delete())
         return ended.job
