@@ -90,7 +90,7 @@ strong model's errors seem to be overestimated as its scores pile up, and that i
 
 ## What outside tests found
 
-Tests written against the contract alone found faults that no simulated world showed.
+Tests written against the API's promises alone found faults that no simulated world showed.
 
 - A burst on a cold, fast pool was refused on guessed lengths. Waits are now also bounded by steps.
 - With every price at its cap, all of a burst queued for the large model while the small one idled.
