@@ -127,3 +127,15 @@ async def test_a_crowd_at_the_port_does_not_keep_a_worker_from_dialling_out(monk
         older.close()
         await until(lambda: first.mesh.outgoing.get(1, older) is not older)
         assert await first.ask("again") == "AGAIN"
+
+
+async def test_a_connection_that_was_shut_unannounced_is_dropped_and_dialled_again():
+    async with pair() as (first, _, _):
+        await first.ask("up")
+        link = first.mesh.outgoing[1]
+        real, link._transport = link._transport, Mock(**{"is_closing.return_value": False})
+        link._transport.write.side_effect = RuntimeError("the handler is closed")
+        with pytest.raises(Interrupted):
+            await first.ask("lost")
+        assert await first.ask("again") == "AGAIN"
+        real.abort()

@@ -54,6 +54,7 @@ class Link(asyncio.Protocol):
         self._heard_at = self._now()
         self._pulse_at = 0.0
         self._wrote = False
+        self._lost = False
         self._transport: asyncio.Transport
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -72,7 +73,9 @@ class Link(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.closed = True
-        self._on_close(self)
+        if not self._lost:
+            self._lost = True
+            self._on_close(self)
 
     def pause_writing(self) -> None:
         self.close()
@@ -80,12 +83,17 @@ class Link(asyncio.Protocol):
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
             self._wrote = True
-            self._transport.write(data)
+            try:
+                self._transport.write(data)
+            except RuntimeError:
+                # uvloop shuts a connection whose dial was cancelled late, and tells nobody.
+                self.close()
 
     def close(self, refusal: str = "") -> None:
         self.refusal = self.refusal or refusal
         self.closed = True
         self._transport.abort()
+        asyncio.get_running_loop().call_soon(self.connection_lost, None)
 
     def keep_alive(self, now: float) -> None:
         if now - self._heard_at > SILENCE_S:
