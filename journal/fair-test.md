@@ -52,10 +52,14 @@ They are policies on the production mechanics and predictors, so only the rule d
   in the world where the weak one flatters itself, and missed 44% where a fixed split missed 33%. So
   the held-out rivals were tuned only once the calibrated predictor existed.
 - **The cascade is kinder than the textbook's.** It may start some steps higher and skips a full model.
-- **Tuning is coarse.** Each try is about 2,000 jobs, so settings within a point of each other are not
+- **Tuning is coarse.** Each try was about 2,000 jobs, so settings within a point of each other are not
   told apart. All seven rivals were tuned at 70% load and under overload. In other cases each was tried
   with inherited settings and the best two were tuned further. Several fixed splits ended on the edge of
   their grid (1.25 times a model's capacity); the grid was widened afterwards, but not searched again.
+- **Short tuning runs flattered us.** To save time we tuned on 135 s of arrivals and reported on 190 s.
+  Settings that overfill a model look good until their backlog comes due: in `lantern` at 70% load the
+  best rival missed 16% in tuning and 22% in the report. Tuning now runs at full length. We retuned
+  two rivals in the six worst cases of `lantern`; all other stored settings come from the short runs.
 
 ## The bound
 

@@ -1,7 +1,6 @@
 """Finds a world's capacity and each rival's best settings, on a seed that no report uses."""
 
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
 
 from keelhaul.bench.routing.cases import CASES, Case
 from keelhaul.bench.routing.rivals.base import Knob, Settings
@@ -11,7 +10,7 @@ from keelhaul.bench.routing.trial import BOUND, TUNABLE, Place, Trial, ground_of
 
 TUNING_SEED = 0
 ON_TIME_AT_CAPACITY = 0.95
-# A smaller pool and a shorter run make each try less than half as dear.
+# A smaller pool makes each try cheaper. A shorter run would reward settings that build a backlog.
 _TUNING_SCALE = 1 / 20
 _WORTH_A_MOVE = 0.001
 # One step that is no worse than this does not end a walk.
@@ -98,11 +97,10 @@ def descend(
 
 def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Sequence[str]) -> None:
     """Improve `stored` in place, starting from what it holds."""
-    short = replace(CASES[case], lead_in_s=25, measured_s=100, lead_out_s=10)
 
     def miss(router: str, settings: Settings) -> float:
         trial = Trial(
-            place, short, router, TUNING_SEED, stored.capacity, 1, _TUNING_SCALE, settings
+            place, CASES[case], router, TUNING_SEED, stored.capacity, 1, _TUNING_SCALE, settings
         )
         return runner.run(trial).miss
 
