@@ -83,9 +83,17 @@ deadlines. More flaws surely remain, so it is a yardstick and no proof.
 Three times capacity for 50 s sounded brutal. But deadlines average over a minute, and arrivals stop
 30 s after the measured period. So most tuned rivals refuse nothing, queue by deadline, and pay off the
 backlog when nobody is counting. In the default world a cascade that does so missed 31.7%, as few as
-the bound, and was still missing 30% of new jobs 50 s after the overload had ended. In two held-out
+the bound, and was still missing 30% of new jobs 50 s after the overload had ended. In three held-out
 worlds such rivals beat the bound.
 
 A longer overload would favour our router, which refuses early and recovers. We found this after the
 freeze, so the case stands, and its results count against us. The finding, with figures from the
 default world, was known during the router's last round of tuning.
+
+![Misses over time in each troubled case](plots/trouble.png)
+
+## Which code was measured
+
+The bound ran on the mechanics of `0b22347`. Rivals were tuned on the predictor of `d985dc3` and
+measured on the final one. Ours is `0ef290c`. The held-out worlds were run once with it, and nothing in
+the router was changed because of them.

@@ -1,11 +1,13 @@
 """A report as pictures. Needs matplotlib."""
 
+import math
 from pathlib import Path
 
 from matplotlib.figure import Figure
 
 from keelhaul.bench.routing.cases import CASES, MEASURED_S
 from keelhaul.bench.routing.report import Report
+from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.trial import BOUND, OURS, TUNABLE
 
 _PERIOD_S = 10
@@ -36,10 +38,15 @@ def _by_load(report: Report) -> Figure | None:
     figure = Figure(figsize=(1.5 + 3 * len(worlds), 3.6), layout="constrained")
     for world, axes in zip(worlds, figure.subplots(1, len(worlds), squeeze=False)[0], strict=True):
         cases = sorted(case for name, case in steady if name == world)
-        for router in dict.fromkeys([*TUNABLE, *report.routers(world, cases[0])]):
-            misses = {100 * CASES[case].load: report.miss(world, case, router) for case in cases}
-            if known := {load: 100 * miss for load, miss in misses.items() if miss is not None}:
-                axes.plot([*known], [*known.values()], marker=".", label=router, **_style(router))
+        loads = [100 * CASES[case].load for case in cases]
+        rivals = [report.best_rival(world, case) for case in cases]
+        lines = {"best rival": [rival[1] if rival else None for rival in rivals]}
+        for router in dict.fromkeys([BOUND, *report.routers(world, cases[0])]):
+            if router not in RIVALS:
+                lines[router] = [report.miss(world, case, router) for case in cases]
+        for label, misses in lines.items():
+            percents = [math.nan if miss is None else 100 * miss for miss in misses]
+            axes.plot(loads, percents, marker=".", label=label, **_style(label))
         axes.set(title=world, xlabel="load, % of capacity", ylim=(0, None))
     figure.supylabel("jobs missed, %")
     figure.legend(*figure.axes[0].get_legend_handles_labels(), loc="outside right upper")

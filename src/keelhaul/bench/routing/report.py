@@ -65,7 +65,8 @@ class Report(msgspec.Struct):
         """As just run, or else as stored for the same seeds, or else for whichever were stored."""
         if router in self.routers(world, case):
             return self.mean(world, case, router, lambda summary: summary.miss)
-        kept = self.stored[world].misses.get(case, {}).get(router, {})
+        stored = self.stored[world].misses.get(case, {}).get(router, {})
+        kept = {seed: miss for seed, miss in stored.items() if seed != TUNING_SEED}
         same = [kept[run.seed] for run in self.runs if run.seed in kept]
         return fmean(same or kept.values()) if kept else None
 
