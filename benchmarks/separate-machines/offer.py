@@ -1,0 +1,65 @@
+"""offer.py CONFIG RATE DURATION_S SEED START_AT OUT: one machine's part of the load.
+
+It begins at the Unix time START_AT. OUT always holds counts and histograms for each 10 s of offers
+so far, which, unlike percentiles, can be added up over machines.
+"""
+
+import json
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+
+from keelhaul.config.load import load_config
+from keelhaul.local.cluster import api_url
+from keelhaul.sim.load.ledger import Event
+from keelhaul.sim.load.run import LoadPlan, LoadRun
+
+INTERVAL_S = 10
+# Each bucket is 2% wider than the last.
+EDGES_S = np.concatenate([[0], 0.0001 * 1.02 ** np.arange(830)])
+TIMED = Event.OFFERED, Event.ACKNOWLEDGED, Event.BUSY, Event.COMPLETED
+
+
+def tally(rows, intervals):
+    interval = np.minimum(rows["due_s"] // INTERVAL_S, intervals - 1).astype(int)
+    picked = {event.name.lower(): rows["event"] == event for event in Event}
+    completed = picked["completed"]
+    picked |= {"right": completed & rows["right"], "on_time": completed & rows["on_time"]}
+    picked["good"] = picked["right"] & picked["on_time"]
+    arrays = {name: np.bincount(interval[of], minlength=intervals) for name, of in picked.items()}
+    for name in (event.name.lower() for event in TIMED):
+        of = picked[name]
+        bucket = np.searchsorted(EDGES_S, rows["after_s"][of], side="right") - 1
+        cells = np.bincount(
+            interval[of] * len(EDGES_S) + bucket, minlength=intervals * len(EDGES_S)
+        )
+        arrays[f"{name}_times"] = cells.reshape(intervals, -1)
+    return arrays
+
+
+def main(config_path, rate, duration_s, seed, start_at, out):
+    config = load_config(Path(config_path))
+    plan = LoadPlan(
+        urls=[api_url(config, node) for node in config.nodes],
+        token=config.keys[0].token,
+        jobs_per_s=float(rate),
+        duration_s=float(duration_s),
+        seed=int(seed),
+        processes=max(4, round(float(rate) / 120)),
+    )
+    intervals = int(plan.duration_s // INTERVAL_S)
+    time.sleep(max(0, float(start_at) - time.time()))
+    with LoadRun(plan) as run:
+        began = time.time() - run.elapsed_s
+        for _ in run.ticks(INTERVAL_S):
+            np.savez_compressed(f"{out}.draft.npz", began=began, **tally(run.rows(), intervals))
+            Path(f"{out}.draft.npz").replace(out)
+        report = run.report()
+        np.savez_compressed(out, began=began, **tally(run.rows(), intervals))
+    print(json.dumps({"causes": report.causes, "examples": report.examples}))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

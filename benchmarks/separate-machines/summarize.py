@@ -1,0 +1,126 @@
+"""summarize.py LOAD_NAME EDGES FOLDER...: figures for the spans between EDGES, such as 0,60,600.
+
+Each folder is one machine's, with what it has of LOAD_NAME.npz, watch.jsonl and sample.gz.
+"""
+
+import gzip
+import itertools
+import json
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from offer import EDGES_S, INTERVAL_S
+
+from keelhaul.sim.servers.record import Exchange
+
+COUNTS = "offered acknowledged busy rejected unanswered completed failed unfinished lost broken"
+
+
+def percentiles(histogram, factor=1000):
+    """The upper edges of the buckets that hold the median, p99 and the maximum."""
+    if not histogram.any():
+        return None
+    buckets = np.searchsorted(histogram.cumsum(), np.array([0.5, 0.99, 1]) * histogram.sum())
+    return "/".join(f"{edge * factor:.1f}" for edge in EDGES_S[buckets + 1])
+
+
+def print_load(loads, start, end):
+    span = slice(start // INTERVAL_S, end // INTERVAL_S)
+    total = {
+        name: sum(load[name][span].sum(axis=0) for load in loads)
+        for name in loads[0]
+        if name != "began"
+    }
+    print("  " + ", ".join(f"{name} {total[name]}" for name in COUNTS.split() if total[name]))
+    print(
+        f"  miss {1 - total['good'] / max(1, total['offered']):.2%},",
+        f"late {1 - total['on_time'] / max(1, total['completed']):.2%},",
+        f"ack ms {percentiles(total['acknowledged_times'])},",
+        f"lag ms {percentiles(total['offered_times'])},",
+        f"job s {percentiles(total['completed_times'], 1)}",
+    )
+
+
+def step_gaps(folders):
+    """(when, seconds) from a step's last token to the next request, where one clock saw both."""
+    steps = defaultdict(list)
+    for folder in folders:
+        if (folder / "sample.gz").exists():
+            for line in gzip.decompress((folder / "sample.gz").read_bytes()).splitlines():
+                seen = msgspec.json.decode(line, type=Exchange)
+                steps[seen.job, seen.step].append((seen, folder))
+    for (job, step), requests in steps.items():
+        asked, asked_at = min(requests, key=lambda request: request[0].started)
+        answers = [
+            (seen, folder)
+            for seen, folder in steps.get((job, step - 1), ())
+            if seen.outcome in ("stop", "length") and seen.ended <= asked.started
+        ]
+        # A step of several attempts may rightly wait after its last answer.
+        if answers and len(steps[job, step - 1]) == 1:
+            answer, answered_at = max(answers, key=lambda request: request[0].ended)
+            if answered_at == asked_at:
+                yield answer.ended, asked.started - answer.ended
+
+
+def use_between(readings, start, end):
+    within = [reading for reading in readings if start <= reading["at"] <= end]
+    if len(within) < 2:
+        return None
+    first, last = within[0], within[-1]
+
+    def rate(read):
+        return (read(last) - read(first)) / (last["at"] - first["at"])
+
+    ours = [
+        rate(lambda r, pid=pid: r["ours"][pid]) for pid in last["ours"] if pid in first["ours"]
+    ] or [0]
+    busy = "user", "nice", "system", "irq", "softirq"
+    nics = first["network"].keys() - {"lo"}
+    return {
+        "cores": rate(lambda r: sum(r["machine"][kind] for kind in busy)),
+        "stolen": rate(lambda r: r["machine"]["steal"]),
+        "ours": sum(ours),
+        "hottest": max(ours),
+        "MiB": max(reading["resident"] for reading in within) / 2**20,
+        "GB": max(reading["stored"] for reading in within) / 1e9,
+        "disk MB/s": max(rate(lambda r, d=disk: r["written"][d][0]) for disk in first["written"])
+        / 1e6,
+        "net MB/s": max(rate(lambda r, n=nic: sum(r["network"][n][:2])) for nic in nics) / 1e6,
+    }
+
+
+def print_use(machines, start, end):
+    for role, readings in machines.items():
+        uses = [use for each in readings if (use := use_between(each, start, end))]
+        columns = {name: [use[name] for use in uses] for name in (uses[0] if uses else ())}
+        figures = (f"{n} {np.median(of):.2f}/{max(of):.2f}" for n, of in columns.items())
+        print(f"  {len(uses)} {role}, median/most: {', '.join(figures)}")
+
+
+def main(load_name, edges, *names):
+    folders = [Path(name) for name in names]
+    paths = [folder / f"{load_name}.npz" for folder in folders]
+    loads = [dict(np.load(path)) for path in paths if path.exists()]
+    began = np.mean([load["began"] for load in loads])
+    print(f"began {began:.1f}, {np.ptp([load['began'] for load in loads]):.1f} s apart")
+    machines = defaultdict(list)
+    for folder in folders:
+        role = next((r for r in ("node", "pool") if (folder / f"{r}.log").exists()), "load")
+        lines = (folder / "watch.jsonl").read_text().split("\n")[:-1]
+        machines[role].append([json.loads(line) for line in lines])
+    gaps = list(step_gaps(folders))
+    for start, end in itertools.pairwise(map(int, edges.split(","))):
+        print(f"{start} to {end} s")
+        print_load(loads, start, end)
+        if within := [1000 * gap for at, gap in gaps if start <= at - began < end]:
+            figures = np.percentile(within, (50, 90, 99)).round(1)
+            print(f"  step gap ms, p50 p90 p99 of {len(within)}: {figures}")
+        print_use(machines, began + start, began + end)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

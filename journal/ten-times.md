@@ -1,0 +1,113 @@
+# Ten times, on separate machines
+
+## The question
+
+Do 12 machines of 8 cores hold 300,000 jobs a minute on 6,000 servers for ten minutes, within a point
+of today's miss rate, and then keep every promise when five are lost? The figures and commands are in
+`docs/performance.md`. This is every run behind them.
+
+| target | result |
+| --- | --- |
+| Ten minutes, miss rate within 1 point | Met once: 13.5% against 13.1%, with 0.05% busy |
+| Acknowledgement and step gap p99 of 50 ms | Missed: 461 ms, and a step gap whose median is 53 ms |
+| Five lost at the peak | The first try crashed the survivors. With a fix, no job was lost, but 17% were refused and the slowest acknowledgement took 17.6 s with retries |
+
+No one run did both, and none was on the final code. Today's load ran at the same time on 14 smaller
+machines of the same kind, with the same code and world.
+
+## The runs
+
+| run | code | what | outcome |
+| --- | --- | --- | --- |
+| 1 | `9ed3548` | 60 s, data on a loop device | Carried it, with 3 busy. Ack p50 82 ms, p99 562 ms in seconds 20 to 40 |
+| 2 | `9ed3548` | 70 s, data on the plain disk | The same: 69 ms and 499 ms |
+| 3 | `9ed3548` | 780 s, five lost at 673 s | Held until the loss, then lost its majority to a crash |
+| 4 | `1dd8d1e` | Meant to be 360 s | Abandoned before its fault: it had the same bug, and shared its generator's machines with run 3's retries |
+| 5 | `57c0228` and a fix | 150 s, five lost at 81 s | Shed load and lost nothing |
+
+To lose a machine, we cut it off and then cut its power, so that peers and clients got no reset.
+
+## Why acknowledgements are slow
+
+- **The first guess was the disk.** One worker's mean fsync fell from 6.5 ms to 3.1 on the plain disk,
+  and its mean commit from 33 ms to 26. Acknowledgements barely moved.
+- **The second was the network.** A TCP connect takes 1 ms idle and 4 ms under load. But `/healthz`,
+  which touches no disk or peer, went from 2 ms to 13, with a p99 of 157.
+- **It is the cores.** A worker shows under 60% CPU, which looks like room. The kernel's `schedstat`
+  says that it also waits for a core 26 to 40% of the time, and is switched in about 1,900 times a
+  second. The machine's network tunnel and kernel take 1.6 of the 8 cores. An acknowledgement crosses
+  several such queues in a row.
+- A short profile of one worker was as flat as at today's load. A step costs about 2.1 ms of CPU over
+  all nodes, against 2.4 at today's load, so lanes scale as designed.
+
+We did not search for the load at which the p99 is 50 ms. On these machines today's load misses it too.
+
+## Shards bounced between two busy workers
+
+At 220 s in run 3, with no fault injected, the host took up to half a core from one machine. In one lane
+that node lost its shard to a neighbour, which then had two cells on a core that one nearly fills, and
+lost both. There were 47 take-overs in 45 s, each of which restarts the cell's running steps, and then it
+stopped by itself. That cost most of the run's busy replies, and its slowest acknowledgement.
+
+`addfc27` resumes taken-over jobs in slices and sends heartbeats inside long turns. Run 5 had it, and
+still moved shards 29 times under overload, in one burst. Backing off before a shard returns to a node
+that keeps losing it is untried.
+
+## The crash
+
+After the loss in run 3, the survivors' loops took over a second to turn. At 45 s and 65 s, two of the
+seven stopped on an internal error: a write to a closed transport. Five of twelve are no majority.
+
+Our first diagnosis, a missing `is_closing()` check, was wrong: the check was there. The second, a reset
+that uvloop reports a turn late, did not reproduce. The cause is the dial's time-out. If it cancels
+`create_connection` after `connection_made`, uvloop closes the handle, never calls `connection_lost`, and
+leaves `is_closing()` false. A dozen lines reproduce that. In one long turn the handshake can finish
+first, so the dead link was in use. Run 5 forgot the link at the time-out; the fix that stayed is
+`515a853`, which closes it at the first failed write, and which has not run at this scale.
+
+We restarted the two with `--vouch`, about 155 s after the majority went. The cluster served for 40 s
+and a third node crashed the same way, so we gave the run up. Of its 3,514,609 acknowledged jobs,
+3,367,573 were verified, none had a broken chain, 127,928 were never read, and **19,108 answered 404**.
+
+Retention was 100 s and runs on through an outage, so those were probably jobs that ended before it and
+expired before their clients could read them. The run kept nothing that proves this. The same sequence on
+one machine with the default retention (12 nodes of 2 workers; five killed, then two more; 12 s with no
+majority; `--vouch`) lost none of 5,991 jobs. In run 5 retention was raised to an hour before the loss.
+Cutting retention to fit a disk makes "lost" ambiguous just when it matters.
+
+With no majority, the clients' retries alone kept about 5 cores of each survivor busy.
+
+## Sites
+
+Thirty milliseconds between three sites add one round trip to a step gap (21 to 47 ms) and nearly two to
+an acknowledgement (25 to 79 ms), since two thirds of submissions first travel to an owner at another
+site. Two milliseconds is about what these machines have anyway. The miss rate did not rise.
+
+## A hundred times, on paper
+
+That is 50,000 jobs a second on 60,000 servers. Scaling what one of twelve nodes did:
+
+| a node | at ten times | at a hundred |
+| --- | --- | --- |
+| cores | 4.6, and 8 were too few | 46, and about 100 to lose five nodes calmly |
+| memory | 2.7 GiB | 27 GiB |
+| disk writes | 100 MB/s | 1 GB/s |
+| network, each way | 50 MB/s | 4 Gbit/s |
+| a day's retention, at 4.4 KB a job | 1.9 TB | 19 TB |
+
+Adding nodes does not help, because every node stores every job, and a node has at most 16 workers.
+
+1. **Run ten to twenty clusters**, each with its own servers, behind a balancer that hashes tenant and
+   idempotency key. This needs no change to the scheduler: a cell already holds only about 60 servers, and
+   the miss rate hardly changed from 12 cells to 96. It needs the cluster's name in the job id, and gives up
+   one job list and fairness across the whole pool.
+2. **Or give each lane its own nodes**, say 7 of 200. A node's cost then follows its lanes and not the
+   total. It needs a placement map, forwarding between machines, and moving a lane, none of which exist. It
+   also weakens "any five may be lost" to three of any lane.
+3. **Write less, either way.** A job is kept in 4.4 KB and costs 20 KB of writes on each node: the log in
+   whole blocks, checkpoints of live jobs, then the archive. Ended jobs could go to three copies, or to an
+   object store, which would cut the 19 TB by at least four.
+4. **Leave a core for every cell that a worker may inherit.** After a loss, five of a lane's seven workers
+   run two cells each. Cells smaller than a worker's share would spread that evenly, at 1.7 times.
+
+We would start with the first.
