@@ -55,7 +55,7 @@ that keeps losing it is untried.
 
 ## The crash
 
-After the loss in run 3, the survivors' loops took over a second to turn. At 45 s and 65 s, two of the
+After the loss in run 3, the survivors were out of CPU and answered in seconds. At 45 s and 65 s, two of the
 seven stopped on an internal error: a write to a closed transport. Five of twelve are no majority.
 
 Our first diagnosis, a missing `is_closing()` check, was wrong: the check was there. The second, a reset
@@ -65,7 +65,7 @@ leaves `is_closing()` false. A dozen lines reproduce that. In one long turn the 
 first, so the dead link was in use. Run 5 forgot the link at the time-out; the fix that stayed is
 `515a853`, which closes it at the first failed write, and which has not run at this scale.
 
-We restarted the two with `--vouch`, about 155 s after the majority went. The cluster served for 40 s
+We restarted the two with `--vouch`, about 155 s after the majority went. The cluster struggled for 40 s
 and a third node crashed the same way, so we gave the run up. Of its 3,514,609 acknowledged jobs,
 3,367,573 were verified, none had a broken chain, 127,928 were never read, and **19,108 answered 404**.
 
