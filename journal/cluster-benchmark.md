@@ -1,0 +1,67 @@
+# Measuring the cluster
+
+**Problem.** The targets compare us with other engines and with our own first version, so no figure may
+rest on what the measured system says about itself. CPU comes from the operating system, steps and gaps
+from the servers' records, and latencies from the clients. Only elections are read from `/metrics`.
+
+CPU is taken over a window of steady load. The whole run would be simpler, but its last jobs take minutes
+and would charge idle time to the steps. The price is that short runs verify only the jobs that ended.
+
+The final runs are in `docs/performance.md`. The others are here, one run each, on quiet 32-core machines
+unless marked. Most used half the servers at twice the speed. Times are in ms.
+
+## Tuning the peers, at 500 jobs a second
+
+| Peer | CPU a step | Acknowledgement p99 | Step gap p99 |
+| --- | --- | --- | --- |
+| DBOS, 14 processes, 4 threads each | 6.00 | 214 | 362 |
+| DBOS, 22 processes, 4 threads | 6.32 | 42 | 50 |
+| DBOS, 18 processes, 2 threads (chosen) | 6.03 | 51 | 63 |
+| sglang-router, 1 thread (fell behind) | 0.98 | 25 | 8,259 |
+| sglang-router, 2 threads (chosen) | 1.13 | 18 | 65 |
+| sglang-router, 4 threads | 1.25 | 18 | 6 |
+| plain aiohttp, nothing saved | 1.33 | 13 | 4 |
+
+PostgreSQL is only 0.9 ms of DBOS's cost, so tuning it further could gain little. Preparing every
+statement at once broke DBOS's migrations. On a busy machine at low load, 2, 4 and 16 threads gave 7.4,
+7.0 and 7.1, and sglang-router's default threads gave 3.1 against 1.7 with one.
+
+## Earlier runs of keelhaul
+
+| Commit | Scenario | CPU a step | Ack p99 | Gap p99 | Also |
+| --- | --- | --- | --- | --- | --- |
+| before `first-version`, busy machine | today | 3.48 | 128 | 68 | idle 0.55 cores |
+| `735001f`, first router | free-slots | 2.72 | 26 | 17 | |
+| | events | 3.27 | 41 | 18 | |
+| | waiters | 3.59 | 42 | 23 | 49,000 told with p99 32 |
+| | token-chunks | 4.45 | 91 | 118 | |
+| | big-inputs | 5.74 | 22 | 16 | |
+| | nodes-3 | 2.22 | 13 | 7 | |
+| | workers-8; limit | | 91; 244 | | 1,310; 1,542 jobs a second, all workers' cores full |
+| | today, overload, idle | | | | no result: the batch timed out |
+| `0cd81aa`, new router | today | 3.39 | 62 | 2,562 | 1.41 requests a step; idle 0.38 cores |
+| | one-tenant | 3.30 | 46 | 607 | |
+| | nodes-1 | 1.71 | 43 | 3,213 | |
+| | overload, 714 offers a second | 9.08 | 21 | 12,211 | busy p99 18, no elections |
+| | workers-1 | | | | no result: timed out |
+| `c6f2ec3` | overload, contended host | 5.27 | 1,477 | 1,891 | busy p99 2,557; 7 elections; 3,010 offers failed or unanswered, then not told apart; idle 0.52 cores |
+| | overload, 2,857 offers a second | 4.53 | 227 | 9,656 | busy p99 148, no elections |
+| | waiters | 3.81 | 73 | 4,906 | |
+| | workers-1 | | 158 | | 202 jobs a second |
+| | workers-8, limit | | | | no result: stopped at 140 s |
+
+On the busy machine, 3 nodes at a tenth of the load took 3.9 ms a step; 3.5 in overload, 4.6 with waiters,
+5.0 with events, 6.1 with a chunk a token, 7.2 with big inputs and 4.5 with long jobs. One worker held 180
+jobs a second there with the first router, and 107 with the new one.
+
+## What the runs taught
+
+- **Overload was the worst gap.** Of 176,000 offers in 25 s, 131,000 got no answer at all, because admission
+  looked only at the pool. Shedding by CPU fixed that (`node-speed.md`), but replies are still slow.
+- **The better router cost the CPU target.** The first version takes 0.44 times DBOS's CPU, and today's 0.51.
+- **The search for the limit was wrong at first.** It wanted 95% of jobs ended soon after a 10 s trial. The new
+  router takes longer over jobs on an idle pool, and only about 90% are at any rate. Acknowledgements now decide.
+- **Twice the servers does not mean a free slot** under a router that fills the better models on purpose. Timing
+  that gap needs the time spent queued, which nothing outside the node sees.
+- **Unexplained:** the final acknowledgement p99 of 175 to 224 ms, in all three runs. Runs that ended at 25 s with
+  half the jobs in flight gave 55 to 71. A full garbage collection inside the window is a guess.
