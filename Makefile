@@ -11,7 +11,7 @@ demo: install
 	$(BIN)/keelhaul demo $(ARGS)
 
 test: install
-	$(BIN)/pytest -n auto --maxprocesses 8 --dist loadgroup $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 8 --dist loadgroup $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .
