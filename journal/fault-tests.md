@@ -82,6 +82,16 @@ every kind of fault once, with 2,700 to 8,600 jobs.
 | 2303d90 | `soak`, with one worker a node | collapsed: bug 3 |
 | 5a59eb7 | `busy-nodes` | passed |
 | 85d617b, with the checks of 1afdec9 | `mixed` on 3 and 12 nodes; `slow-probes` | passed |
+| 85d617b | `soak`, on a machine starved of CPU | Failed: one answer after 10.3 s, 142 replies of 503 or 504, three moves of shards with no fault, and median disk use up 23% as more jobs were accepted. Nothing lost or wrong. |
+| just before 6952622 | half the disks emptied, restored backups and a restart in a bare majority, on 2, 4 and 12 nodes | passed |
+| 6952622 | the nine planted bugs | Eight caught. The forgotten key was missed, since no client repeated a key after its job's end any more. Now some do, and it was caught on 86b7ddd. |
+| 86b7ddd | `mixed` on 1, 3, 5 and 12 nodes, and on 4 of 2 workers | passed |
+| 86b7ddd | `soak` with one worker a node, at about twice what they can take and a load average up to 170 | Failed: 1,166 of 1.1 million calls answered late or not at all, 9,128 replies of 503 or 504, nodes shown as down, and median disk use up 28 to 40%. No collapse, and nothing lost or wrong. Not fixed; stated as a limit. |
+| aaa61eb | `mixed` on 1, 3, 5 and 12 nodes, seeds 401, 403, 405 and 4012; `soak` | passed |
+
+Before the last runs the list of promises was drawn up again from all the docs. That added keyless
+submits, reloads, `/v1/cluster`, restored backups, half the disks lost, and a restart in a bare even
+majority.
 
 ## Runs on separate machines
 
@@ -94,3 +104,4 @@ jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core 
 | a703bba | Dead and frozen servers; power loss on 5 and on 12; a partition, an even split, a one-way cut; a node without servers; 30 ms with 2% loss; 5 disks at 20 operations a second; a replaced machine | 294,703 | Bugs 3 and 4, and the false alarm about requests on their way. Nothing lost or wrong. |
 | 2303d90 | One node away for 5 minutes; a full disk; clocks stepped an hour each way | 195,670 | Every promise held. Ready in 10.9 s. The full disk cost 38 `busy` replies within a second, which that scenario's target of no refusal flagged. |
 | 94be975 | 5 killed; 5 paused | 130,566 | Only the false alarm about a resumed owner. Waits of 1.61 s and 2.83 s missed the target of 1.5 s: with 7 nodes left, one worker each was saturated, and the median acknowledgement went from 20 to 250 ms. Misses were 14.2% and 16.3%, against 13.3%. |
+| aaa61eb | Nearly all of the above in 10 minutes, on 4 cores and 2 workers a node; no full disk or long absence | 305,525 | Every promise held. Two targets were missed: the wait was 0.96 s for a kill but 1.67 s for a pause, against 1.5 s, and the rolling restart cost 18 `busy` replies, against none. Misses rose 2.6 and 2.7 points, within the 3 allowed. The clients' worst lag was 1.02 s, at an unknown moment. |
