@@ -81,6 +81,18 @@ so a worker with long turns fell silent while it was working hardest. Jobs now r
 and a frame that is 120 ms overdue goes out from inside the turn. Both come from reading the logs and
 the code; the bouncing itself needed a noisy neighbour, and was not reproduced on demand.
 
+## Open: the acknowledgement tail came back
+
+With the new router the p99 is 175 to 224 ms between 25 and 37 s after a cold start, against 43 to 48
+for the first version. Twice as many jobs are in flight, and two things fall in that window on all
+twelve nodes at once: a full garbage collection, and the first log compaction, which writes every live
+job. We switched off each, and both, for one run apiece. The host was contended that time and the p99s
+were 0.5 to 1.8 s, with both off the worst, so the test showed nothing. It needs repeating on a quiet
+machine, by raising `_GROWTH` in `node/garbage.py` and `_SEGMENT_BYTES` in `node/disk/group_commit.py`.
+
+A 9.6 ms cycle was also tried against 7.2, on a slow host where the workers were saturated: 4.9, 4.4 and
+4.9 ms a step against 4.8, 4.9 and 4.8. A saturated loop sets its own pace, so that showed nothing either.
+
 ## Not tried
 
 - **Sending eagerly to only 8 of 11 peers** would save a fifth of the frames, about 3% in all.
