@@ -32,3 +32,20 @@ tag itself is timed on a quiet machine in `docs/performance.md`.
   first took that for a stuck queue, until a job's record showed each step starting on time.
 - **Being starved of CPU cost no job.** That was an accident of the machine, but a useful test of
   timers that stand still while their process is stalled.
+
+## The same two runs with the final router
+
+On `515a853`, again on an oversubscribed machine.
+
+| | calm | 5 of 12 nodes killed at 150 s |
+| --- | --- | --- |
+| offered; busy | 149,668; 0 | 149,668; 233, all within 10 s of the kill |
+| acknowledged, and chains verified | 149,668 | 149,435 |
+| failed; lost | 1, timed out at 900 s; 0 | 0; 0 |
+| tokens reserved and streams open afterwards | 0 | 0 |
+| miss rate | 14.0% | 14.0% |
+| job time, mean and p99 | 28.9 s, 141 s | 29.2 s, 149 s |
+| slots in use: small, medium, large | 66%, 99%, 99% | 67%, 99%, 99% |
+
+Misses nearly halved, and jobs take half as long again. We did not find out whether the 233 refusals
+came from the router's admission or from a worker shedding load.
