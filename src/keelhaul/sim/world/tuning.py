@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from keelhaul.sim.world.quillmark import QUILLMARK
-from keelhaul.sim.world.spec import Kind, Tier
+from keelhaul.sim.world.spec import Kind, Tenant, Tier, Workflow, World
 
 PAIR = replace(
     QUILLMARK,
@@ -73,4 +73,164 @@ MUTE = replace(
     score_separation=None,
 )
 
-TUNING = (QUILLMARK, PAIR, LADDER, MUTE)
+_SCIENCE = ("algebra", "calculus", "physics", "chemistry")
+_CODE = ("python", "sql", "systems")
+_ALL = (*_SCIENCE, *_CODE, "essay")
+
+
+def _workflows(*deadlines_s: float) -> tuple[Workflow, ...]:
+    shapes = (
+        ("draft", "solve check revise", _ALL),
+        ("lesson", "plan solve check explain", (*_SCIENCE, "essay")),
+        ("patch", "plan solve test revise test revise", _CODE),
+        ("proof", "plan solve check solve check revise explain", _SCIENCE),
+        ("audit", "plan test solve check revise test check revise", _CODE),
+    )
+    return tuple(
+        Workflow(name, tuple(kinds.split()), deadline_s, topics)
+        for (name, kinds, topics), deadline_s in zip(shapes, deadlines_s, strict=True)
+    )
+
+
+_ONE_GIANT = (
+    Tenant("atlas", 0.55, (3, 3, 2, 1, 1)),
+    Tenant("birch", 0.2, (1, 0, 5, 0, 4), difficulty=0.3),
+    Tenant("cedar", 0.12, (2, 6, 0, 2, 0), difficulty=-0.4),
+    Tenant("delta", 0.08, (0, 1, 0, 9, 0), difficulty=0.4, patience=2),
+    Tenant("ember", 0.05, (8, 1, 1, 0, 0), patience=0.8),
+)
+_LONG_TAIL = tuple(
+    Tenant(
+        f"school-{rank}",
+        1 / rank,
+        tuple(1 + 4 * ((rank + workflow) % 3 == 0) for workflow in range(5)),
+        difficulty=0.15 * (rank * 3 % 5 - 2),
+        patience=(1, 1, 1.5)[rank % 3],
+    )
+    for rank in range(1, 25)
+)
+
+HARBOR = World(
+    name="harbor",
+    about="Big batches and slow prefill; blank text, sharp scores; revision mends most mistakes",
+    tiers=(
+        Tier("small", 240, 40, 7, 0.3, 9_000, skill=0.9, score_bias=-0.4, score_scale=1.3),
+        Tier("medium", 240, 32, 11, 0.35, 5_000, skill=1.7, score_bias=0.9, score_scale=0.7),
+        Tier("large", 120, 24, 17, 0.45, 3_000, skill=2.3, score_bias=0.5, score_scale=0.9),
+    ),
+    kinds=(
+        Kind("solve", 280, difficulty=0.4, harm=1.0, repair=0.4),
+        Kind("plan", 110, difficulty=0.0, harm=0.3),
+        Kind("check", 70, difficulty=0.2, harm=0.1, repair=0.1),
+        Kind("revise", 240, difficulty=0.0, harm=0.9, repair=0.7),
+        Kind("test", 120, difficulty=-0.2, harm=0.1, repair=0.1),
+        Kind("explain", 150, difficulty=-0.3, harm=0.7),
+    ),
+    workflows=_workflows(45, 45, 75, 90, 100),
+    tenants=_LONG_TAIL,
+    jobs_per_minute=22_000,
+    topic_spread=0.15,
+    job_spread=0.7,
+    step_spread=0.6,
+    shared_luck=0.25,
+    fresh_luck=0.25,
+    wrong_stretch=1.1,
+    text_reveals_difficulty=0.1,
+    text_reveals_size=0.5,
+    score_separation=2.4,
+    score_sees_chain=0.5,
+)
+
+ORCHARD = World(
+    name="orchard",
+    about="Four models, two listed in the wrong order; the best is wordy; weak ones score highest",
+    tiers=(
+        Tier("mini", 204, 16, 4.5, 0.15, 40_000, skill=1.2, score_bias=1.6, score_scale=0.6),
+        Tier("coder", 168, 16, 8, 0.2, 22_000, skill=2.1, score_bias=1.0, score_scale=0.9),
+        Tier("general", 132, 24, 10, 0.25, 15_000, skill=1.8, score_bias=0.6, score_scale=1.2),
+        Tier("thinker", 96, 32, 10, 0.2, 10_000, skill=3.0, verbosity=1.7, score_bias=-0.5),
+    ),
+    kinds=(
+        Kind("solve", 230, difficulty=0.2, harm=0.9, repair=0.1),
+        Kind("plan", 120, difficulty=0.4, harm=0.8),
+        Kind("check", 100, difficulty=-0.2, harm=0.4, repair=0.25),
+        Kind("revise", 170, difficulty=-0.1, harm=0.6, repair=0.15),
+        Kind("test", 160, difficulty=0.1, harm=0.4, repair=0.1),
+        Kind("explain", 90, difficulty=-0.7, harm=0.3),
+    ),
+    workflows=_workflows(25, 30, 45, 50, 60),
+    tenants=_ONE_GIANT,
+    jobs_per_minute=24_000,
+    topic_spread=0.45,
+    job_spread=0.8,
+    step_spread=0.4,
+    affinity_spread=0.25,
+    shared_luck=0.4,
+    fresh_luck=0.15,
+    size_follows_difficulty=0.45,
+    wrong_stretch=1.5,
+    text_reveals_difficulty=0.5,
+    text_reveals_size=0.75,
+    deadline_follows_size=0.9,
+    score_separation=1.5,
+    score_sees_chain=0.2,
+)
+
+FOUNDRY = World(
+    name="foundry",
+    about="Few slots and tight deadlines; telling text, vague scores; no mistake is ever mended",
+    tiers=(
+        Tier("small", 300, 8, 4, 0.3, 40_000, skill=1.7, verbosity=1.15, score_scale=0.5),
+        Tier("medium", 180, 8, 6.5, 0.4, 25_000, skill=2.6, score_bias=1.2, score_scale=0.5),
+        Tier("large", 120, 8, 11, 0.6, 15_000, skill=3.2, verbosity=0.85, score_bias=0.6),
+    ),
+    kinds=(
+        Kind("solve", 240, difficulty=0.5, harm=1.0),
+        Kind("plan", 100, difficulty=0.0, harm=0.9),
+        Kind("check", 90, difficulty=-0.4, harm=0.8),
+        Kind("revise", 190, difficulty=0.1, harm=1.0),
+        Kind("test", 150, difficulty=-0.1, harm=0.8),
+        Kind("explain", 120, difficulty=-0.6, harm=0.9),
+    ),
+    workflows=_workflows(15, 15, 25, 30, 30),
+    tenants=_ONE_GIANT,
+    jobs_per_minute=24_000,
+    job_spread=1.0,
+    step_spread=0.35,
+    affinity_spread=0.05,
+    job_size_spread=0.65,
+    step_size_spread=0.6,
+    size_follows_difficulty=0.0,
+    wrong_stretch=1.0,
+    text_reveals_difficulty=0.85,
+    text_reveals_size=0.7,
+    score_separation=1.1,
+    score_sees_chain=0.0,
+)
+
+LANTERN = World(
+    name="lantern",
+    about="Two models that send no scores; one deadline for each workflow, whatever the size",
+    tiers=(
+        Tier("local", 420, 12, 6, 0.3, 20_000, skill=1.3),
+        Tier("hosted", 180, 32, 13, 0.2, 12_000, skill=2.5, verbosity=0.9),
+    ),
+    kinds=(
+        Kind("solve", 270, difficulty=0.3, harm=1.0, repair=0.2),
+        Kind("plan", 80, difficulty=0.0, harm=0.6),
+        Kind("check", 75, difficulty=0.1, harm=0.3, repair=0.2),
+        Kind("revise", 200, difficulty=0.0, harm=0.8, repair=0.4),
+        Kind("test", 130, difficulty=-0.2, harm=0.3, repair=0.1),
+        Kind("explain", 140, difficulty=-0.4, harm=0.6),
+    ),
+    workflows=_workflows(60, 60, 90, 120, 120),
+    tenants=_LONG_TAIL,
+    jobs_per_minute=21_000,
+    size_follows_difficulty=0.2,
+    wrong_stretch=1.15,
+    deadline_follows_size=0.0,
+    text_reveals_size=0.55,
+    score_separation=None,
+)
+
+TUNING = (QUILLMARK, PAIR, LADDER, MUTE, HARBOR, ORCHARD, FOUNDRY, LANTERN)
