@@ -1,0 +1,16 @@
+"""`keelhaul chaos` with its nodes confined to some cores, and its clients and servers to the rest.
+
+python benchmarks/saturation/starve.py 2,3 --scenario soak --nodes 12 --workers 1 --out run
+"""
+
+import os
+import sys
+
+from keelhaul.cli.chaos import command
+from keelhaul.local import cluster
+
+if __name__ == "__main__":
+    cores = sys.argv.pop(1)
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - set(map(int, cores.split(","))))
+    cluster.KEELHAUL = ("taskset", "-c", cores, *cluster.KEELHAUL)
+    command()
