@@ -3,11 +3,12 @@ from collections import Counter
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from keelhaul.config.schema import Config, Model, Node
+from keelhaul.config.schema import Model
 from keelhaul.node.running.demand import Demand
 from keelhaul.node.running.holding import Gossip, Holding
 from keelhaul.node.running.shares import Deal, default_workers
 from keelhaul.routing import create_router
+from keelhaul.routing.interface import ServerLoad
 
 
 def pool(*sizes):
@@ -15,6 +16,12 @@ def pool(*sizes):
         Model(f"m{m}", tuple(f"http://m{m}-{s}" for s in range(servers)), slots=slots)
         for m, (servers, slots) in enumerate(sizes)
     ]
+
+
+def holding_of(router, models):
+    holding = Holding(0.0, router, 2, 0, 1)
+    holding.configure(models)
+    return holding
 
 
 QUILLMARK = pool((360, 24), (180, 32), (60, 32))
@@ -45,7 +52,7 @@ def test_a_small_pool_is_one_queue_and_a_large_one_is_spread_over_every_node():
 def test_a_cell_that_loses_its_large_servers_is_made_up_by_the_others():
     deal = Deal(QUILLMARK, 12, 0, 1)
     large = set(QUILLMARK[2].servers)
-    down = deal.home({0}) & large
+    down = deal.slots({0}, ()).keys() & large
     slots = [sum(deal.slots({c}, down).get(url, 0) for url in large - down) for c in range(12)]
     assert min(slots) >= 0.88 * 55 * 32 / 12
 
@@ -82,8 +89,8 @@ def test_no_cell_depends_on_a_single_server():
 def test_slots_of_a_failing_server_are_made_up_once_their_holder_has_left_them():
     (model,) = models = pool((12, 8))
     router = create_router(0)
-    holding = Holding(0.0, router, Config((Node("a", "", ""), Node("b", "", "")), models), 0, 1)
-    own = holding.deal.home({0})
+    holding = holding_of(router, models)
+    own = set(holding.deal.slots({0}, ()))
     others = set(model.servers) - own
 
     def slots_after(running):
@@ -94,3 +101,52 @@ def test_slots_of_a_failing_server_are_made_up_once_their_holder_has_left_them()
     holding.update(0.0, {0}, [1])
     assert slots_after(running=8) == 0
     assert slots_after(running=0) == 3 * 8
+
+
+class Reporter:
+    """A router that only holds slots, and finds fault with the servers that it is told to."""
+
+    def __init__(self):
+        self.slots, self.failing = {}, set()
+
+    def hold(self, now, models, slots):
+        self.slots = slots
+
+    def server_loads(self, now):
+        states = {url: "failing" if url in self.failing else "up" for url in self.slots}
+        return [ServerLoad(url, "m0", state, 0, 0) for url, state in states.items()]
+
+    def share(self, now):
+        return None
+
+    def working_slots(self, dead):
+        return sum(count for url, count in self.slots.items() if url not in dead | self.failing)
+
+
+def test_a_borrowed_server_that_fails_is_made_up_for_and_used_again_when_it_is_well():
+    routers = [Reporter(), Reporter()]
+    holdings = [holding_of(router, pool((12, 8))) for router in routers]
+
+    def gossip_for_a_while():
+        history = []
+        for _ in range(6):
+            for me, holding in enumerate(holdings):
+                holding.update(0.0, {me}, [1 - me])
+                holdings[1 - me].hear(0.0, me, holding.gossip(0.0, "", 0))
+            history.append([dict(router.slots) for router in routers])
+        assert history[-3:] == history[-1:] * 3
+
+    borrower = routers[0]
+    gossip_for_a_while()
+    borrower.failing = dead = set(borrower.slots)
+    gossip_for_a_while()
+    borrowed = borrower.slots.keys() - dead
+    # Their home holds no slot on them, so it cannot find out that they fail.
+    assert [routers[1].slots[url] for url in borrowed] == [0, 0, 0]
+    borrower.failing = dead | borrowed
+    gossip_for_a_while()
+    assert borrower.working_slots(dead) == 12
+    assert all(borrower.slots[url] for url in borrowed), "it needs a slot to try them on"
+    borrower.failing = dead
+    gossip_for_a_while()
+    assert borrower.working_slots(dead) == 24

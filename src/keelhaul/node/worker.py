@@ -76,7 +76,7 @@ class Worker:
         self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
         self._keeper = DiskKeeper(disk, self._commits, self._archiver)
         self._cell = Cell(replica, router, tally)
-        self._holding = Holding(self._now(), router, config, lane, lanes)
+        self._holding = Holding(self._now(), router, len(identity.nodes), lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
         self._jobs = jobs = LocalJobs(replica, self._archiver)
         self._owner = Owner(

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 
-from keelhaul.config.schema import Config, Model
+from keelhaul.config.schema import Model
 from keelhaul.node.running.demand import Demand
 from keelhaul.node.running.shares import Deal, Share
 from keelhaul.routing.interface import Probe, Router
@@ -19,7 +19,7 @@ _OUT = ("down", "failing")
 
 
 class Gossip(msgspec.Struct, array_like=True, tag=30):
-    # Servers that take no work, of those whose home is the sender.
+    # Servers that take no work, of those that the sender holds.
     down: list[str]
     # The sender's requests, by server.
     running: dict[str, int]
@@ -31,21 +31,20 @@ class Gossip(msgspec.Struct, array_like=True, tag=30):
 
 
 class Holding:
-    def __init__(self, now: float, router: Router, config: Config, lane: int, lanes: int) -> None:
+    def __init__(self, now: float, router: Router, shards: int, lane: int, lanes: int) -> None:
+        """Call `configure` next."""
         # The benefit of the doubt, for less time than shards take to move here.
         self.reached_at = now - _BLIND_S + 1.5
         self._router = router
         self._lane = lane
         self._lanes = lanes
         self._news: dict[int, tuple[float, Gossip]] = {}
-        self._shards = len(config.nodes)
+        self._shards = shards
         self._demand = Demand()
         self._cells_needed = 1
-        self._home: set[str] = set()
-        self._down_at_home: set[str] = set()
+        self._down_here: set[str] = set()
         self._dealt: Share = {}
         self._dealt_around: set[str] = set()
-        self.configure(config.models)
 
     def configure(self, models: Sequence[Model]) -> None:
         self.deal = Deal(models, self._shards, self._lane, self._lanes, self._cells_needed)
@@ -76,9 +75,9 @@ class Holding:
         demand = self._demand
         demand.observe(now, steps_committed, sum(g.steps_per_s for _, g in self._news.values()))
         loads = self._router.server_loads(now)
-        self._down_at_home = {s.url for s in loads if s.state in _OUT and s.url in self._home}
+        self._down_here = {s.url for s in loads if s.state in _OUT and s.url in self._dealt}
         return Gossip(
-            sorted(self._down_at_home),
+            sorted(self._down_here),
             {server.url: server.running for server in loads if server.running},
             disk_trouble,
             demand.own_steps_per_s,
@@ -95,13 +94,13 @@ class Holding:
             self.configure(self._models)
         cells = {shard % self.deal.cells for shard in shards}
         if cells != self._cells:
-            self._home = self.deal.home(cells)
-            self._down_at_home &= self._home
+            self._down_here &= self.deal.slots(cells, ()).keys()
         down = self._down()
         before = self._dealt
         if (cells, down) != (self._cells, self._dealt_around):
             self._cells, self._dealt_around = cells, down
-            self._dealt = self.deal.slots(cells, down)
+            # A borrower that found a server failing keeps one slot, to learn when it is well.
+            self._dealt = dict.fromkeys(self._down_here, 1) | self.deal.slots(cells, down)
         if (usable := self._usable(in_reach)) != self._held:
             self._held = usable
             self._router.hold(now, self._models, usable)
@@ -129,4 +128,4 @@ class Holding:
         }
 
     def _down(self) -> set[str]:
-        return self._down_at_home.union(*(gossip.down for _, gossip in self._news.values()))
+        return self._down_here.union(*(gossip.down for _, gossip in self._news.values()))

@@ -47,10 +47,6 @@ class Deal:
         ]
         self._draining = [url for model in models for url in model.draining][lane::lanes]
 
-    def home(self, cells: Collection[int]) -> set[str]:
-        """The servers whose health these cells report to the rest."""
-        return {url for shares in self._homes for cell in cells for url in shares[cell]}
-
     def slots(self, cells: Collection[int], down: Collection[str]) -> Share:
         """What these cells hold, once cells that lost servers are made up from the others."""
         held: Share = {url: 0 for cell in cells for url in self._draining[cell :: self.cells]}
