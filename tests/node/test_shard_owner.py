@@ -91,7 +91,7 @@ async def test_a_new_owner_restarts_every_job_but_only_some_in_each_turn(alone):
     job_ids = {(await alone.accept("Why?"))[2] for _ in range(120)}
     router = Mock(**{"take_actions.return_value": []})
     heir, restarted = Cell(alone.replica, router, Tally()), []
-    heir.handle(0.0, Gained(0))
+    heir.handle(0.0, Gained(0, ""))
     for now in 0.0, 0.0, 0.1, 0.2:
         heir.take_requests(now)
         restarted.append(router.advance.call_count)

@@ -41,7 +41,7 @@ def test_a_candidate_that_only_others_hear_is_not_opposed():
         node.disk_delay_s = 0.1
     before = cluster.tally["election"]
     # Node 1 hears of node 0's candidacy only through the voters, whose slow disks prolong it.
-    cluster.replica(0).elections.stand(cluster.replica(0).shards[1])
+    cluster.replica(0).elections.stand(cluster.replica(0).shards[1], "a test")
     cluster.wait(1.5)
     assert cluster.owner_numbers()[1] == 0
     assert cluster.tally["election"] == before + 1

@@ -41,7 +41,7 @@ BUGS = {
         "w = self._writes.take(self.recovery); self.saved = w.standing; return w if 1 or",
     ),
     "a quorum of half": Bug("replication.ownership", "size // 2 + 1", "size // 2", size=4),
-    "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number)", "pass"),
+    "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number, ", "("),
     "acks of another term's log count": Bug(
         "replication.ownership", " == standing.last_terms[number] == ", " == "
     ),

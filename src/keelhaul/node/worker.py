@@ -198,12 +198,12 @@ class Worker:
         elif isinstance(event, StorePage):
             self._spawn(self._archiver.store_page(event.page))
         elif isinstance(event, Gained):
-            _log.info("took over a shard", extra={"shard": event.shard})
+            _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
             self._deal(self._cell.shards | {event.shard})
         self._cell.handle(now, event)
         self._jobs.handle(event)
         if isinstance(event, Lost):
-            _log.info("gave up a shard", extra={"shard": event.shard})
+            _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
             self._deal(self._cell.shards)
 
     def _deal(self, shards: set[int]) -> None:

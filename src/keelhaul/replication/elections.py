@@ -25,7 +25,8 @@ _MAX_DOUBLINGS = 4
 class _Seat:
     """One shard's election timers, on the waking clock."""
 
-    standing: bool = False
+    # Why this node is standing, if it is.
+    standing: str = ""
     # Terms that began since this node last saw an owner.
     failed_terms: int = 0
     # When the current term began here, if no owner has come of it yet.
@@ -63,23 +64,23 @@ class Elections:
     def observe_term(self, shard: Shard, term: int) -> None:
         if term <= shard.term:
             return
-        self._step_down(shard.number)
+        self._step_down(shard.number, "another node stood for it")
         shard.term = term
         self._outbox.standing_changed = True
         seat = self._seats[shard.number]
-        seat.standing = False
+        seat.standing = ""
         seat.failed_terms += 1
         seat.contested_since = self._roster.waking_s
 
-    def stand(self, shard: Shard) -> None:
+    def stand(self, shard: Shard, cause: str) -> None:
         size, me = self._roster.size, self._roster.me
         self.observe_term(shard, (shard.term // size + 1) * size + me)
-        self._seats[shard.number].standing = self.unsettled = True
+        self._seats[shard.number].standing, self.unsettled = cause, True
 
     def resign(self) -> None:
         for number, seat in enumerate(self._seats):
-            seat.standing = False
-            self._step_down(number)
+            seat.standing = ""
+            self._step_down(number, "this node must recover again")
 
     def confirmed(self, number: int) -> None:
         self._seats[number].confirmed_at = self._roster.waking_s
@@ -103,7 +104,7 @@ class Elections:
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
-                self._review_owned(shard, placement, voters, heirs, fitness.fit)
+                self._review_owned(shard, placement, voters, heirs, fitness.flaw)
             elif not self.following[number]:
                 if self._seats[number].standing:
                     self._count_votes(now, shard, saved, voters)
@@ -148,7 +149,14 @@ class Elections:
         if roster.me not in fit:
             wait_s *= 4
         if chosen or roster.waking_s - seat.vacant_since >= wait_s:
-            self.stand(shard)
+            self.stand(shard, self._vacancy(shard))
+
+    def _vacancy(self, shard: Shard) -> str:
+        roster, last = self._roster, shard.term % self._roster.size
+        if not shard.term or last == roster.me or roster.audible(last):
+            return "it had no owner"
+        closed = roster.heard[last] == -math.inf
+        return "its owner's connection closed" if closed else "its owner fell silent"
 
     def _count_votes(
         self, now: float, shard: Shard, saved: Standing, voters: dict[int, Frame]
@@ -164,7 +172,8 @@ class Elections:
         if 1 + sum(position <= shard.log.position for position, _ in votes) < roster.quorum:
             self._catch_up.pull(shard, max(votes)[1])
             return
-        self.owned[number] = Ownership(now, shard, roster.size, roster.me, self._outbox)
+        cause = self._seats[number].standing
+        self.owned[number] = Ownership(now, shard, roster.size, roster.me, self._outbox, cause)
         self._follow(number, shard.term)
 
     def _review_owned(
@@ -173,36 +182,37 @@ class Elections:
         placement: Placement,
         voters: dict[int, Frame],
         able: set[int],
-        fit: bool,
+        flaw: str,
     ) -> None:
         roster, number = self._roster, shard.number
         seat, ownership = self._seats[number], self.owned[number]
         if roster.size > 1 and roster.waking_s - seat.confirmed_at > self._limits.isolation_s:
-            self._step_down(number)
+            self._step_down(number, "no majority answered this node")
             return
-        if seat.heir is None and (ownership.serving or not fit):
+        if seat.heir is None and (ownership.serving or flaw):
             heirs = {n for n in able if voters[n].standing.last_terms[number] == shard.term}
             seat.heir = (
-                placement.better_owner(number, roster.me, heirs | {roster.me})
-                if fit
-                else placement.successor(number, heirs or able, heirs or able)
+                placement.successor(number, heirs or able, heirs or able)
+                if flaw
+                else placement.better_owner(number, roster.me, heirs | {roster.me})
             )
             seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
         heir = seat.heir
         if heir is None:
             return
-        self._stop_serving(ownership)
+        cause = flaw or placement.reason(number, heir)
+        self._stop_serving(ownership, cause)
         if shard.commit == shard.log.last_index or roster.waking_s >= seat.hand_over_by:
-            self._step_down(number)
+            self._step_down(number, cause)
             self._outbox.events.append(SendTo(heir, TakeOver(number, shard.term)))
 
-    def _stop_serving(self, ownership: Ownership) -> None:
+    def _stop_serving(self, ownership: Ownership, cause: str) -> None:
         if ownership.serving:
             ownership.serving = False
-            self._outbox.events.append(Lost(ownership.shard.number))
+            self._outbox.events.append(Lost(ownership.shard.number, cause))
 
-    def _step_down(self, number: int) -> None:
+    def _step_down(self, number: int, cause: str) -> None:
         if (ownership := self.owned.pop(number, None)) is not None:
-            self._stop_serving(ownership)
+            self._stop_serving(ownership, cause)
         self._seats[number].heir = None
         self._follow(number, 0)

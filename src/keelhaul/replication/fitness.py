@@ -14,6 +14,8 @@ class Fitness:
         self.can_commit = False
         self.willing = False
         self.saving = True
+        # Why it is not fit, if it is not.
+        self.flaw = ""
         # The peers that are up and in reach, and the rest.
         self.voters: dict[int, Frame] = {}
         self.misses = roster.others
@@ -46,6 +48,14 @@ class Fitness:
             self._sound_at = roster.waking_s
         # A disk that is only in doubt gets no more shards, but keeps those that it has.
         self.can_commit, self.fit = commits and self.saving, sound and self.saving
+        flaws = (
+            (leaving, "this node is stopping"),
+            (not self.saving, "this node's disk is slow"),
+            (not commits, "no majority with sound disks is in reach"),
+            (not able, "this node reaches no model server, or its disk is full or failing"),
+            (half_connected, "this node is apart from a peer that others reach"),
+        )
+        self.flaw = next((flaw for holds, flaw in flaws if holds), "")
 
     def candidates(self) -> set[int]:
         """The nodes that should stand for a shard with no owner."""

@@ -24,6 +24,7 @@ class Gained:
     """This node owns the shard, and its ledger holds all that was ever committed."""
 
     shard: int
+    cause: str
 
 
 @dataclass(slots=True)
@@ -31,6 +32,7 @@ class Lost:
     """Nothing more may be proposed. What was proposed may still commit."""
 
     shard: int
+    cause: str
 
 
 @dataclass(slots=True)

@@ -9,12 +9,15 @@ from keelhaul.replication.shard import Shard
 
 
 class Ownership:
-    def __init__(self, now: float, shard: Shard, size: int, me: int, outbox: Outbox) -> None:
+    def __init__(
+        self, now: float, shard: Shard, size: int, me: int, outbox: Outbox, cause: str
+    ) -> None:
         self.shard = shard
         # True from the commit of this term's first entry until a hand-over begins.
         self.serving = False
         self.confirmed_stamp = -math.inf
         self._outbox = outbox
+        self._cause = cause
         self._quorum = size // 2 + 1
         # By node: the last index of this term on its disk, and the newest stamp that it echoed.
         self._matched = [0] * size
@@ -62,7 +65,7 @@ class Ownership:
             self._outbox.tell_all = True
             if opened:
                 self.serving = True
-                self._outbox.events.append(Gained(number))
+                self._outbox.events.append(Gained(number, self._cause))
 
     def echoed(self, node: int, stamp: float, newest_stamp: float) -> bool:
         """Note that `node` followed this term after the frame `stamp`. True on a new majority."""

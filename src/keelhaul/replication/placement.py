@@ -37,6 +37,12 @@ class Placement:
         self._move(shard, node)
         return node
 
+    def reason(self, shard: int, heir: int) -> str:
+        """Why `better_owner` chose this heir."""
+        if shard >= self._cells:
+            return f"it joins the rest of its cell, one of {self._cells}"
+        return "it returns to its home node" if heir == shard else "another node has fewer"
+
     def _anchor(self, shard: int, fit: Collection[int]) -> int | None:
         node = shard if shard < self._cells else self._holders[shard % self._cells]
         return node if node in fit else None

@@ -119,7 +119,7 @@ class Replica:
                 self._outbox.tell_after_sync.update(self.roster.others)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
-            self.elections.stand(shard)
+            self.elections.stand(shard, "its owner handed it over")
 
     def disconnected(self, now: float, node: int) -> None:
         """A connection with `node` broke, and messages may have been lost."""
