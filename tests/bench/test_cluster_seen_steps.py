@@ -1,4 +1,5 @@
-from keelhaul.bench.cluster.steps import SeenSteps
+from keelhaul.bench.cluster.steps import SeenSteps, with_free_slot
+from keelhaul.sim.load.verdict import SeenAttempt, SeenJob, SeenStep
 from keelhaul.sim.servers.record import Exchange
 
 
@@ -21,5 +22,15 @@ def test_a_step_counts_once_and_only_single_attempts_have_gaps():
     )
     assert (steps.finished_between(0, 10), steps.requests_between(0, 10)) == (3, 8)
     assert steps.finished_between(0, 5) == 1
-    assert steps.gaps_between(0, 10) == [0.25]
+    assert steps.gaps_between(0, 10) == {("ab", 2): 0.25}
     assert steps.last_token_by_job() == {0xAB: 11}
+
+
+def test_a_gap_is_left_out_only_for_a_wait_that_falls_inside_it():
+    attempts = [SeenAttempt(queued_s=3), SeenAttempt(), SeenAttempt(queued_s=2)]
+    attempts += [SeenAttempt(held_s=1), SeenAttempt()]
+    steps = [SeenStep("completed", routing=[attempt]) for attempt in attempts]
+    job = SeenJob("job_1", "completed", [*steps, SeenStep("completed")])
+    gaps = {("ab", 0): 0.5, ("ab", 1): 2.01, ("ab", 2): 0.02, ("ab", 3): 1.01, ("ab", 4): 0.03}
+    unfinished = {("cd", 0): 0.04}
+    assert with_free_slot(gaps | unfinished, {0xAB: job.slot_waits}) == [0.5, 0.02, 0.03]

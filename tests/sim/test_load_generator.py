@@ -2,14 +2,18 @@
 
 import asyncio
 import itertools
+import time
 from contextlib import asynccontextmanager
 
 import msgspec
 import pytest
-from aiohttp import web
+from aiohttp import DefaultResolver, web
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.local.ports import free_ports
+from keelhaul.sim.load.customer import Customer
+from keelhaul.sim.load.ledger import Event, Ledger, read_rows
+from keelhaul.sim.load.nodes import Nodes
 from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.run import run_load
 from keelhaul.sim.load.verdict import SeenJob, grade_job
@@ -105,6 +109,26 @@ async def test_every_fate_is_counted_as_what_it_was(follow):
     assert total.miss_rate == pytest.approx(1 - right / total.offered, abs=1e-4)
     assert report.causes["failed: timed_out"] == total.failed
     assert not report.kept_promises and "not found" in " ".join(report.examples)
+
+
+async def test_a_job_outlives_a_name_look_up_that_was_broken_off(tmp_path, monkeypatch):
+    resolve, look_ups = DefaultResolver.resolve, itertools.count()
+
+    async def first_one_hangs(resolver, *arguments, **options):
+        if next(look_ups) == 0:
+            await asyncio.Event().wait()
+        return await resolve(resolver, *arguments, **options)
+
+    monkeypatch.setattr(DefaultResolver, "resolve", first_one_hangs)
+    async with serving(StandIn(["fine"])) as urls:
+        url = urls[1].replace("127.0.0.1", "localhost")
+        plan = LoadPlan(urls=[url], jobs_per_s=1, duration_s=1)
+        nodes, ledger = Nodes(plan), Ledger(tmp_path, 0)
+        customer = Customer(plan, nodes, ledger, time.monotonic())
+        await asyncio.wait([asyncio.create_task(customer.offer(next(plan.requests(0)), 0))])
+        await nodes.close()
+    ledger.close()
+    assert read_rows(tmp_path)["event"][-1] == Event.COMPLETED
 
 
 async def test_a_late_job_is_a_miss():

@@ -27,6 +27,8 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
 
 def _print_decision(decision: Decision) -> None:
     score = "" if decision.quality_score is None else f", scored {decision.quality_score:.2f}"
+    if decision.queued_s:
+        click.echo(f"It waited {decision.queued_s:.2f} s for a slot.")
     click.echo(
         f"{decision.started_s:.2f} to {decision.ended_s:.2f} s on {decision.model} at "
         f"{decision.server} ({decision.reason}): {decision.outcome}{score}"

@@ -28,6 +28,10 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     job_remaining_tokens: int = 0
     quality_score: float | None = None
     options: tuple[Option, ...] = ()
+    # On the first attempt: how long the step waited for a slot.
+    queued_s: float = 0.0
+    # On the last: how long it then waited for a slot for one more attempt, which was not made.
+    held_s: float = 0.0
 
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):

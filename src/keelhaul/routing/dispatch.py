@@ -188,7 +188,7 @@ class Dispatcher:
         job = step.job
         job.last_server = best.run.host
         job.forecast.sound = job.forecast.sound_after(best.confidence)
-        self._cell.actions.append(Commit(job.task, record.result(step, best)))
+        self._cell.actions.append(Commit(job.task, record.result(now, step, best)))
         # Runs point back at their step, so this frees them without the cycle collector.
         step.drafts.clear()
 

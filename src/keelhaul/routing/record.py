@@ -21,7 +21,7 @@ def note_setback(now: float, run: Run, outcome: str) -> None:
     del ended[1 : 1 - RECORDED_SETBACKS]
 
 
-def result(step: Step, best: Draft) -> StepResult:
+def result(now: float, step: Step, best: Draft) -> StepResult:
     routing = step.ended + [
         _decision(
             draft.run,
@@ -33,7 +33,11 @@ def result(step: Step, best: Draft) -> StepResult:
     ]
     if len(routing) > 1:
         routing.sort(key=lambda decision: decision.started_s)
-    routing[0] = replace(routing[0], options=step.options)
+    accepted_at = step.job.task.accepted_at
+    queued_s = round(routing[0].started_s - round(step.ready_at - accepted_at, 3), 3)
+    routing[0] = replace(routing[0], options=step.options, queued_s=queued_s)
+    if held_s := round(now - max(draft.ended_at for draft in step.drafts or [best]), 3):
+        routing[-1] = replace(routing[-1], held_s=held_s)
     completion = best.completion
     return StepResult(
         completion.text,

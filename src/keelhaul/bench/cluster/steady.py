@@ -6,7 +6,7 @@ from pathlib import Path
 from keelhaul.bench.cluster import meter
 from keelhaul.bench.cluster.meter import Reading
 from keelhaul.bench.cluster.setup import Figures, Setup, System, WrongResult, p99_ms
-from keelhaul.bench.cluster.steps import SeenSteps
+from keelhaul.bench.cluster.steps import SeenSteps, with_free_slot
 from keelhaul.sim.load.ledger import Event, Rows
 from keelhaul.sim.load.report import Report, Spread, spread
 from keelhaul.sim.load.run import LoadRun
@@ -44,7 +44,7 @@ def measure_steady(setup: Setup, system: System, folder: Path) -> Figures:
         "jobs_offered_a_second": plan.jobs_per_s,
         **_cost(seen, first, last),
         **_milliseconds("acknowledgement", report.warm.acknowledgement_s),
-        **_milliseconds("step_gap", spread(seen.gaps_between(first.at, last.at))),
+        **_gaps(seen, rows, first.at, last.at),
         **_milliseconds("last_token_to_client", _notices(seen, rows, began_at, first.at, last.at)),
         **_milliseconds("busy_reply", report.warm.busy_reply_s),
         "clients_waiting": midway.acknowledged * plan.waiters - midway.notified,
@@ -88,6 +88,21 @@ def _cost(seen: SeenSteps, first: Reading, last: Reading) -> Figures:
         "servers_cores": (last.servers_cpu_s - first.servers_cpu_s) / seconds,
         "generator_cores": (last.generator_cpu_s - first.generator_cpu_s) / seconds,
         "network_kb_a_step": (last.network_bytes - first.network_bytes) / 1000 / steps,
+    }
+
+
+def _gaps(seen: SeenSteps, rows: Rows, start: float, end: float) -> Figures:
+    gaps = seen.gaps_between(start, end)
+    if not gaps:
+        return {}
+    slot_waits = dict(rows[rows["event"] == Event.NOTIFIED][["job", "slot_waits"]].tolist())
+    free = with_free_slot(gaps, slot_waits)
+    known = sum(int(job, 16) in slot_waits for job, _ in gaps)
+    return {
+        **_milliseconds("step_gap", spread(list(gaps.values()))),
+        **_milliseconds("free_slot_gap", spread(free)),
+        "share_of_gaps_in_ended_jobs": known / len(gaps),
+        "share_of_gaps_with_free_slot": len(free) / len(gaps),
     }
 
 

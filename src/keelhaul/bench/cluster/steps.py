@@ -1,7 +1,7 @@
 """Steps as the model servers saw them, with no word from the scheduler."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from keelhaul.sim.servers.record import Exchange
 
@@ -33,22 +33,36 @@ class SeenSteps:
     def requests_between(self, start: float, end: float) -> int:
         return sum(start <= at < end for at in self._requests)
 
-    def gaps_between(self, start: float, end: float) -> list[float]:
+    def gaps_between(self, start: float, end: float) -> dict[tuple[str, int], float]:
         """From a step's last token to the next step's request, with any wait for a slot.
 
         Only steps of one attempt count: the others may rightly wait after their last answer.
         """
-        return [
-            self._first_asked[_next(step)] - at
+        return {
+            step: self._first_asked[_next(step)] - at
             for step, at in self._last_answered.items()
             if start <= at < end and _next(step) in self._first_asked and step not in self._repeated
-        ]
+        }
 
     def last_token_by_job(self) -> dict[int, float]:
         ends: dict[int, float] = {}
         for (job, _), at in self._last_answered.items():
             ends[int(job, 16)] = max(at, ends.get(int(job, 16), 0.0))
         return ends
+
+
+def with_free_slot(
+    gaps: Mapping[tuple[str, int], float], slot_waits: Mapping[int, int]
+) -> list[float]:
+    """The gaps in which the job's record shows no wait for a slot. Only ended jobs have one.
+
+    The record only selects. The times stay the servers', so they hold all of a node's lateness.
+    """
+    return [
+        gap
+        for (job, step), gap in gaps.items()
+        if (waits := slot_waits.get(int(job, 16))) is not None and not waits >> step & 1
+    ]
 
 
 def _next(step: tuple[str, int]) -> tuple[str, int]:

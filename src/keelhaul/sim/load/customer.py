@@ -82,7 +82,10 @@ class Customer:
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
     ) -> SeenJob | None:
         ended = job if job.ended else await self._await_end(job.id, home)
-        self._ledger.add(Event.NOTIFIED, due_s, self._since(due_s), job=int(input_digest, 16))
+        after_s, waits = self._since(due_s), ended.slot_waits if ended else 0
+        self._ledger.add(
+            Event.NOTIFIED, due_s, after_s, job=int(input_digest, 16), slot_waits=waits
+        )
         return ended
 
     async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None, NodeLink | None]:
@@ -93,8 +96,8 @@ class Customer:
         while time.monotonic() < give_up_at:
             node = self._nodes.next()
             try:
-                async with node.session.post(
-                    f"{node.url}/v1/jobs", data=body, headers=headers, timeout=_SUBMIT_TIMEOUT
+                async with node.request(
+                    "POST", "/v1/jobs", data=body, headers=headers, timeout=_SUBMIT_TIMEOUT
                 ) as reply:
                     await _require_success(node, reply)
                     return Event.ACKNOWLEDGED, decode_job(await reply.read()), node
@@ -122,15 +125,16 @@ class Customer:
                 await self._back_off("read", node, error, tries)
 
     async def _poll(self, node: NodeLink, job_id: str) -> SeenJob:
-        url = f"{node.url}/v1/jobs/{job_id}{_POLL_QUERY}"
-        async with node.session.get(url, timeout=_POLL_TIMEOUT) as reply:
+        path = f"/v1/jobs/{job_id}{_POLL_QUERY}"
+        async with node.request("GET", path, timeout=_POLL_TIMEOUT) as reply:
             await _require_success(node, reply)
             return decode_job(await reply.read())
 
     async def _read_events(self, node: NodeLink, job_id: str) -> SeenJob:
-        url = f"{node.url}/v1/jobs/{job_id}/events"
         job, rest = None, b""
-        async with node.session.get(url, timeout=_EVENTS_TIMEOUT) as reply:
+        async with node.request(
+            "GET", f"/v1/jobs/{job_id}/events", timeout=_EVENTS_TIMEOUT
+        ) as reply:
             await _require_success(node, reply)
             async for data in reply.content.iter_any():
                 *lines, rest = (rest + data).split(b"\n")

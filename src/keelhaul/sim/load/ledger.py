@@ -40,6 +40,8 @@ ROW = np.dtype(
         ("on_time", "?"),
         # The digest of the input, which the servers' records know the job by.
         ("job", "u8"),
+        # See `SeenJob.slot_waits`.
+        ("slot_waits", "u4"),
     ]
 )
 Rows = NDArray[np.void]
@@ -62,7 +64,7 @@ class Notes(msgspec.Struct):
 class Ledger:
     def __init__(self, folder: Path, process: int) -> None:
         self._path = folder / f"{process}.rows"
-        self._pending: list[tuple[int, float, float, int, bool, bool, int]] = []
+        self._pending: list[tuple[int, float, float, int, bool, bool, int, int]] = []
         self.notes = Notes()
 
     def exists(self) -> bool:
@@ -77,8 +79,9 @@ class Ledger:
         right: bool = False,
         on_time: bool = False,
         job: int = 0,
+        slot_waits: int = 0,
     ) -> None:
-        self._pending.append((event, due_s, after_s, steps, right, on_time, job))
+        self._pending.append((event, due_s, after_s, steps, right, on_time, job, slot_waits))
 
     def flush(self) -> None:
         with self._path.open("ab") as file:

@@ -4,6 +4,9 @@ import asyncio
 import random
 import ssl
 import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
 
 import aiohttp
 
@@ -26,6 +29,19 @@ class NodeLink:
     def heard(self) -> None:
         self._heard_at = time.monotonic()
 
+    @asynccontextmanager
+    async def request(
+        self, method: str, path: str, **options: Any
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        try:
+            async with self.session.request(method, self.url + path, **options) as reply:
+                yield reply
+        except asyncio.CancelledError:
+            # Closing a session cancels its name look-ups, which must not end those who await them.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            raise aiohttp.ClientConnectionError("The node fell silent.") from None
+
     async def watch(self) -> None:
         """A paused node holds long polls for ever, so break them off as a load balancer would."""
         while True:
@@ -34,7 +50,7 @@ class NodeLink:
             if self.usable and asked_at - self._heard_at < _SILENCE_S:
                 continue
             try:
-                async with self.session.get(f"{self.url}/readyz", timeout=_PROBE_TIMEOUT) as reply:
+                async with self.request("GET", "/readyz", timeout=_PROBE_TIMEOUT) as reply:
                     await reply.read()
                 self.usable = reply.status == 200
                 self.heard()

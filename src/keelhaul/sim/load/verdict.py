@@ -1,4 +1,6 @@
-"""Grading a job as the API returned it. Only the fields that the API promises are read."""
+"""Grading a job as the API returned it. The grade reads only fields that the API promises."""
+
+import itertools
 
 import msgspec
 
@@ -6,10 +8,16 @@ from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import Grade, World, grade
 
 
+class SeenAttempt(msgspec.Struct, gc=False):
+    queued_s: float = 0.0
+    held_s: float = 0.0
+
+
 class SeenStep(msgspec.Struct, gc=False):
     status: str
     output: str = ""
     model: str = ""
+    routing: list[SeenAttempt] = []
 
 
 class SeenError(msgspec.Struct, gc=False):
@@ -30,6 +38,16 @@ class SeenJob(msgspec.Struct, gc=False):
     @property
     def committed(self) -> list[SeenStep]:
         return [step for step in self.steps if step.status == "completed"]
+
+    @property
+    def slot_waits(self) -> int:
+        """Bit `i` is set if the job waited for a slot between step `i`'s output and the next."""
+        return sum(
+            1 << index
+            for index, (step, following) in enumerate(itertools.pairwise(self.steps))
+            if any(attempt.held_s for attempt in step.routing)
+            or any(attempt.queued_s for attempt in following.routing)
+        )
 
 
 decode_job = msgspec.json.Decoder(SeenJob).decode
