@@ -1,31 +1,34 @@
 """Collects cyclic garbage in short pauses.
 
-Left alone, the collector scans every job in flight every few seconds, which stops a worker for tens
-of milliseconds. Nearly everything here is freed by reference counts, so survivors of a quick look
-are frozen, and scanned again only when memory has grown or a long time has passed.
+Left alone, the collector scans every job in flight every few seconds, which stops a worker for a
+tenth of a second. Nearly everything here is freed by reference counts, so new objects get one quick
+look, and its survivors are scanned again only when memory has grown or minutes have passed.
 """
 
 import asyncio
 import gc
-import sys
+import random
+import resource
+import time
 
 _QUICK_S = 0.1
-_QUICK_LOOKS_A_CHECK = 50
-_GROWTH = 2.0
-_MOST_CHECKS_A_FULL_SCAN = 60
+# A range, so that nodes which start together do not pause together.
+_FULL_SCAN_S = (300, 600)
+_GROWTH_KIB = 256 << 10
 
 
 async def collect_garbage() -> None:
     """Runs until cancelled."""
     gc.disable()
+    gc.freeze()
     while True:
-        gc.unfreeze()
+        due_at = time.monotonic() + random.uniform(*_FULL_SCAN_S)
+        most_kib = _peak_kib() + _GROWTH_KIB
+        while time.monotonic() < due_at and _peak_kib() < most_kib:
+            await asyncio.sleep(_QUICK_S)
+            gc.collect(0)
         gc.collect()
-        blocks = sys.getallocatedblocks()
-        for _ in range(_MOST_CHECKS_A_FULL_SCAN):
-            for _ in range(_QUICK_LOOKS_A_CHECK):
-                gc.freeze()
-                await asyncio.sleep(_QUICK_S)
-                gc.collect(0)
-            if sys.getallocatedblocks() > _GROWTH * blocks:
-                break
+
+
+def _peak_kib() -> int:
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss

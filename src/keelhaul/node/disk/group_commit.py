@@ -55,6 +55,8 @@ class GroupCommit:
         self._compacted_at = self._loop.time()
         self._compacted_bytes = 0
         self._compacting = False
+        # Every node's log grows alike, and commits would stall if a majority compacted at once.
+        self._stagger = 1 - replica.roster.me / replica.roster.size / 2
         self._closed = False
 
     def schedule(self, now: float) -> None:
@@ -76,8 +78,8 @@ class GroupCommit:
         grown = self._wal.segment_bytes - self._compacted_bytes
         least = _SEGMENT_BYTES // 64 if short_of_space else _SEGMENT_BYTES
         if not self._compacting and (
-            grown > max(least, 3 * self._compacted_bytes)
-            or (grown > 0 and now - self._compacted_at > _SEGMENT_S)
+            grown > self._stagger * max(least, 3 * self._compacted_bytes)
+            or (grown > 0 and now - self._compacted_at > self._stagger * _SEGMENT_S)
         ):
             self._compacting = True
             self._replica.compact()
