@@ -1,13 +1,18 @@
-"""Many cheap model servers in one process. The last chunk carries the time it was sent."""
+"""Many cheap model servers in one process, with vLLM's chunks. The last holds the time it was sent.
+
+A request gets exactly its `max_tokens`.
+"""
 
 import heapq
 import itertools
+import os
+import re
 import select
 import socket
 import time
 
-TOKENS = 304
-TOKENS_PER_S = 100
+TOKENS_PER_S = 70
+PREFILL_S = 0.1
 WORD = "word "
 HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n"
 ENVELOPE = (
@@ -21,27 +26,40 @@ def framed(text):
 
 
 def content(text, reason="null"):
-    choice = f'{{"index":0,"delta":{{"content":"{text}"}},"finish_reason":{reason}}}'
+    choice = (
+        f'{{"index":0,"delta":{{"content":"{text}"}},"logprobs":null,"finish_reason":{reason}}}'
+    )
     return framed(ENVELOPE % (choice, ""))
 
 
 def ending():
-    usage = ENVELOPE % ("", f',"usage":{{"prompt_tokens":500,"completion_tokens":{TOKENS}}}')
+    usage = ENVELOPE % ("", ',"usage":{"prompt_tokens":500,"completion_tokens":300}')
     last = content(repr(time.monotonic()), '"stop"')
     return last + framed(usage) + framed("data: [DONE]\n\n") + b"0\r\n\r\n"
 
 
 def serve(listeners, tokens_per_chunk):
+    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     chunk, gap_s = content(WORD * tokens_per_chunk), tokens_per_chunk / TOKENS_PER_S
     poller, order, due = select.epoll(), itertools.count(), []
     sockets = {listener.fileno(): listener for listener in listeners}
-    accepting = set(sockets)
+    accepting, requests = set(sockets), {}
     for descriptor in accepting:
         poller.register(descriptor, select.EPOLLIN)
 
     def forget(peer):
         sockets.pop(peer.fileno(), None)
+        requests.pop(peer, None)
         peer.close()
+
+    def take(peer, data):
+        request = requests[peer] = requests.get(peer, b"") + data
+        if request.endswith(b"}}"):
+            del requests[peer]
+            closing = b"Connection: close" in request[:500]
+            peer.send(HEAD + (b"Connection: close\r\n\r\n" if closing else b"\r\n"))
+            chunks = int(re.search(rb'"max_tokens":(\d+)', request[-200:])[1]) // tokens_per_chunk
+            heapq.heappush(due, (time.monotonic() + PREFILL_S, next(order), peer, chunks, closing))
 
     while True:
         for descriptor, _ in poller.poll(0):
@@ -51,25 +69,16 @@ def serve(listeners, tokens_per_chunk):
                 peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 sockets[peer.fileno()] = peer
                 poller.register(peer, select.EPOLLIN)
-                continue
-            try:
-                request = peer.recv(1 << 16)
-            except OSError:
-                request = b""
-            if not request:
+            elif data := peer.recv(1 << 18):
+                take(peer, data)
+            else:
                 forget(peer)
-            elif request.startswith(b"POST"):
-                closing = b"Connection: close" in request
-                peer.send(HEAD + (b"Connection: close\r\n\r\n" if closing else b"\r\n"))
-                chunks = TOKENS // tokens_per_chunk
-                heapq.heappush(due, (time.monotonic() + gap_s, next(order), peer, chunks, closing))
         now = time.monotonic()
         while due and due[0][0] <= now:
             moment, _, peer, chunks, closing = heapq.heappop(due)
-            try:
-                peer.send(chunk if chunks > 1 else chunk + ending())
-            except OSError:
+            if peer.fileno() < 0:
                 continue
+            peer.send(chunk if chunks > 1 else chunk + ending())
             if chunks > 1:
                 heapq.heappush(due, (moment + gap_s, next(order), peer, chunks - 1, closing))
             elif closing:

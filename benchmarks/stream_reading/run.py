@@ -1,6 +1,6 @@
-"""CPU for each step of reading model streams, at one node's share of the full load. Linux only.
+"""CPU for each request to a model server, at one worker's share of the full load. Linux only.
 
-python benchmarks/stream_reading/run.py --tokens-per-chunk 16 shipped aiohttp
+python benchmarks/stream_reading/run.py --tokens-per-chunk 16 src ../another-checkout/src
 """
 
 import argparse
@@ -10,79 +10,100 @@ import os
 import random
 import socket
 import statistics
+import sys
 import time
 
 import uvloop
-from paced_server import TOKENS, WORD, serve
-from readers import READERS
-
-from keelhaul.config.schema import Model
-from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.routing.interface import Attempt, Task
+from paced_server import WORD, serve
 
 SERVERS = 50
-SERVER_PROCESSES = 2
-WARM_UP_S = 8  # two streams long, so that the client has learned each pace
+# Long enough for the streams to build up, and for the client to learn each server's pace.
+WARM_UP_S = 10
+# A busy worker's loop sleeps for this long between turns.
+NAP_S = 0.0012
 
 
-async def measure(name, urls, rate, seconds):
-    lags, wrong, text = [], [], WORD * TOKENS
+def draw_tokens(draws):
+    """Long-tailed, with a mean of about 300."""
+    return 16 * min(max(round(draws.lognormvariate(2.7, 0.7)), 1), 48)
 
-    def finished(_, completion):
+
+async def cpu_share(seconds):
+    before = time.process_time()
+    await asyncio.sleep(seconds)
+    return (time.process_time() - before) / seconds
+
+
+async def measure(source, urls, options):
+    sys.path.insert(0, source)
+    from keelhaul.backends.client import ModelClient
+    from keelhaul.config.schema import Model
+    from keelhaul.jobs.request import JobRequest, StepRequest
+    from keelhaul.routing.interface import Attempt, Task
+
+    lags, wrong = [], []
+
+    def finished(attempt, completion):
+        text = WORD * attempt.max_tokens
         if not completion.text.startswith(text):
             wrong.append(completion.text)
         lags.append(time.monotonic() - float(completion.text[len(text) :]))
 
-    reader = READERS[name](finished, lambda *failure: wrong.append(failure))
+    client = ModelClient(finished, lambda *failure: wrong.append(failure))
     model = Model(name="small", servers=tuple(urls))
-    task = Task("job", JobRequest("question " * 200, (StepRequest("Answer."),)), 0.0)
-    draws, loop = random.Random(1), asyncio.get_running_loop()
+    request = JobRequest("question " * (options.input_chars // 9), (StepRequest("Answer."),))
+    task, draws, loop = Task("job", request, 0.0), random.Random(1), asyncio.get_running_loop()
+    next_at = loop.time() + 2
 
-    def arrive(moment):
-        while moment <= loop.time():
-            reader.send(Attempt(task, "small", draws.choice(urls), 8192), model)
-            moment += draws.expovariate(rate)
-        loop.call_later(max(moment - loop.time(), 0.001), arrive, moment)
+    def turn():
+        nonlocal next_at
+        time.sleep(NAP_S)
+        while next_at <= loop.time():
+            client.send(Attempt(task, "small", draws.choice(urls), draw_tokens(draws)), model)
+            next_at += draws.expovariate(options.rate)
+        loop.call_soon(turn)
 
-    arrive(loop.time())
+    turn()
+    idle = await cpu_share(2)
     await asyncio.sleep(WARM_UP_S)
     lags.clear()
-    before = time.process_time()
-    await asyncio.sleep(seconds)
-    cpu_us = (time.process_time() - before) / len(lags) * 1e6
+    busy = await cpu_share(options.seconds)
     if wrong:
-        raise SystemExit(f"{name} gave {len(wrong)} wrong outcomes, such as {wrong[0]}")
-    cuts = statistics.quantiles(lags, n=100)
+        raise SystemExit(f"{source} gave {len(wrong)} wrong outcomes, such as {wrong[0]}")
+    rate, cuts = len(lags) / options.seconds, statistics.quantiles(lags, n=100)
     print(
-        f"{name:18} {cpu_us:7.0f} us a step  {len(lags) / seconds:5.0f} steps/s  "
+        f"{source:24} {(busy - idle) / rate * 1e6:5.0f} us a request beside an idle "
+        f"{idle:.1%} of a core, {rate:.0f} a second, "
         f"end seen after p50 {cuts[49] * 1e3:.1f} ms, p99 {cuts[98] * 1e3:.1f} ms",
         flush=True,
     )
-    os._exit(0)  # hundreds of streams are still open
+    os._exit(0)  # a thousand streams are still open
 
 
 def run_alone(*arguments):
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     uvloop.run(measure(*arguments))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("readers", nargs="*", default=list(READERS))
+    parser.add_argument("sources", nargs="+", help="folders that hold the keelhaul package")
     parser.add_argument("--tokens-per-chunk", type=int, default=16, choices=[1, 2, 4, 8, 16])
-    parser.add_argument("--rate", type=float, default=208, help="steps a second")
+    parser.add_argument("--input-chars", type=int, default=4000)
+    parser.add_argument("--rate", type=float, default=230, help="requests a second")
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(SERVERS)]
-    urls = [f"http://127.0.0.1:{listener.getsockname()[1]}/v1" for listener in listeners]
     fork = multiprocessing.get_context("fork")
-    for index in range(SERVER_PROCESSES):
-        share = (listeners[index::SERVER_PROCESSES], options.tokens_per_chunk)
-        fork.Process(target=serve, args=share, daemon=True).start()
-    for name in options.readers * options.rounds:
-        reader = fork.Process(target=run_alone, args=(name, urls, options.rate, options.seconds))
+    for source in options.sources * options.rounds:
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(SERVERS)]
+        urls = [f"http://127.0.0.1:{listener.getsockname()[1]}/v1" for listener in listeners]
+        server = fork.Process(target=serve, args=(listeners, options.tokens_per_chunk))
+        reader = fork.Process(target=run_alone, args=(source, urls, options))
+        server.start()
         reader.start()
         reader.join()
+        server.kill()
 
 
 if __name__ == "__main__":

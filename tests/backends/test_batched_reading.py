@@ -41,7 +41,7 @@ def batched(monkeypatch):
 
 @pytest.mark.parametrize(
     ("chunks", "duration_s", "worth"),
-    [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 60.0, False)],
+    [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 150.0, False)],
 )
 def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
     learned = Pacing()

@@ -23,7 +23,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import client, exchange, pool
+from keelhaul.backends import client, exchange, pool, stream
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Fault
 
@@ -92,6 +92,13 @@ async def test_a_refused_connection_is_unreachable(harness, refusing_url):
     outcome = await harness.run(refusing_url)
     assert outcome == (Fault.UNREACHABLE, "cannot connect: Connection refused")
     assert not await harness.client.probe(refusing_url, MODEL)
+
+
+async def test_a_connection_that_is_never_made_is_given_up(harness, monkeypatch):
+    monkeypatch.setattr(stream, "CONNECT_TIMEOUT_S", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as mute:  # it never answers the TLS handshake
+        outcome = await harness.run(f"https://127.0.0.1:{mute.getsockname()[1]}/v1")
+    assert outcome == (Fault.UNREACHABLE, "cannot connect: timed out")
 
 
 async def test_abandoned_attempts_give_back_their_descriptors(harness):

@@ -60,11 +60,11 @@ def decode_events(events: bytearray) -> tuple[list[Chunk], bool]:
     """The chunks, and whether `[DONE]` followed them."""
     if events.startswith(b"data:"):
         # Nearly every batch is plain `data:` lines, which one call decodes. JSON holds no raw
-        # line break, so the replacement cannot touch the text.
+        # line break, so the replacement cannot touch the text. One of the same length is quickest.
         done = events.endswith(_DONE)
         lines = events[5 : -len(_DONE)] if done else events[5:]
         try:
-            return _decode_lines(lines.replace(b"\ndata:", b"\n")), done
+            return _decode_lines(lines.replace(b"\ndata:", b"\n     ")), done
         except _MALFORMED:
             pass
     return _decode_each(events)

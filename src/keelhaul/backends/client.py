@@ -9,8 +9,8 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, brief
-from keelhaul.backends.pacing import MAX_SERVERS, SWEEP_S, Pacing
-from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.pacing import SWEEP_S, Pacing
+from keelhaul.backends.pool import MAX_ROUTES, Pool, route
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.config.schema import Model
@@ -70,7 +70,7 @@ class ModelClient:
         if cause is None:
             self._probe_failures.pop(server, None)
         elif cause != self._probe_failures.get(server):
-            if len(self._probe_failures) >= MAX_SERVERS:
+            if len(self._probe_failures) >= MAX_ROUTES:
                 self._probe_failures.clear()
             self._probe_failures[server] = cause
             logger.warning("a probe failed", extra={"server": server, "cause": cause})

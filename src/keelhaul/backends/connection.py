@@ -69,7 +69,7 @@ class Connection(asyncio.Protocol):
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)
             self._batched_descriptor = sock.fileno()
 
-    def collect(self) -> None:
+    def collect(self, came_at: float) -> None:
         """Read what the kernel has held back. Ends and errors still come through the loop."""
         # Once the transport closes, the number may already belong to another file.
         if self._batched_descriptor is None or not self.is_open:
@@ -79,7 +79,9 @@ class Connection(asyncio.Protocol):
         except OSError:
             return
         if data:
+            came_at = max(came_at, self.heard_at)
             self.data_received(data)
+            self.heard_at = came_at
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)

@@ -11,7 +11,6 @@ from keelhaul.backends.connection import Connection
 # Model servers close theirs after 5 s. Expiry is checked each second.
 IDLE_S = 3.0
 MAX_IDLE_PER_ORIGIN = 512
-CONNECT_TIMEOUT_S = 5.0
 # A batched stream has a connection of its own, which must not mean a name lookup for every step.
 ADDRESS_KEPT_S = 30.0
 MAX_ROUTES = 16_384
@@ -65,35 +64,33 @@ class Pool:
         return ssl.create_default_context()
 
     def take(self, origin: Origin) -> Connection | None:
-        """The most recently used connection, so that spare ones expire."""
+        """The longest idle, so that spares stay open for the next burst."""
         idle = self._idle.get(origin)
         while idle:
-            _, connection = idle.pop()
+            _, connection = idle.pop(0)
             if connection.is_open:
                 return connection
         return None
 
     async def connect(self, origin: Origin) -> Connection:
-        """Raises OSError, of which TimeoutError is one."""
+        """Raises OSError."""
         now = self.loop.time()
         fresh_until, address = self._addresses.get(origin, (0.0, ""))
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                transport, connection = await self.loop.create_connection(
-                    lambda: Connection(self.loop),
-                    address if now < fresh_until else origin.host,
-                    origin.port,
-                    ssl=self._tls if origin.secure else None,
-                    server_hostname=origin.host if origin.secure else None,
-                )
+            transport, connection = await self.loop.create_connection(
+                lambda: Connection(self.loop),
+                address if now < fresh_until else origin.host,
+                origin.port,
+                ssl=self._tls if origin.secure else None,
+                server_hostname=origin.host if origin.secure else None,
+            )
         except BaseException:
             self._addresses.pop(origin, None)
             raise
         if now >= fresh_until and connection.is_open:
             if len(self._addresses) >= MAX_ROUTES:
                 self._addresses.clear()
-            peer = transport.get_extra_info("peername")
-            if peer and peer[0] != origin.host and "%" not in origin.host:
+            if (peer := transport.get_extra_info("peername")) and "%" not in origin.host:
                 self._addresses[origin] = (now + ADDRESS_KEPT_S, peer[0])
         return connection
 

@@ -6,12 +6,13 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pacing import Pacing
+from keelhaul.backends.pacing import SWEEP_S, Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Fault
 
+CONNECT_TIMEOUT_S = 5.0
 MAX_ERROR_BYTES = 16 << 10
 # Once the outcome is known, how long to wait for the rest: the usage chunk, or an error's body.
 TAIL_S = 1.0
@@ -20,7 +21,7 @@ Outcome = Completion | AttemptError
 
 
 class Stream(Exchange):
-    __slots__ = ("_answer", "_attempt", "_batched", "_model", "_on_outcome", "_pacing")
+    __slots__ = ("_answer", "_attempt", "_batched", "_model", "_on_outcome", "_pacing", "_sent_at")
 
     def __init__(
         self,
@@ -35,28 +36,28 @@ class Stream(Exchange):
         self._pacing = pacing
         self._answer = Answer(model)
         self._on_outcome = on_outcome
+        self._sent_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
-        self._batched = not chat.origin.secure and pacing.worth_batching(attempt.server)
+        self._batched = not chat.origin.secure and pacing.worth_batching(attempt.model)
         request = chat.request(chat_body(attempt, model), closing=self._batched)
         super().__init__(pool, chat.origin, request)
 
     def sweep(self, now: float) -> None:
-        """Decode what has gathered, and end a reply that is over in all but its framing."""
+        """Decode what has gathered, and end a request that gets no further."""
         if self._batched and self.connection is not None:
-            self.connection.collect()
-        connection = self.connection
-        if connection is None or not connection.status:
-            return
-        if connection.status != 200:
-            if now - connection.heard_at > TAIL_S:
-                self.on_response(connection, None)
-        elif self._answer.finish_reason is None and not self._answer.done:
-            if connection.body:
-                self.on_body()
-        elif self._answer.done or now - (self._attempt.last_heard_at or 0) > TAIL_S:
-            self.on_response(connection, None)
-        else:
+            self.connection.collect(came_at=now - SWEEP_S / 2)  # on average
+        if self.connection is not None and self.connection.body:
             self.on_body()
+        connection, answer = self.connection, self._answer
+        if connection is None:
+            if self._connecting is not None and now - self._sent_at > CONNECT_TIMEOUT_S:
+                self.on_unreachable("cannot connect: timed out")
+        elif connection.status == 200:
+            last_token_at = self._attempt.last_heard_at or 0.0
+            if answer.done or (answer.finish_reason and now - last_token_at > TAIL_S):
+                self.on_response(connection, None)
+        elif connection.status and now - connection.heard_at > TAIL_S:
+            self.on_response(connection, None)
 
     def on_unreachable(self, cause: str) -> None:
         self._end(AttemptError(Fault.UNREACHABLE, cause))
@@ -106,7 +107,7 @@ class Stream(Exchange):
     def _observe_pace(self) -> None:
         attempt = self._attempt
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
-        self._pacing.observe(attempt.server, self._answer.chunk_count, duration_s)
+        self._pacing.observe(attempt.model, self._answer.chunk_count, duration_s)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()

@@ -31,7 +31,7 @@ class Connection(asyncio.Protocol):
         self._unread: list[bytes] = []
         self._request_bytes = 0
         self._complete = False
-        self._keep_alive = True
+        self.keep_alive = True
         self.authorization = b""
         self.answered = 0
         self.idle_since: float | None = self._loop.time()
@@ -90,7 +90,7 @@ class Connection(asyncio.Protocol):
 
     def on_message_complete(self) -> None:
         self._complete = True
-        self._keep_alive = self._parser.should_keep_alive()
+        self.keep_alive = self._parser.should_keep_alive()
 
     def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
@@ -102,7 +102,7 @@ class Connection(asyncio.Protocol):
         self.on_lost = None
         self.answered += 1
         self.idle_since = self._loop.time()
-        if not self._keep_alive:
+        if not self.keep_alive:
             self.close()
 
     def close(self) -> None:

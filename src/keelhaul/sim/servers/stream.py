@@ -50,7 +50,7 @@ class Stream:
         if fault:
             self._spoil(fault)
         connection.on_lost = self._lose_client
-        connection.write(wire.STREAM_HEAD)
+        connection.write(wire.stream_head(keep_alive=connection.keep_alive))
 
     @property
     def sent_content(self) -> str:

@@ -8,12 +8,15 @@ import msgspec
 
 _encode = msgspec.json.Encoder().encode
 
-STREAM_HEAD = (
-    b"HTTP/1.1 200 OK\r\n"
-    b"content-type: text/event-stream; charset=utf-8\r\n"
-    b"transfer-encoding: chunked\r\n\r\n"
-)
 STREAM_END = b"0\r\n\r\n"
+
+
+def stream_head(*, keep_alive: bool) -> bytes:
+    return (
+        b"HTTP/1.1 200 OK\r\n"
+        b"content-type: text/event-stream; charset=utf-8\r\n"
+        b"transfer-encoding: chunked\r\n%b\r\n"
+    ) % (b"" if keep_alive else b"connection: close\r\n")
 
 
 def reply(status: int, body: Any) -> bytes:
