@@ -5,7 +5,16 @@ from itertools import takewhile
 
 import msgspec
 
-from keelhaul.jobs.records import Accepted, Deleted, Entry, Expired, Failed, StepDone, ends_job
+from keelhaul.jobs.records import (
+    Accepted,
+    Deleted,
+    Entry,
+    Expired,
+    Failed,
+    RetrySpent,
+    StepDone,
+    ends_job,
+)
 from keelhaul.jobs.row import Row
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -40,23 +49,22 @@ class Ledger:
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
         record = entry.record
-        if record is None:
-            return
-        if isinstance(record, Expired):
-            self.expired_through_s = max(self.expired_through_s, record.through_s)
-        elif isinstance(record, Deleted):
-            self._add_row(Row(index, record.slot, entry.time_s))
-        elif isinstance(record, Accepted):
-            if record.slot not in self.live:
-                self.live[record.slot] = [entry]
-                self.live_bytes += entry.size
-        elif (history := self.live.get(record.slot)) is not None:
-            if isinstance(record, StepDone) and record.step != steps_done(history):
+        if isinstance(record, (StepDone, RetrySpent, Failed)):
+            history = self.live.get(record.slot)
+            if not history or (isinstance(record, StepDone) and record.step != steps_done(history)):
                 return
             history.append(entry)
             self.live_bytes += entry.size
             if ends_job(record):
                 self._end(index, record.slot)
+        elif isinstance(record, Accepted):
+            if record.slot not in self.live:
+                self.live[record.slot] = [entry]
+                self.live_bytes += entry.size
+        elif isinstance(record, Deleted):
+            self._add_row(Row(index, record.slot, entry.time_s))
+        elif isinstance(record, Expired):
+            self.expired_through_s = max(self.expired_through_s, record.through_s)
 
     def rows_since(self, index: int) -> list[Row]:
         rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))
@@ -103,4 +111,7 @@ def acceptance(history: list[Entry]) -> Accepted:
 
 
 def steps_done(history: list[Entry]) -> int:
-    return len([entry for entry in history if isinstance(entry.record, StepDone)])
+    for entry in reversed(history):
+        if isinstance(entry.record, StepDone):
+            return entry.record.step + 1
+    return 0

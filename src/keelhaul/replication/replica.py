@@ -4,6 +4,7 @@ The driver feeds it messages and ticks, and after each call collects `take_event
 pace it sends `take_frame()` and writes `take_write()`, one write at a time.
 """
 
+import itertools
 import math
 from collections.abc import Iterable, Mapping
 from random import Random
@@ -65,6 +66,7 @@ class Replica:
         self._random = random
         self._lane = lane
         self._terms = [0] * size
+        self._to_trim = itertools.cycle(range(size))
         self._wants_reply = False
         self._broadcast_at = -math.inf
 
@@ -134,10 +136,11 @@ class Replica:
         self._review(now)
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
             outbox.tell_all = True
-        backlog = outbox.change_bytes
-        for shard in self.shards:
-            shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
-            backlog += max(0, shard.ledger.row_bytes - 2 * limits.tail_bytes)
+        shard = self.shards[next(self._to_trim)]
+        shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
+        backlog = outbox.change_bytes + sum(
+            [max(0, shard.ledger.row_bytes - 2 * limits.tail_bytes) for shard in self.shards]
+        )
         self.congested = backlog > limits.backlog_bytes
 
     def take_events(self) -> list[Event]:
