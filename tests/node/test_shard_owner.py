@@ -13,6 +13,7 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.node.requests import Accept, Cancel, Label
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving import owner
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.naming import new_job_id, random_slot
 from keelhaul.node.serving.strain import Strain
@@ -30,8 +31,10 @@ class Alone:
         replica.start()
         self.router = Mock(**{"admit.return_value": None})
         self.cell, self.jobs = Cell(replica, self.router, Tally()), LocalJobs(replica, None)
+        self.confirmations = Confirmations(replica, lambda: None, self.pump)
+        strain = Strain(self.cell.jobs)
         self.owner = owner.Owner(
-            replica, self.cell, self.router, self.jobs, Strain(), str, self.pump
+            replica, self.cell, self.router, self.jobs, self.confirmations, strain, str, self.pump
         )
 
     def pump(self):
@@ -41,10 +44,11 @@ class Alone:
         for event in self.replica.take_events():
             self.cell.handle(self.now(), event)
             self.jobs.handle(event)
+        self.confirmations.review()
 
-    async def accept(self, text):
+    async def accept(self, text, tenant="tenant"):
         slot, body = random_slot(), pack_request(JobRequest(text, (StepRequest(),)))
-        record = Accepted(slot, new_job_id(slot), "tenant", 0.0, body)
+        record = Accepted(slot, new_job_id(slot), tenant, 0.0, body)
         return 0, slot, await self.owner.serve(Accept(0, record, may_exist=False))
 
 
@@ -65,8 +69,22 @@ async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch)
         await alone.accept("a")
     for job in jobs:
         await alone.owner.serve(Cancel(*job))
-    assert alone.cell.request_bytes == 0
+    assert not alone.cell.request_bytes
     await alone.accept("a")
+
+
+@pytest.mark.parametrize("limit", ["_UNPACKED_BYTES_A_CELL", "_LIVE_BYTES_A_LANE"])
+async def test_one_tenant_cannot_take_all_the_room_for_text(alone, monkeypatch, limit):
+    monkeypatch.setattr(owner, limit, 1_000_000)
+    text = Random(0).randbytes(10_000).hex()
+    for tenant in "first", "second":
+        with pytest.raises(Problem) as refusal:
+            for _ in range(200):
+                await alone.accept(text, tenant)
+        assert (refusal.value.status, refusal.value.code) == (429, "busy")
+    assert alone.cell.jobs["first"] >= 35
+    assert alone.cell.jobs["second"] >= 5
+    await alone.accept(text, "third")
 
 
 async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):

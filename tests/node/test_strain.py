@@ -1,30 +1,89 @@
+import random
 from collections import Counter
+from statistics import mean
 
+from keelhaul.jobs.problem import busy
 from keelhaul.node.serving.strain import Strain
+from keelhaul.node.serving.throttle import Throttle
+
+TICK_S = 0.05
 
 
-def run(strain, start_s, seconds, late_s, offers):
-    """Returns the share of each tenant's offers that was refused."""
-    refused, ticks = Counter(), int(seconds / 0.05)
-    for tick in range(ticks):
-        strain.observe(start_s + tick * 0.05, late_s)
-        for tenant, count in offers.items():
-            refused[tenant] += sum(strain.refusal(tenant) is not None for _ in range(count))
-    return {tenant: refused[tenant] / (count * ticks) for tenant, count in offers.items()}
+class Worker:
+    """Jobs last about 10 s, and timers run later the more there are, by 30 ms at 500."""
+
+    def __init__(self):
+        random.seed(0)
+        self.jobs = Counter()
+        self.strain = Strain(self.jobs)
+
+    def run(self, seconds, offers, late_s=None):
+        """Returns the share of each tenant's offers that was refused, and the jobs at each tick."""
+        refused, counts, ticks = Counter(), [], round(seconds / TICK_S)
+        for _ in range(ticks):
+            self.strain.observe(TICK_S, late_s or 0.03 * (self.jobs.total() / 500) ** 2)
+            self.jobs -= Counter(t for t in self.jobs.elements() if random.random() < TICK_S / 10)
+            for tenant in Counter(offers).elements():
+                is_refused = self.strain.refusal(tenant) is not None
+                refused[tenant] += is_refused
+                self.jobs += Counter({tenant: not is_refused})
+            counts.append(self.jobs.total())
+        return {tenant: refused[tenant] / (n * ticks) for tenant, n in offers.items()}, counts
 
 
-def test_a_short_spell_or_a_long_pause_refuses_nothing():
-    strain = Strain()
-    assert run(strain, 0, 0.9, 0.2, {"a": 50}) == {"a": 0}
-    assert run(strain, 0.9, 1, 0.0, {"a": 50}) == {"a": 0}
-    strain.observe(30, 28.0)
-    assert run(strain, 30, 1, 0.0, {"a": 50}) == {"a": 0}
+def test_a_full_load_a_short_spell_or_a_long_pause_refuses_nothing():
+    worker = Worker()
+    assert worker.run(30, {"a": 2})[0] == {"a": 0}
+    for seconds, late_s in (0.5, 0.06), (TICK_S, 28.0):
+        assert worker.run(seconds, {"a": 2}, late_s)[0] == {"a": 0}
+        assert worker.strain.is_felt
+        assert worker.run(3, {"a": 2})[0] == {"a": 0}
+        assert not worker.strain.is_felt
 
 
-def test_lasting_lateness_refuses_the_busiest_tenant_until_the_flood_ends():
-    strain, offers = Strain(), {"flood": 100, "calm": 1}
-    run(strain, 0, 2, 0.2, offers)
-    refused = run(strain, 2, 0.5, 0.0, offers)
-    assert refused["flood"] > 0.5
+def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_tenants():
+    worker, offers = Worker(), {"flood": 25, "calm": 1}
+    worker.run(20, offers)
+    refused, counts = worker.run(30, offers)
+    assert refused["flood"] > 0.9
     assert refused["calm"] == 0
-    assert run(strain, 2.5, 1, 0.0, {"flood": 2, "calm": 1}) == {"flood": 0, "calm": 0}
+    assert 400 < min(counts) < max(counts) < 600
+    worker.run(5, {"calm": 1})
+    assert worker.run(5, {"flood": 1, "calm": 1})[0] == {"flood": 0, "calm": 0}
+
+
+def test_a_flood_of_small_tenants_is_held_too():
+    worker, counts = Worker(), []
+    for tick in range(600):
+        counts += worker.run(TICK_S, {f"{tick} {n}": 1 for n in range(10)})[1]
+    assert 350 < mean(counts[-200:]) < 650
+
+
+def test_a_worker_that_is_late_whatever_it_does_still_runs_some_jobs():
+    assert min(Worker().run(60, {"a": 5}, late_s=0.1)[1][-200:]) >= 8
+
+
+def offer(throttle, start_s, tenant, room):
+    """Offers 1,000 jobs in a second to owners with room for some. Returns how many they saw."""
+    seen, credit = 0, 0.0
+    for number in range(1000):
+        credit = min(credit + room / 1000, 3)
+        if throttle.refusal(start_s + number / 1000, tenant) is None:
+            seen += 1
+            if credit >= 1:
+                credit -= 1
+                throttle.admitted(tenant)
+            else:
+                throttle.refused(tenant, busy("Full.", 2.0))
+    return seen
+
+
+def test_owners_see_only_part_of_a_flood_and_all_offers_once_they_have_room():
+    random.seed(0)
+    throttle = Throttle()
+    assert offer(throttle, 0, "a", room=400) == 1000
+    offer(throttle, 1, "a", room=50)
+    assert 120 < offer(throttle, 2, "a", room=50) < 230
+    assert throttle.refusal(3, "b") is None
+    offer(throttle, 3, "a", room=1000)
+    assert offer(throttle, 4, "a", room=1000) == 1000

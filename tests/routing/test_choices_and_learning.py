@@ -69,6 +69,13 @@ def test_low_scores_are_tried_again_and_the_record_says_so():
     assert {decision.outcome for decision in retried.routing} == {"committed", "outscored"}
 
 
+def test_a_router_that_economizes_makes_no_second_drafts():
+    pool = GradedPool({"small": 0.6, "large": 0.8})
+    pool.router.economize(True)
+    pool.run(60, 8)
+    assert {task.results[0].attempts for task in pool.completed} == {1}
+
+
 @pytest.mark.parametrize("score", [None, 0.2, 0.9])
 def test_scores_that_say_nothing_cause_no_second_attempts(score):
     pool = ScriptedPool()

@@ -10,7 +10,7 @@ import zstandard
 
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.node.requests import Read, Submit
+from keelhaul.node.requests import Read
 from keelhaul.node.serving import naming
 from simulation.checks import require
 from simulation.promises import Promises
@@ -34,6 +34,9 @@ class JobWorkload:
         self._patches = ExitStack()
         seeded = SimpleNamespace(urandom=random.randbytes)
         self._patches.enter_context(patch.object(naming, "os", seeded))
+        self._bodies = {}
+        packing = patch("keelhaul.node.serving.front.pack_request", lambda r: self._bodies[id(r)])
+        self._patches.enter_context(packing)
         self.active = cluster.setup.requests_per_s > 0
         cluster.timeline.after(0, self._request)
 
@@ -102,10 +105,12 @@ class JobWorkload:
         elif keyed:
             self._keyed.append((slot, request))
         body = zstandard.compress(msgspec.json.encode(request) + b" " * next(self._numbers))
+        sent = msgspec.structs.replace(request)
+        self._bodies[id(sent)] = body
         held, began_at = promises.holder(slot), self._cluster.timeline.now
         least_version = held.version if held else 0
         try:
-            rendered, _ = await front.submit(Submit(slot, keyed, body), None)
+            rendered, _ = await front.submit(slot, sent, keyed=keyed)
         except Problem as problem:
             held_throughout = held is not None and promises.holder(slot) is held
             if problem.code in ("busy", "unavailable", "key_reused"):

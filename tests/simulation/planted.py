@@ -46,11 +46,12 @@ BUGS = {
         "replication.ownership", " == standing.last_terms[number] == ", " == "
     ),
     "no read round": Bug("replication.replica", "return self.roster.stamp", "return -math.inf"),
-    "reads need no majority": Bug(
-        "replication.ownership",
-        "sorted(self._echoed)[-self._quorum]",
-        "sorted(self._echoed)[-2]",
-        size=5,
+    "reads need no majority": Bug("replication.reading", "< roster.quorum", "< 2", size=5),
+    "a read does not wait for the commit": Bug(
+        "replication.reading", "a.commit <= shard.commit", "True"
+    ),
+    "a read trusts a new owner": Bug(
+        "replication.reading", "shard.log.at(shard.commit).term != term", "False"
     ),
     "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
     "no pre-vote": Bug(
@@ -93,9 +94,6 @@ BUGS = {
     "keys are not looked up on disk": _job_bug(
         "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
     ),
-    "a read does not wait for the commit": _job_bug(
-        "node.serving.owner_calls", "self._replica.shards[shard].commit < commit", "False"
-    ),
     "a doubtful request is called refused": _job_bug(
         "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"
     ),
@@ -108,7 +106,7 @@ BUGS = {
 
 @contextmanager
 def planted(bug):
-    """Swap the code of the module's methods for that of its edited source."""
+    """Swap the code of the module's functions and methods for that of its edited source."""
     module = importlib.import_module(f"keelhaul.{bug.module}")
     source = inspect.getsource(module)
     if source.count(bug.right) != 1:
@@ -117,9 +115,9 @@ def planted(bug):
     exec(compile(source.replace(bug.right, bug.wrong), module.__file__, "exec"), edited)
     swaps = [
         (method, method.__code__, twin.__code__)
-        for name, kind in vars(module).items()
-        if inspect.isclass(kind) and kind.__module__ == module.__name__
-        for method, twin in zip(_methods(kind), _methods(edited[name]), strict=True)
+        for name, member in vars(module).items()
+        if getattr(member, "__module__", None) == module.__name__
+        for method, twin in zip(_functions(member), _functions(edited[name]), strict=True)
         if method.__code__.co_filename == module.__file__
     ]
     for method, _, wrong in swaps:
@@ -131,8 +129,9 @@ def planted(bug):
             method.__code__ = right
 
 
-def _methods(kind):
-    members = [getattr(member, "fget", member) for member in vars(kind).values()]
+def _functions(thing):
+    members = vars(thing).values() if inspect.isclass(thing) else [thing]
+    members = [getattr(member, "fget", member) for member in members]
     return [member for member in members if inspect.isfunction(member)]
 
 

@@ -1,10 +1,10 @@
-"""The cheap workload: made-up records and reads, put straight to whoever thinks it is the owner."""
+"""The cheap workload: made-up records, put to whoever thinks it is the owner, and reads."""
 
 from itertools import count
 
 from keelhaul.jobs.ledger import steps_done
 from keelhaul.jobs.records import Accepted, Deleted, Failed, RetrySpent, StepDone
-from keelhaul.replication.outbox import Confirmed, Lost
+from keelhaul.replication.reading import is_current
 
 
 class RecordWorkload:
@@ -41,16 +41,17 @@ class RecordWorkload:
         cluster, random = self._cluster, self._random
         cluster.timeline.after(random.expovariate(cluster.setup.requests_per_s), self._request)
         shard = self._busiest if random.random() < 0.6 else random.randrange(cluster.size)
+        reader = random.choice(cluster.nodes)
         for node in cluster.nodes:
-            if node.process is not None and node.process.replica.serves(shard):
+            if node.process is not None and (node is reader or node.process.replica.serves(shard)):
                 self._serve(node.process, shard)
 
     def _serve(self, process, shard):
-        if not (process.may_run(self._serve, process, shard) and process.replica.serves(shard)):
+        if not process.may_run(self._serve, process, shard):
             return
         if self._random.random() < 0.3:
             process.application.read(shard)
-        else:
+        elif process.replica.serves(shard):
             for _ in range(self._random.choice((1, 1, 3))):
                 self.write(process, shard)
 
@@ -79,19 +80,13 @@ class _Reads:
         self._waiting.setdefault(shard, []).append((stamp, len(self._checks.committed[shard])))
         self._process.settle()
 
-    def handle(self, event):
-        if type(event) is Lost:
-            self._waiting.pop(event.shard, None)
-        elif type(event) is Confirmed:
-            waiting = self._waiting.get(event.shard)
-            while waiting and waiting[0][0] < event.stamp:
-                shard = self._process.replica.shards[event.shard]
-                self._checks.check_read(shard, waiting.pop(0)[1])
-
-    def disconnected(self, peer):
-        pass
-
     def pump(self):
+        replica = self._process.replica
+        for shard, waiting in self._waiting.items():
+            while waiting and is_current(replica, shard, waiting[0][0]):
+                self._checks.check_read(replica.shards[shard], waiting.pop(0)[1])
+
+    def _ignore(self, *_):
         pass
 
-    tick = close = pump
+    handle = disconnected = tick = close = _ignore

@@ -12,6 +12,7 @@ from keelhaul.config.schema import Model
 from keelhaul.node.requests import OwnerRequest
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
@@ -47,19 +48,22 @@ class Worker:
             self.calls = Calls(lambda request: owner.serve(_decode_request(request)))
             self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
             self._jobs = jobs = LocalJobs(replica, _Archiver(process))
+            unusable = self._condition.unusable
+            self._confirmations = Confirmations(replica, unusable, process.settle)
             owner = Owner(
                 replica,
                 self.cell,
                 self.router,
                 jobs,
+                self._confirmations,
                 _Strain(self._random),
                 self._disk_trouble,
                 process.settle,
             )
             mesh = SimpleNamespace(outgoing=self._outgoing)
-            unusable = self._condition.unusable
-            self._owners = OwnerCalls(replica, owner, jobs, mesh, self.calls, unusable)
-            self.front = Front(replica, jobs, self._owners, self._condition, _Strain(self._random))
+            self._owners = OwnerCalls(replica, owner, mesh, self.calls, unusable)
+            self.front = Front(replica, jobs, self._owners, self._condition, self._confirmations)
+            self.front._throttle = _Strain(self._random)
 
     def handle(self, event):
         self.cell.handle(self.process.now, event)
@@ -74,6 +78,7 @@ class Worker:
             else:
                 self.loop.call_later(0.01, self._probed, request.server)
         self._owners.notice_new_owners()
+        self._confirmations.review()
 
     def tick(self):
         self._condition.tick()
@@ -175,8 +180,13 @@ class _Strain:
     def __init__(self, random):
         self._random = random
 
-    def refusal(self, tenant):
+    def refusal(self, *_):
         return Refusal("Too busy.", 1.0) if self._random.random() < 0.05 else None
+
+    def admitted(self, *_):
+        pass
+
+    refused = admitted
 
 
 class _Archiver:

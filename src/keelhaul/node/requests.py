@@ -17,10 +17,6 @@ class Accept(_Request, frozen=True, tag=1):
     may_exist: bool
 
 
-class ConfirmCommit(_Request, frozen=True, tag=2):
-    shard: int
-
-
 class Cancel(_Request, frozen=True, tag=3):
     shard: int
     slot: bytes
@@ -41,13 +37,13 @@ class Label(_Request, frozen=True, tag=5):
 
 
 # For a shard's owner.
-OwnerRequest = Accept | ConfirmCommit | Cancel | Erase | Label
+OwnerRequest = Accept | Cancel | Erase | Label
 
 
 class Submit(_Request, frozen=True, tag=10):
     slot: bytes
     keyed: bool
-    body: bytes
+    json: bytes
 
 
 class Read(_Request, frozen=True, tag=11):

@@ -7,7 +7,6 @@ import msgspec
 
 from keelhaul.api.service import NodeState, WorkerReport
 from keelhaul.config.schema import Config
-from keelhaul.jobs.history import pack_request
 from keelhaul.jobs.problem import Problem, not_found, outcome_unknown, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
@@ -40,9 +39,9 @@ class NodeService:
         worker, charter = self._started()
         tenant = request.tenant or DEFAULT_TENANT
         slot = random_slot() if key is None else slot_of_key(charter.id, tenant, key)
-        submit = requests.Submit(slot, key is not None, pack_request(request))
         if (lane := lane_of(slot, charter.workers)) == self._lane:
-            return await worker.front.submit(submit, request)
+            return await worker.front.submit(slot, request, keyed=key is not None)
+        submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
         return await self._ask(lane, submit, tuple[Rendered, bool], changes=True)
 
     async def read(

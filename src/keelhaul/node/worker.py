@@ -11,6 +11,7 @@ import msgspec
 
 from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
+from keelhaul.jobs.request import JobRequest
 from keelhaul.node import requests
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.disk.group_commit import GroupCommit
@@ -24,6 +25,7 @@ from keelhaul.node.running.holding import Gossip, Holding
 from keelhaul.node.running.model_calls import ModelCalls
 from keelhaul.node.running.router_guard import RouterGuard
 from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.listing import list_jobs
 from keelhaul.node.serving.local_jobs import LocalJobs
@@ -55,7 +57,6 @@ class Worker:
         self._now = asyncio.get_running_loop().time
         self._has_news = asyncio.Event()
         self._napping = Napping()
-        self._strain = strain = Strain()
         self._tasks = asyncio.TaskGroup()
         self._running = False
         self._replica = replica = disk.replica
@@ -79,13 +80,14 @@ class Worker:
         self._holding = Holding(self._now(), router, len(identity.nodes), lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
         self._jobs = jobs = LocalJobs(replica, self._archiver)
+        self._strain = strain = Strain(self._cell.jobs)
+        unusable = self.condition.unusable
+        self._confirmations = confirmations = Confirmations(replica, unusable, self._pump)
         self._owner = Owner(
-            replica, self._cell, router, jobs, strain, self._disk_trouble, self._pump
+            replica, self._cell, router, jobs, confirmations, strain, self._disk_trouble, self._pump
         )
-        self._owners = OwnerCalls(
-            replica, self._owner, jobs, peers.mesh, peers.calls, self.condition.unusable
-        )
-        self.front = Front(replica, jobs, self._owners, self.condition, strain)
+        self._owners = OwnerCalls(replica, self._owner, peers.mesh, peers.calls, unusable)
+        self.front = Front(replica, jobs, self._owners, self.condition, confirmations)
 
     def configure(self, config: Config) -> None:
         self._config = config
@@ -132,7 +134,8 @@ class Worker:
             case requests.Read():
                 return await self.front.read(request)
             case requests.Submit():
-                return await self.front.submit(request, None)
+                job = msgspec.json.decode(request.json, type=JobRequest)
+                return await self.front.submit(request.slot, job, keyed=request.keyed)
             case requests.Stop():
                 return await self.front.cancel(request.job)
             case requests.Delete():
@@ -140,7 +143,7 @@ class Worker:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                return await list_jobs(request, self._replica, self._archiver, self._owners)
+                return await list_jobs(request, self._replica, self._archiver, self._confirmations)
             case requests.Report():
                 others = await self._peers_reports() if request.whole_lane else []
                 return [self._report(), *others]
@@ -181,6 +184,7 @@ class Worker:
             for request in self._cell.take_requests(now):
                 self._models.perform(request)
             self._owners.notice_new_owners()
+            self._confirmations.review()
             self._commits.schedule(now)
         except Exception as error:
             # The caller may be an API handler, which would answer 500 and carry on.
@@ -246,7 +250,7 @@ class Worker:
         replica, route_at, due_at = self._replica, 0.0, self._now()
         while True:
             now = self._now()
-            self._strain.observe(now, now - due_at)
+            self._strain.observe(limits.TICK_S, now - due_at)
             replica.able = not (self._keeper.trouble or self._holding.blind(now))
             replica.cells = self._holding.deal.cells
             replica.tick(now)
@@ -255,6 +259,7 @@ class Worker:
             self._pump()
             if now >= route_at:
                 route_at = now + routing.TICK_S - limits.TICK_S / 2
+                self._router.economize(self._strain.is_felt)
                 self._cell.tick(now, self._config.cluster.retention_s)
                 self._pump()
             due_at = now + limits.TICK_S

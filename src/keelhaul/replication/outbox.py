@@ -36,14 +36,6 @@ class Lost:
 
 
 @dataclass(slots=True)
-class Confirmed:
-    """A majority still followed this owner after its frame of this stamp."""
-
-    shard: int
-    stamp: float
-
-
-@dataclass(slots=True)
 class SendTo:
     node: int
     message: Message
@@ -65,7 +57,7 @@ class StorePage:
     page: Page
 
 
-Event = Applied | Replaced | Gained | Lost | Confirmed | SendTo | ReadPage | StorePage
+Event = Applied | Replaced | Gained | Lost | SendTo | ReadPage | StorePage
 
 
 @dataclass(slots=True)

@@ -4,7 +4,7 @@ import math
 
 from keelhaul.jobs.records import Entry, Record
 from keelhaul.replication.messages import Append, Standing
-from keelhaul.replication.outbox import Confirmed, Gained, Outbox
+from keelhaul.replication.outbox import Gained, Outbox
 from keelhaul.replication.shard import Shard
 
 
@@ -78,7 +78,6 @@ class Ownership:
         self.confirmed_stamp = confirmed
         if self.serving:
             self.shard.current_at = confirmed
-            self._outbox.events.append(Confirmed(self.shard.number, confirmed))
         return True
 
     def forget(self, node: int) -> None:

@@ -99,7 +99,7 @@ class Replica:
         self.elections.owned[shard].propose(now, record)
 
     def ask_confirmation(self) -> float:
-        """A `Confirmed` with a stamp above the one returned proves ownership after this call."""
+        """Have every peer echo a stamp above the one returned. See `reading.is_current`."""
         self._wants_reply = self._outbox.tell_all = True
         return self.roster.stamp
 

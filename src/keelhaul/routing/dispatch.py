@@ -28,6 +28,7 @@ class Dispatcher:
     def __init__(self, cell: Cell, policy: Policy) -> None:
         self._cell = cell
         self._policy = policy
+        self.economizes = False
         # Servers that are out of service and due to be tried with one step.
         self.trials: dict[Server, None] = {}
         # Steps for which no model has a healthy server.
@@ -74,7 +75,8 @@ class Dispatcher:
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
         choice = None
-        if step.attempts < MAX_ATTEMPTS_TO_IMPROVE and not self._policy.is_content(step):
+        may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and not self.economizes
+        if may_improve and not self._policy.is_content(step):
             allowed = fitting.allowed_tiers(step, self._cell.tiers)
             if usable := _usable(now, step, fitting.roomy_tiers(step, allowed, step.tokens)):
                 choice = self._policy.try_again(now, step, self.choices(step, usable))

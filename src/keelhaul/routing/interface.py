@@ -171,6 +171,9 @@ class Router(Protocol):
     def tick(self, now: float) -> None:
         """Called every `TICK_S`. A long gap means that this process stalled, not the servers."""
 
+    def economize(self, on: bool) -> None:
+        """While on, this process is short of CPU: commit each step's first usable output."""
+
     def take_actions(self) -> list[Action]: ...
 
     def server_loads(self, now: float) -> list[ServerLoad]:

@@ -129,6 +129,9 @@ class CellRouter:
         self.policy.tick(now)
         self._dispatcher.tick(now)
 
+    def economize(self, on: bool) -> None:
+        self._dispatcher.economizes = on
+
     def take_actions(self) -> list[Action]:
         actions, self.cell.actions = self.cell.actions, []
         return actions

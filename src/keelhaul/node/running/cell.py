@@ -3,7 +3,7 @@
 The router acts only on committed steps, and what it decides becomes a proposal to the log.
 """
 
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
 
 from keelhaul.jobs.history import JobState, pack_result, unpacked_bytes
@@ -37,6 +37,7 @@ _RESUME_EVERY_S = 0.025
 class Run(Task):
     shard: int = 0
     slot: bytes = b""
+    tenant: str = ""
     request_bytes: int = 0
     # False until the job's acceptance is committed.
     accepted: bool = False
@@ -49,8 +50,9 @@ class Run(Task):
 class Cell:
     def __init__(self, replica: Replica, router: Router, tally: Tally) -> None:
         self.runs: dict[bytes, Run] = {}
-        # The size of their requests, which are kept unpacked here.
-        self.request_bytes = 0
+        # By tenant: how many they are, and the size of their requests, which are kept unpacked.
+        self.jobs = Counter[str]()
+        self.request_bytes = Counter[str]()
         self.shards: set[int] = set()
         self._replica = replica
         self._router = router
@@ -122,12 +124,16 @@ class Cell:
 
     def _enter(self, run: Run, record: Accepted) -> None:
         self.runs[run.slot] = run
-        run.request_bytes = unpacked_bytes(record)
-        self.request_bytes += run.request_bytes
+        run.tenant, run.request_bytes = record.tenant, unpacked_bytes(record)
+        self.jobs[run.tenant] += 1
+        self.request_bytes[run.tenant] += run.request_bytes
 
     def _forget(self, run: Run) -> None:
         del self.runs[run.slot]
-        self.request_bytes -= run.request_bytes
+        self.jobs[run.tenant] -= 1
+        self.request_bytes[run.tenant] -= run.request_bytes
+        if not self.jobs[run.tenant]:
+            del self.jobs[run.tenant], self.request_bytes[run.tenant]
 
     def _propose(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
         if self.runs.get(run.slot) is not run or run.ending or not self._replica.serves(run.shard):

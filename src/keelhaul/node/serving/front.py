@@ -3,18 +3,19 @@
 import asyncio
 import time
 
-from keelhaul.jobs.history import JobState, same_request, unpack_request, version_after
+from keelhaul.jobs.history import JobState, pack_request, same_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
 from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import Rendered
-from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read, Submit
+from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read
 from keelhaul.node.serving.condition import Condition
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.naming import new_job_id, redraw_shard, shard_of
 from keelhaul.node.serving.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
-from keelhaul.node.serving.strain import Strain
+from keelhaul.node.serving.throttle import Throttle
 from keelhaul.replication.replica import Replica
 
 # An ended job is served without asking the owner if no deletion older than this can be unheard of.
@@ -31,20 +32,33 @@ class Front:
         jobs: LocalJobs,
         owners: OwnerCalls,
         condition: Condition,
-        strain: Strain,
+        confirmations: Confirmations,
     ) -> None:
         self.closing = False
         self._replica = replica
         self._jobs = jobs
         self._owners = owners
         self._condition = condition
-        self._strain = strain
+        self._confirmations = confirmations
+        self._throttle = Throttle()
         self._now = asyncio.get_running_loop().time
 
-    async def submit(self, submit: Submit, request: JobRequest | None) -> tuple[Rendered, bool]:
-        """`request` spares unpacking the body, where the caller has it."""
+    async def submit(
+        self, slot: bytes, request: JobRequest, *, keyed: bool
+    ) -> tuple[Rendered, bool]:
+        tenant = request.tenant or DEFAULT_TENANT
         async with in_time() as doubt:
-            return await self._submit(submit, request or unpack_request(submit.body), doubt)
+            refusal = self._throttle.refusal(self._now(), tenant)
+            if refusal is not None and not (keyed and await self._is_taken(slot)):
+                raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+            try:
+                submitted = await self._submit(slot, request, keyed, doubt)
+            except Problem as problem:
+                if problem.code == "busy":
+                    self._throttle.refused(tenant, problem)
+                raise
+        self._throttle.admitted(tenant)
+        return submitted
 
     async def read(self, read: Read) -> Rendered:
         return (await self._read(read)).render()
@@ -66,7 +80,7 @@ class Front:
             except Problem as problem:
                 if not (problem.code == "not_found" and doubt.raised):
                     raise
-            await self._owners.catch_up(shard)
+            await self._confirmations.catch_up(shard)
 
     async def feedback(self, feedback: Feedback) -> None:
         job = feedback.job
@@ -76,31 +90,28 @@ class Front:
                 await self._owners.call(label, doubt)
 
     async def _submit(
-        self, submit: Submit, request: JobRequest, doubt: Doubt
+        self, slot: bytes, request: JobRequest, keyed: bool, doubt: Doubt
     ) -> tuple[Rendered, bool]:
-        slot, tenant = submit.slot, request.tenant or DEFAULT_TENANT
-        refusal = self._strain.refusal(tenant)
-        if refusal is not None and not (submit.keyed and await self._is_taken(slot)):
-            raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+        tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
         tries: dict[str, Accepted] = {}
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
-            record = Accepted(slot, new_job_id(slot), tenant, time.time(), submit.body)
+            record = Accepted(slot, new_job_id(slot), tenant, time.time(), body)
             tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
-            accept = Accept(shard, record, submit.keyed or doubt.raised)
+            accept = Accept(shard, record, keyed or doubt.raised)
             doubted = doubt.raised
             try:
                 job_id = await self._owners.try_once(accept, doubt)
             except NotDone:
-                if not (submit.keyed or doubt.raised):
+                if not (keyed or doubt.raised):
                     slot = redraw_shard(slot)
                 await asyncio.sleep(RETRY_S)
                 continue
             if job_id in tries:
                 return JobState(tries[job_id], request, []).render(), True
             doubt.raised = doubted
-            await self._owners.catch_up(shard)
+            await self._confirmations.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
             if (history := await self._find(Read(slot, job_id, tenant))) is not None:
                 job = await self._jobs.unpack(history)
@@ -109,9 +120,8 @@ class Front:
                 return job.render(), False
 
     async def _is_taken(self, slot: bytes) -> bool:
-        """Asked of this replica, which costs the owner one confirmation for many requests."""
         shard = shard_of(slot, len(self._replica.shards))
-        await self._owners.catch_up(shard)
+        await self._confirmations.catch_up(shard)
         return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
 
     async def _read(self, read: Read) -> JobState:
@@ -130,12 +140,7 @@ class Front:
                 if history is None:
                     raise not_found()
                 job = await self._jobs.unpack(history)
-            if job.ended or self._now() >= until:
-                return job
-            if (
-                read.after_version is not None
-                and version_after(len(job.results)) > read.after_version
-            ):
+            if job.ended or self._now() >= until or _is_news(len(job.results), read):
                 return job
             if shard in self._condition.out_of_step:
                 await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
@@ -149,10 +154,12 @@ class Front:
     async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
         shard = self._replica.shards[number]
         fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
-        ended = fresh and self._jobs.live(number, read.slot) is None
-        if ended and (history := await self._find(read)) is not None:
+        live = self._jobs.live(number, read.slot)
+        # An ended job never changes, and a stream's first read has put it past all earlier reads.
+        will_do = fresh and (live is None or _is_news(steps_done(live), read))
+        if will_do and (history := await self._find(read)) is not None:
             return history
-        await self._owners.catch_up(number)
+        await self._confirmations.catch_up(number)
         return await self._find(read)
 
     async def _find(self, read: Read) -> list[Entry] | None:
@@ -167,8 +174,7 @@ class Front:
             or shard in self._condition.out_of_step
         ):
             return False
-        after = read.after_version
-        return after is None or version_after(steps_done(history)) <= after
+        return not _is_news(steps_done(history), read)
 
     def _is_proposed(self, number: int, slot: bytes) -> bool:
         shard = self._replica.shards[number]
@@ -179,6 +185,10 @@ class Front:
 
     def _shard(self, read: Read) -> int:
         return shard_of(read.slot, len(self._replica.shards))
+
+
+def _is_news(steps: int, read: Read) -> bool:
+    return read.after_version is not None and version_after(steps) > read.after_version
 
 
 def _is_asked_for(history: list[Entry], read: Read) -> bool:

@@ -9,8 +9,9 @@ from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.requests import ListJobs
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.naming import slot_of_id
-from keelhaul.node.serving.owner_calls import OwnerCalls, in_time
+from keelhaul.node.serving.owner_calls import in_time
 from keelhaul.replication.replica import Replica
 
 _PAGE = 1000
@@ -22,11 +23,12 @@ def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
 
 
 async def list_jobs(
-    query: ListJobs, replica: Replica, archiver: Archiver, owners: OwnerCalls
+    query: ListJobs, replica: Replica, archiver: Archiver, confirmations: Confirmations
 ) -> list[JobSummary]:
     async with in_time():
         outcomes = await asyncio.gather(
-            *(owners.catch_up(shard.number) for shard in replica.shards), return_exceptions=True
+            *(confirmations.catch_up(shard.number) for shard in replica.shards),
+            return_exceptions=True,
         )
         for outcome in outcomes:
             if outcome is not None:

@@ -6,7 +6,7 @@ from collections.abc import Hashable
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.records import Entry, Expired, ends_job
 from keelhaul.node.disk.archiver import Archiver
-from keelhaul.replication.outbox import Applied, Confirmed, Event, Lost, Replaced
+from keelhaul.replication.outbox import Applied, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
 
 # About a millisecond's work to unpack and render.
@@ -53,7 +53,7 @@ class LocalJobs:
         # By slot.
         self.changed = Signals()
         self.ended = Signals()
-        # By shard: its commit index rose, or its ownership here was confirmed or lost.
+        # By shard: its commit index rose, or its ownership here was lost.
         self.progressed = Signals()
         self._replica = replica
         self._archiver = archiver
@@ -65,7 +65,7 @@ class LocalJobs:
                 self._wake_jobs(event.entries)
         elif isinstance(event, Replaced):
             self.wake_jobs()
-        elif not isinstance(event, Confirmed | Lost):
+        elif not isinstance(event, Lost):
             return
         if self.progressed.waiting:
             self.progressed.wake(event.shard)

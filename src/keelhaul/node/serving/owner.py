@@ -2,14 +2,16 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from keelhaul.jobs.history import JobState, unpack_request
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.problem import Problem, busy, not_found
 from keelhaul.jobs.records import Deleted, Entry
-from keelhaul.node.requests import Accept, Cancel, ConfirmCommit, Erase, Label, OwnerRequest
+from keelhaul.node.requests import Accept, Cancel, Erase, Label, OwnerRequest
 from keelhaul.node.running.cell import Cell
+from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
 from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replica import Replica
@@ -20,9 +22,11 @@ NOT_OWNER = "not_owner"
 DEPOSED = "deposed"
 
 # Every node keeps the packed text of every unfinished job in memory.
-_LIVE_BYTES_A_LANE = 1 << 30
+_LIVE_BYTES_A_LANE = 1280 << 20
 # Its owner also keeps it unpacked, and repetitive text is thousands of times larger so.
-_UNPACKED_BYTES_A_CELL = 1 << 30
+_UNPACKED_BYTES_A_CELL = 1280 << 20
+# A tenant may hold this many times what is still free, so that one alone leaves a fifth.
+_HELD_FOR_EACH_FREE = 4
 _LABELS_REMEMBERED = 16_384
 
 
@@ -33,6 +37,7 @@ class Owner:
         cell: Cell,
         router: Router,
         jobs: LocalJobs,
+        confirmations: Confirmations,
         strain: Strain,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
@@ -41,6 +46,7 @@ class Owner:
         self._cell = cell
         self._router = router
         self._jobs = jobs
+        self._confirmations = confirmations
         self._strain = strain
         self._disk_trouble = disk_trouble
         self._pump = pump
@@ -49,43 +55,47 @@ class Owner:
         self._unlocked = Signals()
         self._labels: OrderedDict[Label, None] = OrderedDict()
 
-    async def serve(self, request: OwnerRequest) -> str | int | None:
-        """`Accept` returns the id of the slot's job, and `ConfirmCommit` the commit index."""
+    async def serve(self, request: OwnerRequest) -> str | None:
+        """`Accept` returns the id of the slot's job."""
         term = self._replica.shards[request.shard].term
         self._check(request.shard, term, NOT_OWNER)
-        if isinstance(request, ConfirmCommit):
-            commit = self._replica.shards[request.shard].commit
+        if not isinstance(request, Accept):
+            async with self._turn(request.slot):
+                await self._change(request, term)
+            return None
+        async with self._turn(request.record.slot):
+            outcome = await self._accept(request, term)
+        if isinstance(outcome, str):
+            return outcome
+        if request.may_exist:
+            # "Busy" promises that no job has this key, which a deposed owner cannot know.
             await self._confirm(request.shard, term)
-            return commit
-        slot = request.record.slot if isinstance(request, Accept) else request.slot
-        # One request at a time for a slot, so what it finds there stays true while it acts.
+        raise busy(outcome.cause, outcome.retry_after_s, over_share=outcome.over_share)
+
+    @asynccontextmanager
+    async def _turn(self, slot: bytes) -> AsyncIterator[None]:
+        """One request at a time for a slot, so what it finds there stays true while it acts."""
         while slot in self._locked:
             await self._unlocked.wait(slot)
         self._locked.add(slot)
         try:
-            if isinstance(request, Accept):
-                return await self._accept(request, term)
-            await self._change(request, term)
-            return None
+            yield
         finally:
             self._locked.remove(slot)
             self._unlocked.wake(slot)
 
-    async def _accept(self, request: Accept, term: int) -> str:
+    async def _accept(self, request: Accept, term: int) -> str | Refusal:
         shard, record = request.shard, request.record
         history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
         refusal = (
-            self._no_room(shard)
+            self._no_room(shard, record.tenant)
             or self._strain.refusal(record.tenant)
             or self._cell.accept(self._now(), shard, record, unpack_request(record.body))
         )
         if refusal is not None:
-            if request.may_exist:
-                # "Busy" promises that no job has this key, which a deposed owner cannot know.
-                await self._confirm(shard, term)
-            raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+            return refusal
         await self._settle(shard, term, DEPOSED)
         return record.job_id
 
@@ -125,17 +135,17 @@ class Owner:
         self._check(shard, term, NOT_OWNER)
         return history
 
-    def _no_room(self, shard: int) -> Refusal | None:
-        replica = self._replica
+    def _no_room(self, number: int, tenant: str) -> Refusal | None:
+        replica, held = self._replica, self._cell.request_bytes
         if trouble := self._disk_trouble():
             return Refusal(trouble, 10.0)
-        live_bytes = replica.shards[shard].ledger.live_bytes + replica.shards[shard].log.size
-        if (
-            replica.congested
-            or live_bytes > _LIVE_BYTES_A_LANE / len(replica.shards)
-            or self._cell.request_bytes > _UNPACKED_BYTES_A_CELL
-        ):
+        shard, unpacked_bytes = replica.shards[number], held.total()
+        packed_bytes = (shard.ledger.live_bytes + shard.log.size) * len(replica.shards)
+        used = max(packed_bytes / _LIVE_BYTES_A_LANE, unpacked_bytes / _UNPACKED_BYTES_A_CELL)
+        if replica.congested or used >= 1:
             return Refusal("Too much text is already in flight.", 2.0)
+        if used * held[tenant] > _HELD_FOR_EACH_FREE * (1 - used) * unpacked_bytes:
+            return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
         return None
 
     async def _settle(self, number: int, term: int, code: str) -> None:
@@ -150,14 +160,9 @@ class Owner:
         if shard.term != term:
             raise Problem(503, code, "The shard has moved.")
 
-    async def _confirm(self, number: int, term: int) -> None:
-        self._check(number, term, NOT_OWNER)
-        ownership = self._replica.elections.owned[number]
-        stamp = self._replica.ask_confirmation()
-        self._pump()
-        while ownership.confirmed_stamp <= stamp:
-            self._check(number, term, NOT_OWNER)
-            await self._jobs.progressed.wait(number)
+    async def _confirm(self, shard: int, term: int) -> None:
+        await self._confirmations.catch_up(shard)
+        self._check(shard, term, NOT_OWNER)
 
     def _check(self, shard: int, term: int, code: str) -> None:
         if self._replica.shards[shard].term != term or not self._replica.serves(shard):

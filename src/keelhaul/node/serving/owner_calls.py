@@ -9,8 +9,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.jobs.problem import Problem, outcome_unknown, unavailable
-from keelhaul.node.requests import ConfirmCommit, OwnerRequest
-from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.node.requests import OwnerRequest
 from keelhaul.node.serving.owner import DEPOSED, NOT_OWNER, Owner
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
@@ -53,20 +52,17 @@ class OwnerCalls:
         self,
         replica: Replica,
         owner: Owner,
-        jobs: LocalJobs,
         mesh: Mesh,
         calls: Calls,
         unusable: Callable[[], str | None],
     ) -> None:
         self._replica = replica
         self._owner = owner
-        self._jobs = jobs
         self._mesh = mesh
         self._calls = calls
         self._unusable = unusable
         self._terms = list(replica.elections.following)
         self._pending: list[set[asyncio.Future[msgspec.Raw]]] = [set() for _ in replica.shards]
-        self._next_confirmation: dict[int, asyncio.Task[int | None]] = {}
 
     def notice_new_owners(self) -> None:
         """Stop waiting on an owner that has been replaced, as a paused one never answers."""
@@ -74,11 +70,12 @@ class OwnerCalls:
         if following == self._terms:
             return
         for shard, term in enumerate(following):
+            # An owner that was only unheard for a moment still answers.
             if term and term != self._terms[shard]:
+                self._terms[shard] = term
                 for reply in self._pending[shard]:
                     if not reply.done():
                         reply.set_exception(Interrupted())
-        self._terms = list(following)
 
     async def try_once(self, request: OwnerRequest, doubt: Doubt) -> Any:
         replica, doubted = self._replica, doubt.raised
@@ -99,6 +96,8 @@ class OwnerCalls:
                 return msgspec.msgpack.decode(await reply)
             finally:
                 pending.remove(reply)
+                # A refusal's traceback holds this frame, and that cycle would keep the request.
+                del reply
         except Interrupted:
             raise NotDone from None
         except Problem as problem:
@@ -113,26 +112,3 @@ class OwnerCalls:
                 return await self.try_once(request, doubt)
             except NotDone:
                 await asyncio.sleep(RETRY_S)
-
-    async def catch_up(self, shard: int) -> None:
-        """Return once this replica has all that was committed before the call."""
-        while True:
-            if (cause := self._unusable()) is not None:
-                raise unavailable(cause)
-            if (confirmation := self._next_confirmation.get(shard)) is None:
-                confirmation = asyncio.create_task(self._confirm(shard))
-                self._next_confirmation[shard] = confirmation
-            if (commit := await asyncio.shield(confirmation)) is not None:
-                break
-            await asyncio.sleep(RETRY_S)
-        while self._replica.shards[shard].commit < commit:
-            await self._jobs.progressed.wait(shard)
-
-    async def _confirm(self, shard: int) -> int | None:
-        # Readers that came before this line share one call. Later ones need their own.
-        del self._next_confirmation[shard]
-        try:
-            commit: int = await self.try_once(ConfirmCommit(shard), Doubt())
-        except (NotDone, Problem):
-            return None
-        return commit

@@ -1,6 +1,7 @@
-"""Refuses new jobs when this process, rather than the pool, is what cannot keep up.
+"""Sheds work when this process, rather than the pool, is what cannot keep up.
 
-The sign is that its timers have all run late for a while. A burst that passes does not show it.
+The sign is lateness of its timers that adds up, which a passing burst or one pause does not give.
+Second drafts go first. Then jobs in flight are limited, since a job costs CPU as long as it runs.
 """
 
 import math
@@ -9,46 +10,56 @@ from collections import Counter
 
 from keelhaul.routing.interface import Refusal
 
-_LATE_S = 0.05
-_LATE_FOR_S = 1.0
-_WINDOW_S = 0.25
-_TIGHTEN = 0.7
-_LOOSEN = 1.15
+# A request takes 10 to 20 times a timer's lateness, and clients begin to repeat it at a second or
+# two. Aiming lower costs jobs, because a loop that is never late batches nothing.
+_AIM_S = 0.03
+_LEAST_LATE_S, _MOST_LATE_S = 0.001, 0.2
+# Lateness past the aim, summed over ticks.
+_DEBT_TO_ECONOMIZE_S = 0.1
+_DEBT_TO_REFUSE_S = 0.4
+_SMOOTHING = 0.3
+# The allowance changes each second by this power of the aim over the lateness.
+_GAIN = 0.3
+# Jobs take a while to drain, and cutting far below them would leave the worker idle later.
+_DEEPEST_CUT = 0.8
 _LEAST_ALLOWANCE = 0.05
+# So few jobs are not what makes a worker late.
+_FEW_JOBS = 8
 
 
 class Strain:
-    def __init__(self) -> None:
-        # Jobs a window, the same for each tenant, so that the busiest are refused first.
+    def __init__(self, jobs: Counter[str]) -> None:
+        """`jobs` is kept up to date with each tenant's jobs in flight here."""
+        self._jobs = jobs
+        # The same for each tenant, so that the busiest are refused first.
         self._allowance = math.inf
-        self._offered = Counter[str]()
-        self._window_ends_at = 0.0
-        self._on_time_at = math.inf
-        self._late_ticks = 0
+        self._late_s = 0.0
+        self._debt_s = 0.0
 
-    def observe(self, now: float, late_s: float) -> None:
-        """Call from a regular timer, with how late it ran."""
-        if late_s < _LATE_S or self._on_time_at == math.inf:
-            self._on_time_at, self._late_ticks = now, 0
-        else:
-            self._late_ticks += 1
-        if now < self._window_ends_at:
-            return
-        most = max(self._offered.values(), default=0)
-        # Several ticks, since one long pause says nothing about the load.
-        if self._late_ticks > 2 and now - self._on_time_at > _LATE_FOR_S and most:
-            self._allowance = max(_LEAST_ALLOWANCE, _TIGHTEN * min(self._allowance, most))
-        elif self._allowance > 2 * most:
-            self._allowance = math.inf
-        elif not self._late_ticks:
-            self._allowance *= _LOOSEN
-        self._offered.clear()
-        self._window_ends_at = now + _WINDOW_S
+    @property
+    def is_felt(self) -> bool:
+        return self._debt_s > _DEBT_TO_ECONOMIZE_S or self._allowance < math.inf
+
+    def observe(self, tick_s: float, late_s: float) -> None:
+        """Call from a timer that should run every `tick_s`, with how late it ran."""
+        late_s = min(max(late_s, _LEAST_LATE_S), _MOST_LATE_S)
+        self._late_s += _SMOOTHING * (late_s - self._late_s)
+        self._debt_s = min(max(self._debt_s + late_s - _AIM_S, 0.0), _DEBT_TO_REFUSE_S)
+        if self._allowance < math.inf:
+            self._steer(tick_s + late_s)
+        elif self._debt_s == _DEBT_TO_REFUSE_S and self._jobs:
+            self._allowance = max(self._jobs.values())
 
     def refusal(self, tenant: str) -> Refusal | None:
-        earlier = self._offered[tenant]
-        self._offered[tenant] = earlier + 1
-        if earlier + 1 <= self._allowance or earlier + random.random() < self._allowance:
+        jobs = self._jobs
+        if jobs[tenant] + random.random() < self._allowance or jobs.total() < _FEW_JOBS:
             return None
-        alone = len(self._offered) == 1
-        return Refusal("The scheduler is at its limit of jobs a second.", 2.0, over_share=not alone)
+        return Refusal("The scheduler has all the jobs it can run.", 2.0, over_share=len(jobs) > 1)
+
+    def _steer(self, elapsed_s: float) -> None:
+        jobs = self._jobs
+        allowance = self._allowance * (_AIM_S / self._late_s) ** (_GAIN * elapsed_s)
+        if allowance > 2 * max(jobs.values(), default=0) + _FEW_JOBS:
+            allowance = math.inf
+        usual_jobs = jobs.total() / max(len(jobs), 1)
+        self._allowance = max(allowance, _DEEPEST_CUT * (usual_jobs - 1), _LEAST_ALLOWANCE)

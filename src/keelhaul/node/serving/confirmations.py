@@ -1,0 +1,44 @@
+"""Holds a request until this replica is known to be current. One round of frames serves all."""
+
+import asyncio
+from collections import defaultdict, deque
+from collections.abc import Callable
+
+from keelhaul.jobs.problem import unavailable
+from keelhaul.replication.reading import is_current
+from keelhaul.replication.replica import Replica
+
+
+class Confirmations:
+    def __init__(
+        self, replica: Replica, unusable: Callable[[], str | None], pump: Callable[[], None]
+    ) -> None:
+        self._replica = replica
+        self._unusable = unusable
+        self._pump = pump
+        # By shard, oldest first: the stamp that each request waits to see echoed.
+        self._waiting = defaultdict[int, deque[tuple[float, asyncio.Future[str | None]]]](deque)
+
+    async def catch_up(self, shard: int) -> None:
+        """Return once this replica has all that was committed before the call."""
+        outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        self._waiting[shard].append((self._replica.ask_confirmation(), outcome))
+        self._pump()
+        if (cause := self._unusable() or await outcome) is not None:
+            raise unavailable(cause)
+
+    def review(self) -> None:
+        """Call whenever the replica may have heard something."""
+        if not self._waiting:
+            return
+        cause = self._unusable()
+        for shard, waiting in list(self._waiting.items()):
+            while waiting:
+                stamp, outcome = waiting[0]
+                if not outcome.done():
+                    if cause is None and not is_current(self._replica, shard, stamp):
+                        break
+                    outcome.set_result(cause)
+                waiting.popleft()
+            else:
+                del self._waiting[shard]

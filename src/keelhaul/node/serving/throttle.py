@@ -1,0 +1,55 @@
+"""Repeats the owners' refusals here, where they cost less, while a tenant floods the cluster."""
+
+import random
+from dataclasses import dataclass
+
+from keelhaul.jobs.problem import Problem
+from keelhaul.routing.interface import Refusal
+
+# Owners see this many offers for each that they admit, so they can choose, and show new room.
+_PASSED_FOR_EACH_ADMITTED = 3
+_ALWAYS_PASSED = 8
+_HALF_LIFE_S = 0.25
+
+
+@dataclass(slots=True)
+class _Lately:
+    refusal: Refusal
+    admitted: float = 0.0
+    refused: float = 0.0
+
+
+class Throttle:
+    def __init__(self) -> None:
+        # Only tenants that were refused lately.
+        self._tenants: dict[str, _Lately] = {}
+        self._aged_at = 0.0
+
+    def refusal(self, now: float, tenant: str) -> Refusal | None:
+        if now - self._aged_at >= _HALF_LIFE_S:
+            self._age(now)
+        if (lately := self._tenants.get(tenant)) is None:
+            return None
+        passed = _PASSED_FOR_EACH_ADMITTED * lately.admitted + _ALWAYS_PASSED
+        if random.random() * (lately.admitted + lately.refused) < passed:
+            return None
+        lately.refused += 1
+        return lately.refusal
+
+    def admitted(self, tenant: str) -> None:
+        if (lately := self._tenants.get(tenant)) is not None:
+            lately.admitted += 1
+
+    def refused(self, tenant: str, busy: Problem) -> None:
+        refusal = Refusal(busy.detail, busy.retry_after_s, over_share=busy.status == 429)
+        lately = self._tenants.setdefault(tenant, _Lately(refusal))
+        lately.refusal = refusal
+        lately.refused += 1
+
+    def _age(self, now: float) -> None:
+        kept = 0.5 ** ((now - self._aged_at) / _HALF_LIFE_S)
+        self._aged_at = now
+        for lately in self._tenants.values():
+            lately.admitted *= kept
+            lately.refused *= kept
+        self._tenants = {t: lately for t, lately in self._tenants.items() if lately.refused >= 0.1}
