@@ -42,7 +42,10 @@ OVERFLOWS = [
     (400, "Input length (5000 tokens) exceeds the maximum allowed length (4090 tokens)."),
     (400, "request (5000 tokens) exceeds the available context size (4096 tokens)"),
     (500, "Context size has been exceeded."),
+    (422, "Input validation error: `inputs` tokens + `max_new_tokens` must be <= 4096. Given: 9"),
+    (422, "Input validation error: `inputs` must have less than 4096 tokens. Given: 5000"),
 ]
+QUEUE_FULL = event({"error": {"message": "The request queue is full.", "code": 503}})
 
 
 async def test_the_request_holds_the_chain_so_far_and_nothing_later(harness):
@@ -116,6 +119,15 @@ async def test_other_endings_are_passed_on(harness, reason):
         (streamed(HI, b'error: {"message": "OOM"}\n\n', finish(), DONE), Fault.BROKEN, "OOM"),
         (streamed(HI, b"event: error\ndata: OOM\n\n", finish(), DONE), Fault.BROKEN, "OOM"),
         (streamed(event({"error": {"message": OVERFLOWS[0][1]}})), Fault.CONTEXT, "4096"),
+        (streamed(event({"error": OVERFLOWS[-1][1]})), Fault.CONTEXT, "4096"),
+        (streamed(HI, finish(), usage(1, 32768), DONE), Fault.CONTEXT, "cut the prompt"),
+        (streamed(QUEUE_FULL, DONE), Fault.OVERLOADED, "queue is full"),
+        (streamed(HI, QUEUE_FULL, DONE), Fault.BROKEN, "queue is full"),
+        (streamed(event({"error": "Model is overloaded"})), Fault.OVERLOADED, "overloaded"),
+        (streamed(event({"error": "Input validation error: `top_p`"})), Fault.REJECTED, "top_p"),
+        (streamed(event({"error": {"message": "Dead", "code": 400}})), Fault.BROKEN, "Dead"),
+        (streamed(HI, b"event: error\n\n", finish(), DONE), Fault.BROKEN, "unexplained"),
+        (streamed(delta(tool_calls=[{}]), finish("tool_calls")), Fault.UNUSABLE, "tool call"),
         (streamed(HI, HI[:30] + b"\n\n", finish(), DONE), Fault.BROKEN, "malformed"),
         (streamed(b"data: " + b"[" * 100_000 + b"\n\n"), Fault.BROKEN, "malformed"),
         ([HEAD, framed(HI), CLOSE], Fault.BROKEN, "closed the connection"),

@@ -20,6 +20,14 @@ from keelhaul.cli import main
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
 LISTING = reply(200, {"data": [{"id": "small", "max_model_len": 32768}]})
 LLAMA_LISTING = reply(200, {"data": [{"id": "small", "meta": {"n_ctx": 2048}}]})
+# One reply serves as Ollama's list of models and as its list of those that are loaded.
+OLLAMA_LISTING = reply(
+    200,
+    {
+        "data": [{"id": "small:latest"}],
+        "models": [{"name": "small:latest", "context_length": 4096}],
+    },
+)
 SCORED = streamed(delta("Hi"), finish(quality_score=0.5), DONE)
 
 
@@ -70,6 +78,13 @@ async def test_each_mistake_is_named(check, listing, trial, settings, exit_code,
     result = await check(listing, trial, settings)
     assert (result.exit_code, words in result.output) == (exit_code, True), result.output
     assert "hunter2" not in result.output
+
+
+async def test_ollama_is_asked_for_its_context_once_the_model_is_loaded(check):
+    result = await check(OLLAMA_LISTING, SCORED)
+    assert [request.path for request in result.requests][1:] == ["/v1/chat/completions", "/api/ps"]
+    assert "has room for 4096 tokens" in result.output
+    assert "does not list" not in result.output
 
 
 async def test_a_server_that_lists_models_but_generates_nothing_fails(check):

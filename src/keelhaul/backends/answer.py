@@ -86,7 +86,7 @@ class Answer:
                 self._score = chunk.quality_score
             if chunk.error:
                 self.finish_reason = "error"
-                raise stream_error(chunk.error)
+                raise stream_error(chunk.error, after_tokens=chars > 0)
         self.chars = chars
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)
@@ -122,9 +122,14 @@ class Answer:
             text = _after_reasoning(text, self._model.reasoning_tag)
         if (self._reasoning_chars or len(text) < whole_chars) and not text.strip():
             raise AttemptError(Fault.UNUSABLE, "the output was all reasoning; raise max_tokens")
+        if reason == "tool_calls" and not text.strip():
+            raise AttemptError(Fault.UNUSABLE, "the output was a tool call, and steps run no tools")
         usage = self._usage if isinstance(self._usage, dict) else {}
         output_tokens = _count(usage.get("completion_tokens")) or self._estimated_tokens()
         prompt_tokens = _count(usage.get("prompt_tokens"))
+        if prompt_tokens == self._model.context_tokens:
+            # Ollama drops the start of a prompt that does not fit, and leaves no other sign of it.
+            raise AttemptError(Fault.CONTEXT, "the server cut the prompt to fit its context")
         return Completion(text, reason[:64], output_tokens, prompt_tokens, self._quality())
 
     def _estimated_tokens(self) -> int:

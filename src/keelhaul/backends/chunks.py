@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from keelhaul.backends.faults import AttemptError, stream_error
+from keelhaul.backends.faults import AttemptError
 from keelhaul.routing.interface import Fault
 
 
@@ -81,7 +81,7 @@ def _decode_each(events: bytearray) -> tuple[list[Chunk], bool]:
         data = b"\n".join(fields.get(b"data", ())).strip()
         if b"error" in fields or fields.get(b"event") == [b"error"]:
             error = b"\n".join(fields.get(b"error", ())) or data
-            raise stream_error(error.decode(errors="replace"))
+            return [*chunks, Chunk(error=error.decode(errors="replace") or "unexplained")], False
         if data == b"[DONE]":
             return chunks, True
         if data:

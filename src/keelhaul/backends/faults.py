@@ -8,6 +8,7 @@ from keelhaul.routing.interface import Fault
 
 MAX_MESSAGE_CHARS = 240
 
+_BUSY = (429, 503)
 _SHALLOW = reprlib.Repr()
 _SHALLOW.maxstring = MAX_MESSAGE_CHARS
 
@@ -15,9 +16,12 @@ _SHALLOW.maxstring = MAX_MESSAGE_CHARS
 _CONTEXT_OVERFLOW = re.compile(
     r"context[ _-](length|size|window|limit)|max_model_len|maximum (model|prompt) length"
     r"|maximum allowed (input )?length|(prompt|input) is too long"
-    r"|max_(completion_)?tokens'? is too large",
+    r"|max_(completion_)?tokens'? is too large|`max_new_tokens` must be <=|`inputs` must have less",
     re.IGNORECASE,
 )
+# SGLang and TGI answer 200 before they have looked at a request, and then refuse it in the stream.
+# A code of 400 there proves nothing: vLLM has given it to failures of its engine.
+_REFUSALS = {"Model is overloaded": Fault.OVERLOADED, "Input validation error": Fault.REJECTED}
 
 
 class AttemptError(Exception):
@@ -35,7 +39,7 @@ def status_error(status: int, body: bytes) -> AttemptError:
     wording = _wording(body.decode(errors="replace"))
     if status == 404:
         fault = Fault.DENIED
-    elif status in (429, 503):
+    elif status in _BUSY:
         fault = Fault.OVERLOADED
     elif _CONTEXT_OVERFLOW.search(wording):
         fault = Fault.CONTEXT
@@ -46,9 +50,16 @@ def status_error(status: int, body: bytes) -> AttemptError:
     return AttemptError(fault, f"HTTP {status}: {wording}" if wording else f"HTTP {status}")
 
 
-def stream_error(error: object) -> AttemptError:
+def stream_error(error: object, *, after_tokens: bool) -> AttemptError:
     wording = _wording(error)
-    fault = Fault.CONTEXT if _CONTEXT_OVERFLOW.search(wording) else Fault.BROKEN
+    if _CONTEXT_OVERFLOW.search(wording):
+        fault = Fault.CONTEXT
+    elif after_tokens:
+        fault = Fault.BROKEN
+    elif isinstance(error, dict) and error.get("code") in _BUSY:
+        fault = Fault.OVERLOADED
+    else:
+        fault = _REFUSALS.get(wording.partition(":")[0], Fault.BROKEN)
     return AttemptError(fault, f"error in the stream: {wording}")
 
 

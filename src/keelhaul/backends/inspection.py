@@ -1,6 +1,7 @@
 """Try every configured server as a node would use it, and say what is wrong."""
 
 import asyncio
+import contextlib
 import json
 import re
 from typing import Any
@@ -25,6 +26,8 @@ _NO_SIGNAL = {
     "field": 'sends no quality_score; set quality to "logprobs", "url" or "none"',
     "logprobs": 'sends no logprobs; set quality to "url" or "none"',
 }
+
+Card = dict[str, Any]
 
 
 class Finding(msgspec.Struct):
@@ -63,36 +66,50 @@ class _Inspector:
     async def inspect(self, model: Model, url: str) -> Finding:
         finding = Finding(model.name, url)
         async with self._turns:
-            if await self._check_listing(model, finding):
+            if (card := await self._check_listing(model, finding)) is not None:
                 await self._check_trial(model, finding)
+                await self._check_context(model, card, finding)
         if url in model.draining:  # it may well be switched off already
             finding.warnings += [f"is draining, and {error}" for error in finding.errors]
             finding.errors = []
         return finding
 
-    async def _check_listing(self, model: Model, finding: Finding) -> bool:
-        listing = route("GET", finding.url, "/models", model.api_key)
+    async def _get(self, model: Model, base: str, path: str) -> tuple[int, bytes]:
+        target = route("GET", base, path, model.api_key)
+        return await fetch(self._pool, target, None, LISTING_TIMEOUT_S)
+
+    async def _check_listing(self, model: Model, finding: Finding) -> Card | None:
+        """What the server says of the model, or None if it gave no list."""
         try:
-            status, body = await fetch(self._pool, listing, None, LISTING_TIMEOUT_S)
+            status, body = await self._get(model, finding.url, "/models")
         except FetchError as error:
             finding.errors.append(str(error))
-            return False
+            return None
         if status != 200:
             cause = brief(str(status_error(status, body)), model.api_key)
             hint = status == 404 and not finding.url.rstrip("/").endswith("/v1")
             finding.errors.append(f"GET /models: {cause}{'; most URLs end in /v1' * hint}")
-            return False
-        wanted, cards = model.model or model.name, _model_cards(body)
-        if cards and wanted not in cards:
+            return None
+        wanted, cards = model.model or model.name, _cards(body, "data", "id")
+        card = cards.get(wanted) or cards.get(f"{wanted}:latest", {})  # Ollama's default tag
+        if cards and not card:
             # Only a warning: llama.cpp and SGLang run their one model whatever is asked for.
             listed = brief(", ".join(cards), model.api_key)
             finding.warnings.append(f'does not list the model "{wanted}", only: {listed}')
-        window = _context_window(cards.get(wanted, {}))
+        return card
+
+    async def _check_context(self, model: Model, card: Card, finding: Finding) -> None:
+        window = _context_window(card)
+        if window is None and ":" in (name := str(card.get("id"))):
+            # A tag suggests Ollama, which tells only of the models that a request has loaded.
+            with contextlib.suppress(FetchError):
+                root = finding.url.rstrip("/").removesuffix("/v1")
+                _, body = await self._get(model, root, "/api/ps")
+                window = _context_window(_cards(body, "models", "name").get(name, {}))
         if window is not None and window < model.context_tokens:
             finding.warnings.append(
                 f"has room for {window} tokens, but context_tokens is {model.context_tokens}"
             )
-        return True
 
     async def _check_trial(self, model: Model, finding: Finding) -> None:
         """A real request, because a wrong key can pass every health check."""
@@ -123,16 +140,17 @@ def _check_completion(model: Model, completion: Completion, finding: Finding) ->
         finding.warnings.append(f'puts reasoning in its answers; set reasoning_tag = "{tag[1]}"')
 
 
-def _model_cards(body: bytes) -> dict[str, dict[str, Any]]:
-    """Empty if the list is not in OpenAI's shape, which a node does not need."""
+def _cards(body: bytes, listed_in: str, named_by: str) -> dict[str, Card]:
+    """Empty if the list has another shape, since a node does not need it."""
     try:
-        return {str(card["id"]): card for card in json.loads(body)["data"]}
+        return {str(card[named_by]): card for card in json.loads(body)[listed_in]}
     except (ValueError, LookupError, TypeError, RecursionError):
         return {}
 
 
-def _context_window(card: dict[str, Any]) -> int | None:
-    """vLLM and SGLang give `max_model_len`, and llama.cpp `meta.n_ctx`."""
-    meta = card.get("meta")
-    window = card.get("max_model_len") or (meta.get("n_ctx") if isinstance(meta, dict) else None)
+def _context_window(card: Card) -> int | None:
+    """vLLM and SGLang give `max_model_len`, Ollama `context_length` and llama.cpp `meta.n_ctx`."""
+    window = card.get("max_model_len") or card.get("context_length")
+    if not window and isinstance(meta := card.get("meta"), dict):
+        window = meta.get("n_ctx")
     return window if isinstance(window, int) else None
