@@ -15,7 +15,7 @@ from keelhaul.routing.features import REGIONS, TABLE_SIZE, Positions
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
 SHARED_EVIDENCE = 0.05
-JOB_RATE = 0.01
+JOB_RATE = 0.005
 LEAST_JOB_VARIANCE = 0.02
 
 _PRIOR = np.concatenate([np.full(r.size, 1 / r.prior_variance) for r in REGIONS])
@@ -98,7 +98,7 @@ class Regression:
         self._unshared_pulls[positions] += gained * (means + residual)
         self._means[positions] = means + variances * (residual / spread)
         self._precisions[positions] = np.minimum(precisions + gained, _CEILING[positions])
-        self.job_variance += JOB_RATE * (moved * moved + effect.variance - effect.prior_variance)
+        self.job_variance += JOB_RATE * (moved * moved + effect.variance - self.job_variance)
         self.job_variance = min(max(self.job_variance, LEAST_JOB_VARIANCE), self._most_job_variance)
 
     def share(self) -> bytes:
