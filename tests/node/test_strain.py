@@ -41,6 +41,20 @@ def test_a_full_load_a_short_spell_or_a_long_pause_refuses_nothing():
         assert not worker.strain.is_felt
 
 
+def test_catching_up_after_a_take_over_or_a_pause_refuses_nothing_unless_it_goes_on():
+    for is_pause in False, True:
+        worker = Worker()
+        worker.run(10, {"a": 2})
+        if is_pause:
+            worker.strain.observe(TICK_S, 15.0)
+        else:
+            worker.strain.expect_a_rush()
+        # Ten turns of a quarter of a second.
+        assert worker.run(10 * TICK_S, {"a": 10}, late_s=0.2)[0] == {"a": 0}
+        worker.strain.expect_a_rush()
+        assert worker.run(10 * TICK_S, {"a": 10}, late_s=0.2)[0]["a"] > 0.5
+
+
 def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_tenants():
     worker, offers = Worker(), {"flood": 25, "calm": 1}
     worker.run(20, offers)

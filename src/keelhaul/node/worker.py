@@ -204,6 +204,8 @@ class Worker:
         elif isinstance(event, Gained):
             _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
             self._deal(self._cell.shards | {event.shard})
+            if self._replica.shards[event.shard].ledger.live:
+                self._strain.expect_a_rush()
         self._cell.handle(now, event)
         self._jobs.handle(event)
         if isinstance(event, Lost):

@@ -17,6 +17,9 @@ _LEAST_LATE_S, _MOST_LATE_S = 0.001, 0.2
 # Lateness past the aim, summed over ticks.
 _DEBT_TO_ECONOMIZE_S = 0.1
 _DEBT_TO_REFUSE_S = 0.4
+# Catching up after a pause or a take-over says nothing about the load.
+_PAUSE_S = 1.0
+_EXCUSED_S = 3.0
 _SMOOTHING = 0.3
 # The allowance changes each second by this power of the aim over the lateness.
 _GAIN = 0.3
@@ -35,19 +38,27 @@ class Strain:
         self._allowance = math.inf
         self._late_s = 0.0
         self._debt_s = 0.0
+        self._excused_s = 0.0
 
     @property
     def is_felt(self) -> bool:
         return self._debt_s > _DEBT_TO_ECONOMIZE_S or self._allowance < math.inf
 
+    def expect_a_rush(self) -> None:
+        if not self.is_felt:
+            self._excused_s = _EXCUSED_S
+
     def observe(self, tick_s: float, late_s: float) -> None:
         """Call from a timer that should run every `tick_s`, with how late it ran."""
+        self._excused_s -= tick_s + late_s
+        if late_s > _PAUSE_S:
+            self.expect_a_rush()
         late_s = min(max(late_s, _LEAST_LATE_S), _MOST_LATE_S)
         self._late_s += _SMOOTHING * (late_s - self._late_s)
         self._debt_s = min(max(self._debt_s + late_s - _AIM_S, 0.0), _DEBT_TO_REFUSE_S)
         if self._allowance < math.inf:
             self._steer(tick_s + late_s)
-        elif self._debt_s == _DEBT_TO_REFUSE_S and self._jobs:
+        elif self._debt_s == _DEBT_TO_REFUSE_S and self._excused_s <= 0 and self._jobs:
             self._allowance = max(self._jobs.values())
 
     def refusal(self, tenant: str) -> Refusal | None:
