@@ -24,7 +24,7 @@ class JobWorkload:
     def __init__(self, cluster):
         self._cluster = cluster
         self._random = random = cluster.random
-        self._retention_s = random.choice([1.0, 1000.0])
+        self._retention_s = random.choice([0.2, 1.0, 1000.0])
         self._promises = Promises(cluster, self._retention_s)
         self._numbers = count()
         # The slots of the keys that clients use, each with its request.

@@ -97,6 +97,11 @@ BUGS = {
     "a doubtful request is called refused": _job_bug(
         "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"
     ),
+    "retention counts from a proposal": _job_bug(
+        "node.running.cell",
+        "next_expiry(ledger.last_expiry,",
+        "next_expiry(type(ledger.last_expiry)(0.0),",
+    ),
     "a new owner forgets committed steps": _job_bug("node.running.cell", "job.results,", "[],"),
     "a new owner misreads the clock": _job_bug(
         "node.running.cell", "job.accepted_s - shard.clock_offset_s", "job.accepted_s"

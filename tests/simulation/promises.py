@@ -120,7 +120,7 @@ class Promises:
             require(not (record.code == "timed_out" and early), "time-outs are never early", job.id)
             self._cluster.tally[f"jobs failed: {record.code}"] += 1
         if not isinstance(record, RetrySpent) and (job.failed or record.last):
-            job.ended_at, job.ended_s = stamped_at, entry.time_s
+            job.ended_at, job.ended_s = self._cluster.timeline.now, entry.time_s
 
     def _expired(self, shard, through_s, stamped_at):
         for job in self.jobs.values():

@@ -26,13 +26,14 @@ class LedgerImage(msgspec.Struct, array_like=True):
     rows_after: int
     expired_through_s: float
     last_ended_s: float
+    last_expiry: Expired = Expired(-1.0)
 
 
 class Ledger:
     """Live jobs, and the newest rows on their way to the archive."""
 
     def __init__(self, image: LedgerImage | None = None) -> None:
-        image = image or LedgerImage({}, [], 0, -1.0, -1.0)
+        image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
         # A job's history: its acceptance, then its committed steps and spent retries.
         self.live = {slot: list(history) for slot, history in image.live.items()}
         self.live_bytes = sum(entry.size for history in self.live.values() for entry in history)
@@ -45,6 +46,7 @@ class Ledger:
             self._add_row(row)
         self.expired_through_s = image.expired_through_s
         self.last_ended_s = image.last_ended_s
+        self.last_expiry = image.last_expiry
 
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
@@ -65,6 +67,7 @@ class Ledger:
             self._add_row(Row(index, record.slot, entry.time_s))
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
+            self.last_expiry = record
 
     def rows_since(self, index: int) -> list[Row]:
         rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))
@@ -84,7 +87,9 @@ class Ledger:
         """The whole state, for a reader whose archive is complete through `archived`."""
         live = {slot: list(history) for slot, history in self.live.items()}
         rows = self.rows_since(archived)
-        return LedgerImage(live, rows, archived, self.expired_through_s, self.last_ended_s)
+        return LedgerImage(
+            live, rows, archived, self.expired_through_s, self.last_ended_s, self.last_expiry
+        )
 
     def _end(self, index: int, slot: bytes) -> None:
         history = self.live.pop(slot)

@@ -1,5 +1,7 @@
 """What a shard's log holds. Replicas read the headers and leave each `body` packed."""
 
+import math
+
 import msgspec
 
 
@@ -40,6 +42,10 @@ class Expired(_Record, frozen=True, tag=6):
     """Jobs that ended at or before this time on the shard's clock are gone."""
 
     through_s: float
+    # Every entry stamped before this was committed when this record was made.
+    settled_s: float = math.inf
+    # Pairs of times: jobs stamped from the first on may have ended as late as the second.
+    holds: tuple[tuple[float, float], ...] = ()
 
 
 Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired

@@ -6,8 +6,9 @@ The router acts only on committed steps, and what it decides becomes a proposal 
 from collections import Counter, deque
 from dataclasses import dataclass
 
+from keelhaul.jobs.expiry import expiry_period_s, next_expiry
 from keelhaul.jobs.history import JobState, pack_result, unpacked_bytes
-from keelhaul.jobs.records import Accepted, Entry, Expired, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost
@@ -210,7 +211,10 @@ class Cell:
         clock_s, ledger = shard.clock(now), shard.ledger
         retains = ledger.last_ended_s > ledger.expired_through_s
         if retains and now >= self._expire_at.get(number, 0.0):
-            self._expire_at[number] = now + min(retention_s / 20, 30.0)
-            self._replica.propose(now, number, Expired(clock_s - retention_s))
+            self._expire_at[number] = now + expiry_period_s(retention_s)
+            waiting = shard.log.after(shard.commit)
+            settled_s = waiting[0].time_s if waiting else clock_s
+            expiry = next_expiry(ledger.last_expiry, clock_s, settled_s, retention_s)
+            self._replica.propose(now, number, expiry)
         elif ledger.live and clock_s - shard.log.last.time_s > _SAVE_CLOCK_S:
             self._replica.propose(now, number, None)

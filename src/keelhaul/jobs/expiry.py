@@ -1,0 +1,25 @@
+"""How far a shard's ended jobs may expire.
+
+Retention counts from a job's end, which is the commit of its last record. But the record is stamped
+when it is proposed, and an outage can come in between. So each `Expired` record also says what was
+committed by then, and holds back the jobs whose commit may have come late.
+"""
+
+import math
+
+from keelhaul.jobs.records import Expired
+
+
+def expiry_period_s(retention_s: float) -> float:
+    return min(retention_s / 20, 30.0)
+
+
+def next_expiry(last: Expired, clock_s: float, settled_s: float, retention_s: float) -> Expired:
+    """Every entry stamped before `settled_s` is committed."""
+    # Every job is kept this much longer, which spares the usual commits a hold.
+    slack_s = 2 * expiry_period_s(retention_s) + 1.0
+    holds = [hold for hold in last.holds if clock_s - hold[1] < retention_s]
+    if clock_s - last.settled_s > slack_s:
+        holds.append((last.settled_s, clock_s))
+    kept_from_s = min(clock_s - retention_s - slack_s, settled_s, *(hold[0] for hold in holds))
+    return Expired(math.nextafter(kept_from_s, -math.inf), settled_s, tuple(holds))

@@ -1,0 +1,30 @@
+import random
+
+import pytest
+
+from keelhaul.jobs.expiry import expiry_period_s, next_expiry
+from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.records import Expired
+
+
+@pytest.mark.parametrize("retention_s", [0.5, 100, 3600])
+def test_jobs_expire_after_their_commit_and_not_long_after(retention_s):
+    rng, period_s = random.Random(0), expiry_period_s(retention_s) + 0.5
+    last, clock_s, kept = Ledger().last_expiry, 0.0, []
+    for _ in range(2000):
+        stamped_s = clock_s + rng.uniform(0, period_s)
+        outage_s = rng.uniform(0, 3 * retention_s) if rng.random() < 0.02 else 0.0
+        clock_s += period_s + outage_s
+        kept.append((stamped_s, clock_s if outage_s else stamped_s))
+        last = next_expiry(last, clock_s, clock_s, retention_s)
+        assert all(clock_s - end >= retention_s for stamp, end in kept if stamp <= last.through_s)
+        kept = [(stamp, end) for stamp, end in kept if stamp > last.through_s]
+        assert clock_s - kept[0][1] < retention_s + 2 * period_s
+
+
+def test_a_record_that_is_not_yet_committed_does_not_expire():
+    assert next_expiry(Expired(0.0, 499.0), 500.0, 20.0, 100.0).through_s < 20.0
+
+
+def test_a_log_from_before_holds_existed_goes_on_expiring():
+    assert next_expiry(Expired(370.0), 500.0, 500.0, 100.0).through_s == pytest.approx(389.0)
