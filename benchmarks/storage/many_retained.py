@@ -1,0 +1,198 @@
+"""Memory, restart, old reads and the refill of an empty disk, with millions of jobs kept.
+
+    python many_retained.py FOLDER fill COUNT [INPUT_CHARS]    # adds COUNT jobs
+    python many_retained.py FOLDER measure [JOBS_PER_S]
+    python many_retained.py FOLDER refill [JOBS_PER_S]
+
+The API would take hours to fill a cluster on a small machine. So `fill` runs one real job, stops
+the nodes, and stores copies of it under new ids through the archive's own code. The rest is done
+by 3 real nodes of 2 workers.
+"""
+
+import json
+import math
+import os
+import random
+import shutil
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.bench.cluster import meter
+from keelhaul.config.schema import Cluster
+from keelhaul.jobs.history import history_of
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.row import Row
+from keelhaul.local.fetch import fetch
+from keelhaul.node.disk.opening import open_worker_disk
+from keelhaul.node.identity import read_identity, worker_folder
+from keelhaul.node.serving.naming import lane_of, new_job_id, shard_of, slot_of_id
+from keelhaul.replication.messages import Transfer
+from keelhaul.sim.load.run import LoadRun, run_load
+from keelhaul.sim.servers.spec import PoolSpec
+from keelhaul.sim.stage import staged
+from keelhaul.storage.archive import Archive
+
+NODES, LANES = 3, 2
+BATCH_ROWS = 1000
+SAMPLES_A_FILL = 200
+
+
+def running(folder):
+    spec = PoolSpec.sized(24, servers_per_process=24, speed=10)
+    return staged(folder, spec, NODES, cluster=Cluster(workers=LANES))
+
+
+def fill(folder, count, input_chars=100):
+    folder.mkdir(exist_ok=True)
+    with running(folder) as stage:
+        text = os.urandom(input_chars // 2).hex()
+        request = {"input": text, "steps": [{"instruction": "Think.", "max_tokens": 20}]}
+        _, body = fetch(f"{stage.cluster.urls[0]}/v1/jobs", json.dumps(request).encode())
+        job = read(stage.cluster.urls[0], json.loads(body)["id"] + "?wait=9")
+        time.sleep(8)
+        stage.cluster.stop()
+    nodes = [stage.cluster.folder(name) for name in stage.cluster.names]
+    slot = slot_of_id(job["id"])
+    with closing(Archive(worker_folder(nodes[0], lane_of(slot, LANES)) / "archive")) as archive:
+        original = archive.find(slot)
+    started, ids = time.process_time(), []
+    for lane in range(LANES):
+        ids += fill_lane(nodes, lane, original, count // LANES)
+    with (folder / "samples").open("a") as samples:
+        for job_id in random.sample(ids, min(SAMPLES_A_FILL, len(ids))):
+            print(json.dumps(job | {"id": job_id}), file=samples)
+    print(
+        f"added {count:,} jobs of {len(original.records)} bytes "
+        f"in {time.process_time() - started:.0f} s of CPU"
+    )
+
+
+def fill_lane(nodes, lane, original, count):
+    """Returns an id from each batch."""
+    now = time.monotonic()
+    disks = [
+        open_worker_disk(worker_folder(node, lane), read_identity(node), lane, now, vouched=False)
+        for node in nodes
+    ]
+    first, ids = disks[0], []
+    first.archive.store(first.replica.unarchived())
+    logs = [[disk.replica.shards[n].log for disk in disks] for n in range(NODES)]
+    newest = [max(copies, key=lambda log: log.position) for copies in logs]
+    indexes = [log.last_index for log in newest]
+    for _ in range(math.ceil(count / BATCH_ROWS)):
+        rows = [[] for _ in range(NODES)]
+        for _ in range(BATCH_ROWS):
+            slot = slot_in(lane)
+            shard = shard_of(slot, NODES)
+            indexes[shard] += 1
+            rows[shard].append(copy_of(original, slot, indexes[shard], newest[shard].last.time_s))
+        first.archive.store(list(zip(range(NODES), rows, indexes, strict=True)))
+        ids.append(rows[0][0].job_id)
+    for disk in disks:
+        skip_to(disk, indexes, [log.last for log in newest])
+    for disk in disks[1:]:
+        shutil.rmtree(disk.folder / "archive")
+        shutil.copytree(first.folder / "archive", disk.folder / "archive")
+    return ids
+
+
+def slot_in(lane):
+    while lane_of(slot := os.urandom(16), LANES) != lane:
+        pass
+    return slot
+
+
+def copy_of(original, slot, index, ended_s):
+    job_id, history = new_job_id(slot), history_of(original)
+    history = [replace(entry, record=replace(entry.record, slot=slot)) for entry in history]
+    history[0] = replace(history[0], record=replace(history[0].record, job_id=job_id))
+    records = msgspec.msgpack.encode(history)
+    return Row(index, slot, ended_s, records, job_id, original.tenant, False, time.time())
+
+
+def skip_to(disk, indexes, last_entries):
+    """Leaves the log as if it had held the new jobs, and been trimmed since."""
+    for shard, index, last in zip(disk.replica.shards, indexes, last_entries, strict=True):
+        ledger = LedgerImage({}, [], index, shard.ledger.expired_through_s, last.time_s)
+        shard.install(Transfer(shard.number, index, last.term, last.time_s, [], ledger))
+        shard.archived = index
+    disk.replica.compact()
+    disk.log.roll()
+    while write := disk.replica.take_write():
+        disk.log.append(write.payload)
+    disk.log.drop_older()
+    disk.log.close()
+    disk.archive.close()
+
+
+def read(url, job_id):
+    status, body = fetch(f"{url}/v1/jobs/{job_id}")
+    if status != 200:
+        raise SystemExit(f"{job_id} read as {status} {body!r}")
+    return json.loads(body)
+
+
+def read_samples(folder, url):
+    times = []
+    for job in map(json.loads, (folder / "samples").read_text().splitlines()):
+        started = time.perf_counter()
+        found = read(url, job["id"])
+        times.append(1000 * (time.perf_counter() - started))
+        if found != job:
+            raise SystemExit(f"{job} read as {found}")
+    times.sort()
+    p50, p99 = times[len(times) // 2], times[len(times) * 99 // 100]
+    print(f"{len(times)} old jobs read: p50 {p50:.1f}, p99 {p99:.1f}, worst {times[-1]:.1f} ms")
+
+
+def drop_from_page_cache(folder):
+    for path in filter(Path.is_file, folder.rglob("*")):
+        with path.open("rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure(folder, jobs_per_s=40):
+    with running(folder) as stage:
+        cluster, victim = stage.cluster, stage.cluster.names[-1]
+        meter.require_right(stage, run_load(stage.plan(jobs_per_s=jobs_per_s, duration_s=30)))
+        print(f"largest node: {meter.read(stage).largest_node_mib:.0f} MiB")
+        for _ in range(3):
+            cluster.kill(victim)
+            drop_from_page_cache(cluster.folder(victim))
+            started = time.perf_counter()
+            cluster.start(victim)
+            cluster.wait_ready(victim, timeout_s=300)
+            print(f"ready {time.perf_counter() - started:.1f} s after a kill, with a cold cache")
+            read_samples(folder, cluster.url(victim))
+        # So that a later fill finds every job archived.
+        time.sleep(8)
+        cluster.stop()
+
+
+def refill(folder, jobs_per_s=10):
+    with running(folder) as stage:
+        cluster, victim = stage.cluster, stage.cluster.names[-1]
+        cluster.kill(victim)
+        shutil.rmtree(cluster.folder(victim))
+        plan = stage.plan(urls=cluster.urls[:-1], jobs_per_s=jobs_per_s, duration_s=3600)
+        with LoadRun(plan) as load:
+            load.wait_until(5)
+            started, cpu_s = time.perf_counter(), stage.nodes_cpu_s()
+            cluster.start(victim)
+            cluster.wait_ready(victim, timeout_s=3000)
+            took_s, cpu_s = time.perf_counter() - started, stage.nodes_cpu_s() - cpu_s
+            print(load.so_far())
+        size = sum(path.stat().st_size for path in cluster.folder(victim).rglob("*"))
+        print(f"ready with {size / 1e9:.2f} GB after {took_s:.1f} s, and {cpu_s:.0f} s of CPU")
+        read_samples(folder, cluster.url(victim))
+
+
+if __name__ == "__main__":
+    command = {"fill": fill, "measure": measure, "refill": refill}[sys.argv[2]]
+    command(Path(sys.argv[1]), *map(int, sys.argv[3:]))
