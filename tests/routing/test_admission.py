@@ -73,7 +73,7 @@ def test_a_jam_on_one_model_refuses_only_the_jobs_that_need_it():
 
 def test_a_burst_with_a_deadline_is_cut_to_what_can_be_on_time():
     pool = ScriptedPool(models(1, 2, names=("only",)))
-    pool.run(60, 1)
+    pool.run(600, 1)
     pool.run(3)
     admitted = [task for _ in range(100) if (task := pool.submit(deadline_s=8))]
     pool.run(20)

@@ -3,35 +3,30 @@
 from keelhaul.routing import fitting
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Refusal
-from keelhaul.routing.policy import Policy
+from keelhaul.routing.policy import LEAST_CROWDING, Policy
 from keelhaul.routing.work import Job
 
 MAX_JOBS = 50_000
 MAX_JOBS_WITHOUT_SERVERS = 256
-LEAST_CROWDING = 0.3
 
 
 def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool) -> Refusal | None:
     backlog = cell.backlog
-    tiers = [tier for tier in cell.tiers if tier.slots]
     over_share = backlog.is_over_share(now, job.tenant)
     if len(backlog.jobs) >= MAX_JOBS:
         return Refusal("Too many jobs are in flight.", 5.0, over_share)
-    if not tiers:
+    if not any(tier.slots for tier in cell.tiers):
         # Servers that are not there may be starting. Those that refuse work have asked for less,
         # but without a step to try them on they could never show that they are well.
         are_absent = all(server.down_at is not None for server in cell.servers.values())
         is_full = len(backlog.jobs) >= MAX_JOBS_WITHOUT_SERVERS if are_absent else is_stranded
         return Refusal("No model server is working.", 2.0) if is_full else None
+    policy.note_offer(job)
     crowding = max(backlog.crowding(job.tenant), LEAST_CROWDING)
-    wait_s = crowding * max(backlog.wait_s(), _restricted_wait_s(job, cell))
-    patience_s = policy.patience_s(job, job.remaining_tokens * min(map(backlog.token_s, tiers)))
-    is_wanted = policy.wants(now, job)
-    if wait_s > patience_s:
+    wait_s = max(policy.queueing_s(now, job), crowding * _restricted_wait_s(job, cell))
+    if wait_s and wait_s > (patience_s := policy.patience_s(job, backlog.run_s(job))):
         cause = f"The job would queue for about {wait_s:.0f} s."
         return Refusal(cause, min(max(wait_s - patience_s, 1.0), 30.0), over_share)
-    if not is_wanted:
-        return Refusal("More work is offered than can finish on time.", 2.0, over_share)
     return None
 
 

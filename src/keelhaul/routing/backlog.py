@@ -12,6 +12,8 @@ from keelhaul.routing.work import Job
 STEP_MARGIN = 1.3
 DETOUR_MARGIN = 3.0
 LATELY_S = 60.0
+# Jobs for each slot. A hand-over alone can bring a cell nearly this many for a few seconds.
+CROWDED = 1.25
 
 
 class Backlog:
@@ -21,6 +23,8 @@ class Backlog:
         self.jobs: dict[Task, Job] = {}
         self._tokens = 0.0
         self._steps = 0
+        # Each job's tokens over its deadline.
+        self._urgency = 0.0
         self._by_tenant: dict[str, int] = {}
         self._squared_counts = 0
         self._last_tenant: str | None = None
@@ -32,18 +36,21 @@ class Backlog:
             self._tenant_changed_at = max(self._tenant_changed_at, job.task.accepted_at)
         self._last_tenant = job.tenant
         self._tokens += job.remaining_tokens
+        self._urgency += job.remaining_tokens / job.deadline_s
         self._steps += len(job.step_tokens)
         self._count(job.tenant, 1)
 
     def revise(self, job: Job, step_tokens: list[float]) -> None:
         tokens = sum(step_tokens)
         self._tokens += tokens - job.remaining_tokens
+        self._urgency += (tokens - job.remaining_tokens) / job.deadline_s
         self._steps += len(step_tokens) - len(job.step_tokens)
         job.step_tokens, job.remaining_tokens = step_tokens, tokens
 
     def leave(self, job: Job) -> None:
         del self.jobs[job.task]
         self._tokens = self._tokens - job.remaining_tokens if self.jobs else 0.0
+        self._urgency = self._urgency - job.remaining_tokens / job.deadline_s if self.jobs else 0.0
         self._steps -= len(job.step_tokens)
         self._count(job.tenant, -1)
 
@@ -57,6 +64,20 @@ class Backlog:
         count = self._by_tenant.get(tenant, 0) + 1
         return min(count * (len(self.jobs) + 1) / (self._squared_counts + 1), 1.0)
 
+    @property
+    def deadline_s(self) -> float:
+        """The usual deadline of the work in flight, in which the tight ones count for most."""
+        return self._tokens / self._urgency if self._urgency > 0 else math.inf
+
+    @property
+    def is_crowded(self) -> bool:
+        return len(self.jobs) >= CROWDED * sum([tier.slots for tier in self._tiers])
+
+    def run_s(self, job: Job) -> float:
+        """The time that the rest of the job takes on the pool's usual mix of models."""
+        slots = sum([tier.slots for tier in self._tiers])
+        return job.remaining_tokens * slots / self.tokens_per_s() if slots else 0.0
+
     def token_s(self, tier: Tier) -> float:
         """The slot time that a predicted token takes on this model, with its part of prefill."""
         return tier.speed.step_s / tier.speed.tokens * self._predictor.lengths.verbosity(tier)
@@ -64,19 +85,20 @@ class Backlog:
     def tokens_per_s(self) -> float:
         return sum([tier.slots / self.token_s(tier) for tier in self._tiers])
 
-    def wait_s(self) -> float:
+    def wait_s(self, passed_jobs: int = 0, passed_tokens: float = 0.0) -> float:
         """How long a new job that may use any model would queue in all, over its steps."""
         tiers = [tier for tier in self._tiers if tier.slots]
-        jobs, slots = len(self.jobs), sum([tier.slots for tier in tiers])
+        jobs, slots = len(self.jobs) - passed_jobs, sum([tier.slots for tier in tiers])
         if jobs < slots or not slots:
             return 0.0
+        job_steps = self._steps / len(self.jobs)
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
         steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in tiers])
-        drain_s = STEP_MARGIN * self._steps / steps_per_s
+        drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
         if any(tier.speed.samples for tier in tiers):
-            drain_s = min(drain_s, self._tokens / self.tokens_per_s())
+            drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s())
         # The queue may be for only some of the models, and then the job can go round it.
-        round_s = DETOUR_MARGIN * self._steps / jobs * self.shortest_queue_s(tiers)
+        round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(tiers)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
 
     def shortest_queue_s(self, tiers: Sequence[Tier]) -> float:

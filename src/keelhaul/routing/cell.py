@@ -7,6 +7,7 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Action
+from keelhaul.routing.line import Line
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.predictor import Predictor
 from keelhaul.routing.quality import ordered_margin
@@ -25,6 +26,8 @@ class Cell:
         self.leaving: dict[str, Server] = {}
         self.predictor = Predictor(self.tiers)
         self.backlog = Backlog(self.tiers, self.predictor)
+        # Steps that wait for any model, while every slot is taken.
+        self.lobby = Line()
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
 

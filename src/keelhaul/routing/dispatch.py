@@ -49,6 +49,16 @@ class Dispatcher:
             choices.append(Choice(tier, odds.chance(margin), margin, tokens, seconds, limit))
         return choices
 
+    def start(self, now: float, step: Step) -> None:
+        """Route a new step, unless every slot is taken and its model is better chosen later."""
+        lobby = self._cell.lobby
+        if self._policy.reconsiders and (lobby.places or self._is_full()):
+            step.ticket = Ticket(step)
+            lobby.join(step, self._policy.turn(now, step.job))
+            self._call_from_lobby(now)
+        else:
+            self.route(now, step)
+
     def route(self, now: float, step: Step) -> None:
         """Find the step a place, from wherever it is waiting."""
         self.withdraw(step)
@@ -102,13 +112,14 @@ class Dispatcher:
         if ticket is not None:
             if ticket.choice is None:
                 self.stranded.pop(step, None)
+                self._cell.lobby.leave(step)
             else:
-                ticket.choice.tier.withdraw(ticket)
+                ticket.choice.tier.withdraw(step)
 
     def fill(self, now: float, tier: Tier) -> None:
         """Give the model's free slots to the steps that wait for it."""
         while tier.open and tier.waiting:
-            for step in tier.front(QUEUE_LOOKAHEAD):
+            for step in tier.line.front(QUEUE_LOOKAHEAD):
                 choice = tier.waiting[step]
                 server = tier.pick(now, step, choice, self._cell.rng)
                 if server is not None:
@@ -119,15 +130,29 @@ class Dispatcher:
                 return
 
     def refill(self, now: float, tier: Tier) -> None:
-        """As `fill`, and if slots are left, offer them to the steps that wait for other models."""
+        """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
         self.fill(now, tier)
-        if not self._policy.reconsiders or tier in self._spurned:
-            return
+        self._call_from_lobby(now)
+        if self._policy.reconsiders and tier not in self._spurned:
+            self._offer_to_others(now, tier)
+
+    def _is_full(self) -> bool:
+        tiers = [tier for tier in self._cell.tiers if tier.slots]
+        return bool(tiers) and all(tier.waiting or not tier.open for tier in tiers)
+
+    def _call_from_lobby(self, now: float) -> None:
+        lobby = self._cell.lobby
+        for _ in range(REROUTED_PER_TICK):
+            if not lobby.places or self._is_full():
+                return
+            self.route(now, lobby.front(1)[0])
+
+    def _offer_to_others(self, now: float, tier: Tier) -> None:
         for other in self._cell.tiers:
             for _ in range(REROUTED_PER_TICK):
                 if not other.waiting or not tier.open or tier.waiting:
                     break
-                step = other.back()
+                step = other.line.back()
                 self.route(now, step)
                 if step in other.waiting:
                     self._spurned.add(tier)
@@ -149,6 +174,7 @@ class Dispatcher:
             elif tier.waiting:
                 for step in list(itertools.islice(tier.waiting, REROUTED_PER_TICK)):
                     self.route(now, step)
+        self._call_from_lobby(now)
         if self.stranded and (self.trials or any(tier.slots for tier in self._cell.tiers)):
             self._retry_stranded(now)
 
@@ -204,10 +230,11 @@ class Dispatcher:
         if step.priority is None:
             step.priority = self._policy.priority(now, step)
         wait_s = tier.wait_s(step.priority)
-        ticket = tier.enqueue(step, choice, step.priority)
+        step.ticket = Ticket(step, choice)
+        tier.enqueue(step, choice, step.priority)
         if self._policy.reconsiders:
             until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
-            heapq.heappush(self._postponed, (until, next(self._order), ticket))
+            heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
         self.fill(now, tier)
 
     def _send_trial(

@@ -1,31 +1,33 @@
-"""The half of the policy that looks after the pool: who is admitted, who waits, and the prices."""
+"""The half of the policy that looks after the pool: who is admitted, who waits, and the prices.
+
+A full pool serves jobs in the order of their deadlines, and admits one that can still be on time
+behind the work that is due sooner. As the queue grows, the longest jobs are the first that cannot.
+"""
 
 import math
 
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.forecast import HARM
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.prices import Prices
-from keelhaul.routing.rationing import Offer, Rationing
+from keelhaul.routing.tenants import Tenants
 from keelhaul.routing.work import Job, Step
 
-# The part of a job's spare time that one step may lose in a queue.
+# A job is admitted if its queueing and its run time fit this part of its deadline. The run time
+# is padded by this many times the spread of its length.
+PATIENCE = 0.92
+PADDING = 0.8
+LEAST_PATIENCE = 0.1
+# With less than this part of its run time left, a job yields for this many deadlines more.
+HOPELESS = 0.7
+LATE_DEADLINES = 2.0
+# The part of a job's spare time that its steps may lose in the queues of single models.
 QUEUE_SHARE = 0.25
-# As the pool's queueing nears this part of the usual deadline, a step may lose this much more.
-JAM = 0.05
-JAM_SHARE = 0.7
-# How much of the pool's queueing a job does before its first step.
-FIRST_STEP_WAIT = 1.5
-# A job is refused if queueing would take it past this part of its deadline.
-PATIENCE = 0.85
-# A queue younger than this part of the deadline may be a passing burst, so all the deadline counts.
-BURST = 0.1
-# Under overload, jobs are ranked by this power of their chance, over their work.
-MERIT = 0.5
-# A job with this many times the usual deadline can wait out the others, so it is not rationed.
-PATIENT = 10.0
-RATIONING_S = 0.45
+# What any step costs when the queue is as long as the usual deadline.
+FULL_PRICE = 0.05
+LEAST_WEIGHT = 0.1
+# A tenant with under this part of the usual tenant's jobs in flight passes the others' queue.
+LIGHT = 0.3
 
 
 class Pacing(Policy):
@@ -34,20 +36,27 @@ class Pacing(Policy):
     def __init__(self, cell: Cell) -> None:
         super().__init__(cell)
         self.prices = Prices()
-        self._rationing = Rationing()
-        self._ticked_at = self._rationed_at = self._calm_at = -math.inf
-        # The mean step's predicted length, and the queueing that a new job faces.
+        self._tenants = Tenants()
+        self._ticked_at = -math.inf
+        # The mean step's predicted length.
         self._step_tokens = 100.0
         self._steps_seen = 0
-        self._wait_s = 0.0
 
     def note_step(self, step: Step) -> None:
         self._steps_seen += 1
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
 
-    def weight(self, job: Job) -> float:
-        """What the job's success counts for in routing, up to 1."""
-        return self._rationing.weights.get(job.tenant, 1.0)
+    def note_offer(self, job: Job) -> None:
+        share = self._tenants.offer(job.tenant, job.remaining_tokens)
+        job.weight = max(share, LEAST_WEIGHT)
+        if share == 1 and self._tenants.are_short:
+            job.pace = min(self.cell.backlog.crowding(job.tenant) / LIGHT, 1.0)
+
+    def turn(self, now: float, job: Job) -> float:
+        run_s = self.cell.backlog.run_s(job)
+        if job.due_at - now < HOPELESS * run_s:
+            return min(job.due_at + LATE_DEADLINES * job.deadline_s, job.last_chance_at - run_s)
+        return job.task.accepted_at + job.pace * job.deadline_s
 
     def priority(self, now: float, step: Step) -> float:
         """When the step should start, if the job's spare time is spread over its steps."""
@@ -58,37 +67,21 @@ class Pacing(Policy):
             # It cannot be saved, so it yields, but not for ever.
             delay_s = job.deadline_s / 2
         else:
-            steps = len(job.task.request.steps) - step.index
-            share = QUEUE_SHARE + JAM_SHARE * min(
-                self._wait_s / (JAM * self._rationing.deadline_s), 1.0
-            )
-            delay_s = share * max(slack_s - 1.5 * quickest_s, 0.0) / steps
-        if not step.index and not step.attempts:
-            # A job does its queueing before it starts, so that those under way are not all slowed.
-            delay_s += FIRST_STEP_WAIT * self._wait_s
+            delay_s = QUEUE_SHARE * max(slack_s - 1.5 * quickest_s, 0.0) / len(job.step_tokens)
         # A tenant with few jobs in flight passes the queue that the others have made.
         return step.ready_at + self.cell.backlog.crowding(job.tenant) * delay_s
+
+    def queueing_s(self, now: float, job: Job) -> float:
+        backlog = self.cell.backlog
+        if not backlog.is_crowded:
+            return 0.0
+        return backlog.wait_s(*self.cell.lobby.behind(self.turn(now, job)))
 
     def patience_s(self, job: Job, service_s: float) -> float:
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
-        is_burst = self._ticked_at - self._calm_at < BURST * job.deadline_s
-        return max(
-            (1.0 if is_burst else PATIENCE) * job.deadline_s - service_s, 0.1 * job.deadline_s
-        )
-
-    def wants(self, now: float, job: Job) -> bool:
-        tiers, request = self.cell.tiers, job.task.request
-        middle = tiers[(len(tiers) - 1) // 2]
-        (chance,) = self.cell.predictor.quality.usual_chances(job.forecast, [middle])
-        right = math.pow(1 - HARM * (1 - chance), MERIT * len(request.steps))
-        # Identical jobs must not all fall on the same side of the line.
-        right *= 1 + 0.01 * self.cell.rng.random()
-        offer = Offer(right / job.remaining_tokens, job.remaining_tokens, job.tenant, now)
-        can_wait = (
-            request.deadline_s is None or job.deadline_s > PATIENT * self._rationing.deadline_s
-        )
-        return self._rationing.accepts(offer, job.deadline_s) or can_wait
+        service_s *= 1 + PADDING * self.cell.predictor.lengths.spread(job.forecast)
+        return max(PATIENCE * job.deadline_s - service_s, LEAST_PATIENCE * job.deadline_s)
 
     def price(self, tier: Tier) -> float:
         tiers = [tier for tier in self.cell.tiers if tier.slots]
@@ -102,10 +95,6 @@ class Pacing(Policy):
             for tier in self.cell.tiers
             if tier.slots
         }
-        self.prices.update(elapsed_s, step_s, min(self._rationing.weights.values(), default=1.0))
-        if not any(tier.waiting for tier in self.cell.tiers):
-            self._calm_at = now
-        if now - self._rationed_at >= RATIONING_S:
-            elapsed_s, self._rationed_at = min(now - self._rationed_at, 1.0), now
-            self._wait_s = backlog.wait_s()
-            self._rationing.update(now, elapsed_s, self._wait_s, backlog.tokens_per_s())
+        fill = min(backlog.wait_s() / backlog.deadline_s, 1.0)
+        self.prices.update(elapsed_s, step_s, FULL_PRICE * math.sqrt(fill))
+        self._tenants.update(elapsed_s, backlog.tokens_per_s())

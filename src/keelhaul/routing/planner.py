@@ -109,7 +109,7 @@ class Planner(Pacing):
             if choice.tier.waiting and step.priority is None:
                 step.priority = self.priority(now, step)
             choice.wait_s = choice.tier.wait_s(step.priority or 0.0)
-        return Outlook(now, step, choices, self.cell.predictor, self.weight(step.job))
+        return Outlook(now, step, choices, self.cell.predictor, step.job.weight)
 
     def _second_chance(
         self, first: Choice, choices: Sequence[Choice], outlook: Outlook, plan: Plan, stake: float

@@ -9,12 +9,13 @@ from keelhaul.routing.work import Choice, Draft, Job, Step
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0
+LEAST_CROWDING = 0.3
 
 
 class Policy(ABC):
     """Every `choices` is not empty, is in the configured order, and holds only usable models."""
 
-    # Whether a step that has waited longer than predicted has its model chosen again.
+    # Whether a step's model is chosen late: not while all are full, and again if it waits long.
     reconsiders = False
 
     def __init__(self, cell: Cell) -> None:
@@ -27,6 +28,10 @@ class Policy(ABC):
     def priority(self, now: float, step: Step) -> float:
         """The step's place in a queue: the lowest goes first."""
         return step.job.due_at
+
+    def turn(self, now: float, job: Job) -> float:
+        """The place of the job's next step in the lobby: the lowest goes first."""
+        return job.due_at
 
     def is_content(self, step: Step) -> bool:
         """A quick way to say that `try_again` need not be asked."""
@@ -41,16 +46,17 @@ class Policy(ABC):
             return step.drafts[0]
         return max(step.drafts, key=lambda draft: draft.confidence)
 
+    def queueing_s(self, now: float, job: Job) -> float:
+        """How long a new job would queue in all, if it may use any model."""
+        backlog = self.cell.backlog
+        return max(backlog.crowding(job.tenant), LEAST_CROWDING) * backlog.wait_s()
+
     def patience_s(self, job: Job, service_s: float) -> float:
         """The longest predicted queueing with which a job that needs `service_s` is admitted."""
-        deadline_s = job.task.request.deadline_s
-        if deadline_s is None:
-            return DEFAULT_PATIENCE_S
-        return max(0.6 * deadline_s - service_s, 0.1 * deadline_s)
+        return DEFAULT_PATIENCE_S
 
-    def wants(self, now: float, job: Job) -> bool:
-        """Asked of every job that is offered. If not, it is refused however short the wait."""
-        return True
+    def note_offer(self, job: Job) -> None:  # noqa: B027
+        """Told of every job that is offered, before it is admitted or refused."""
 
     def price(self, tier: Tier) -> float:
         """How dear the model is now, for the operator."""

@@ -1,16 +1,15 @@
 """One model within a cell: its servers, and the steps that wait for one of their slots."""
 
-import bisect
-import itertools
 import math
 from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.features import MODELS
+from keelhaul.routing.line import Line
 from keelhaul.routing.scores import Scale
 from keelhaul.routing.server import Server
 from keelhaul.routing.speed import Speed
-from keelhaul.routing.work import SILENCE_S, Choice, Step, Ticket
+from keelhaul.routing.work import SILENCE_S, Choice, Step
 
 SERVERS_COMPARED = 8
 # A server this close to its model's usual speed counts as equal, so that equals share the work.
@@ -39,8 +38,7 @@ class Tier:
         self.waiting: dict[Step, Choice] = {}
         self.waiting_tokens = 0.0
         self.running_tokens = 0.0
-        self._queue: list[tuple[float, int, Step]] = []
-        self._arrivals = itertools.count()
+        self.line = Line()
 
     @property
     def tokens_in_flight(self) -> float:
@@ -101,27 +99,18 @@ class Tier:
         shunned = [s for s, until in step.avoided.items() if until > now and s.tier is self]
         return self.slots > sum(server.counted_slots for server in shunned)
 
-    def enqueue(self, step: Step, choice: Choice, priority: float) -> Ticket:
-        step.ticket = Ticket(step, choice, (priority, next(self._arrivals)))
+    def enqueue(self, step: Step, choice: Choice, priority: float) -> None:
         self.waiting[step] = choice
         self.waiting_tokens += choice.tokens
-        bisect.insort(self._queue, (*step.ticket.place, step))
-        return step.ticket
+        self.line.join(step, priority)
 
-    def withdraw(self, ticket: Ticket) -> None:
-        del self._queue[bisect.bisect_left(self._queue, ticket.place)]
-        tokens = self.waiting.pop(ticket.step).tokens
+    def withdraw(self, step: Step) -> None:
+        self.line.leave(step)
+        tokens = self.waiting.pop(step).tokens
         self.waiting_tokens = self.waiting_tokens - tokens if self.waiting else 0.0
-
-    def front(self, count: int) -> list[Step]:
-        return [entry[2] for entry in self._queue[:count]]
-
-    def back(self) -> Step:
-        return self._queue[-1][2]
 
     def wait_s(self, priority: float = math.inf) -> float:
         """The predicted wait for a slot, by default from the back of the queue."""
         if self.open and not self.waiting:
             return 0.0
-        ahead = bisect.bisect_left(self._queue, (priority,))
-        return (ahead + 1) * self.speed.step_s / self.slots
+        return (self.line.ahead_of(priority) + 1) * self.speed.step_s / self.slots

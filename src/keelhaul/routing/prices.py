@@ -15,8 +15,6 @@ from keelhaul.routing.pool import Tier
 LEAST_PRICE = 0.001
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
-# Once even the cheapest model costs this much, prices only fall, and admission does the rest.
-MOST_BASE_PRICE = 0.02
 # The backlog that multiplies a price by e, in slots: a part of them, and a multiple of their root.
 WIDTH = 0.12
 ROOT_WIDTH = 1.0
@@ -40,12 +38,13 @@ class _Market:
 class Prices:
     def __init__(self) -> None:
         self._markets: dict[str, _Market] = {}
+        self._floor = 0.0
 
     def quote(self, tiers: Sequence[Tier]) -> list[float]:
         """The prices of models that have slots, for a step that may use just these."""
         prices = []
         for tier, market, pressure in self._pressures(tiers):
-            price = min(market.level * math.exp(min(pressure, 8.0)), MOST_PRICE)
+            price = min(self._floor + market.level * math.exp(min(pressure, 8.0)), MOST_PRICE)
             crowding = CROWDING * min(tier.running / tier.slots, 1.0)
             prices.append(price / market.step_s + market.haste * crowding / (1 - crowding))
         return prices
@@ -55,35 +54,27 @@ class Prices:
         market = self._market(tier)
         market.haste += min(HASTE_RATE * seconds / market.step_s, 0.2) * (haste - market.haste)
 
-    def update(self, elapsed_s: float, step_s: dict[Tier, float], least_weight: float) -> None:
-        """`step_s` is a typical step's time on each model that has slots."""
+    def update(self, elapsed_s: float, step_s: dict[Tier, float], floor: float) -> None:
+        """`step_s` is a typical step's time on each model that has slots.
+
+        `floor` is what a step costs on any model, for the waiting jobs that it holds back.
+        """
         for tier, seconds in step_s.items():
             self._market(tier).step_s = max(seconds, 0.001)
-        rows = self._pressures(list(step_s))
-        cheapest = min((m.level * math.exp(min(p, 8.0)) for _, m, p in rows), default=0.0)
-        relief = 0.0
-        if cheapest > MOST_BASE_PRICE * least_weight:
-            relief = max(0.0, *(pressure for _, _, pressure in rows))
-        for _, market, pressure in rows:
+        self._floor = floor
+        for _, market, pressure in self._pressures(list(step_s)):
             rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
-            market.level *= math.exp(rate * min(max(pressure - relief, -1.5), 1.5))
+            market.level *= math.exp(rate * min(max(pressure, -1.5), 1.5))
             market.level = min(max(market.level, LEAST_PRICE), MOST_PRICE)
 
     def _market(self, tier: Tier) -> _Market:
         return self._markets.get(tier.name) or self._markets.setdefault(tier.name, _Market())
 
     def _pressures(self, tiers: Sequence[Tier]) -> list[tuple[Tier, _Market, float]]:
-        """Each model's backlog in widths. A wait that all of them have is no reason to switch."""
-        rows, common_s = [], math.inf
+        """Each model's backlog in widths."""
+        rows = []
         for tier in tiers:
-            market, slots = self._market(tier), tier.slots
-            width = WIDTH * slots + ROOT_WIDTH * math.sqrt(slots)
-            backlog = tier.running + len(tier.waiting) + 0.5 - slots
-            rate = slots / market.step_s
-            common_s = min(common_s, (backlog - width) / rate)
-            rows.append((tier, market, backlog, width, rate))
-        common_s = max(common_s, 0.0)
-        return [
-            (tier, market, (backlog - common_s * rate) / width - TARGET)
-            for tier, market, backlog, width, rate in rows
-        ]
+            width = WIDTH * tier.slots + ROOT_WIDTH * math.sqrt(tier.slots)
+            backlog = tier.running + len(tier.waiting) + 0.5 - tier.slots
+            rows.append((tier, self._market(tier), backlog / width - TARGET))
+        return rows

@@ -74,7 +74,7 @@ class CellRouter:
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
         )
         job.step.attempts = spent
-        self._dispatcher.route(now, job.step)
+        self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
         if task in self.cell.backlog.jobs:
@@ -144,12 +144,14 @@ class CellRouter:
         ]
 
     def model_loads(self, now: float) -> list[ModelLoad]:
+        # Steps that wait for any model are counted against each in proportion to its slots.
+        lobby = len(self.cell.lobby.places) / max(sum(tier.slots for tier in self.cell.tiers), 1)
         return [
             ModelLoad(
                 tier.name,
                 tier.slots,
                 tier.running,
-                len(tier.waiting),
+                len(tier.waiting) + round(lobby * tier.slots),
                 sum(server.reserved_tokens(now) for server in tier.servers),
                 self.policy.price(tier),
                 1 / tier.speed.token_s if tier.speed.samples else 0.0,

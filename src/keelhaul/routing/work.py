@@ -33,6 +33,10 @@ class Job:
     tenant: str = field(init=False)
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
+    last_chance_at: float = field(init=False)
+    # What its success counts for, and the part of its deadline by which it takes its turn.
+    weight: float = 1.0
+    pace: float = 1.0
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
@@ -47,6 +51,7 @@ class Job:
         timeout_s = self.task.request.timeout_s or DEFAULT_TIMEOUT_S
         self.deadline_s = max(min(deadline_s, TIMEOUT_MARGIN * timeout_s), LEAST_DEADLINE_S)
         self.due_at = self.task.accepted_at + self.deadline_s
+        self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s
 
 
 @dataclass(slots=True, eq=False)
@@ -118,7 +123,6 @@ class Ticket:
 
     step: Step
     choice: Choice | None = None
-    place: tuple[float, int] = (0.0, 0)
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
