@@ -4,11 +4,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.node.running.demand import Demand
 from keelhaul.node.running.holding import Gossip, Holding
 from keelhaul.node.running.shares import Deal, default_workers
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import ServerLoad
+from keelhaul.routing.interface import ServerLoad, Task
 
 
 def pool(*sizes):
@@ -93,14 +94,20 @@ def test_slots_of_a_failing_server_are_made_up_once_their_holder_has_left_them()
     own = set(holding.deal.slots({0}, ()))
     others = set(model.servers) - own
 
-    def slots_after(running):
+    def started_after(running):
         holding.hear(0.0, 1, Gossip(sorted(own), dict.fromkeys(others, running), "", 0, 1, None))
         holding.update(0.0, {0}, [1])
-        return router.model_loads(0.0)[0].slots - 6 * 8
+        router.tick(0.0)
+        return router.model_loads(0.0)[0].running - 6 * 8
 
     holding.update(0.0, {0}, [1])
-    assert slots_after(running=8) == 0
-    assert slots_after(running=0) == 3 * 8
+    for number in range(100):
+        router.advance(0.0, Task(str(number), JobRequest("Why?", (StepRequest(),)), 0.0))
+    assert started_after(running=8) == 0
+    # Admission counts on them already, since they will be free in a step's time.
+    assert router.model_loads(0.0)[0].slots == 9 * 8
+    assert started_after(running=5) == 3 * 3
+    assert started_after(running=0) == 3 * 8
 
 
 class Reporter:
@@ -111,6 +118,9 @@ class Reporter:
 
     def hold(self, now, models, slots):
         self.slots = slots
+
+    def occupy(self, slots):
+        pass
 
     def server_loads(self, now):
         states = {url: "failing" if url in self.failing else "up" for url in self.slots}

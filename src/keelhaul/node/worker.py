@@ -279,8 +279,9 @@ class Worker:
             self._pump()
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
+            wait_s = _GOSSIP_S / 4 if self._holding.overstays else _GOSSIP_S
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._has_news.wait(), _GOSSIP_S)
+                await asyncio.wait_for(self._has_news.wait(), wait_s)
             self._has_news.clear()
 
     async def _keep_learning(self) -> None:

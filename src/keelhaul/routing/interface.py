@@ -147,6 +147,9 @@ class Router(Protocol):
         that is no longer named run to their end.
         """
 
+    def occupy(self, slots: Mapping[str, int]) -> None:
+        """Set how many held slots other cells still fill. They count as room that is coming."""
+
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""
 

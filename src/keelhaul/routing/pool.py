@@ -50,7 +50,7 @@ class Tier:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
-        is_open = len(server.runs) + server.closing < slots
+        is_open = slots > 0 and server.has_free_slot
         if is_open != server.is_open:
             server.is_open = is_open
             if is_open:

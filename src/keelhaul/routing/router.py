@@ -42,6 +42,11 @@ class CellRouter:
                 for step in list(tier.waiting):
                     self._dispatcher.route(now, step)
 
+    def occupy(self, slots: Mapping[str, int]) -> None:
+        for url, server in self.cell.servers.items():
+            server.occupied = slots.get(url, 0)
+            server.tier.recount(server)
+
     def admit(self, now: float, task: Task) -> Refusal | None:
         job = self._new_job(task)
         refusal = admission.refusal(

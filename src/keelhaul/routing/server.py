@@ -30,6 +30,8 @@ class Server:
     runs: dict[Run, None] = field(default_factory=dict)
     # Requests just closed, whose slots it may not have freed yet.
     closing: int = 0
+    # Its slots that their last holder's requests still fill.
+    occupied: int = 0
     # The sum of its runs' `predicted_rest`, worked out afresh at every inspection.
     predicted_tokens: float = 0.0
     # Its time for a request over its model's usual time. Failures add to it, and it fades.
@@ -52,7 +54,7 @@ class Server:
 
     @property
     def has_free_slot(self) -> bool:
-        return len(self.runs) + self.closing < self.slots
+        return len(self.runs) + self.closing + self.occupied < self.slots
 
     @property
     def failing(self) -> bool:

@@ -45,6 +45,9 @@ class Holding:
         self._down_here: set[str] = set()
         self._dealt: Share = {}
         self._dealt_around: set[str] = set()
+        self._occupied: Share | None = None
+        # Whether requests from here still fill slots that another cell now holds.
+        self.overstays = False
 
     def configure(self, models: Sequence[Model]) -> None:
         self.deal = Deal(models, self._shards, self._lane, self._lanes, self._cells_needed)
@@ -68,7 +71,7 @@ class Holding:
         return (
             (gossip.down, gossip.cells_needed) != (last.down, last.cells_needed)
             or not gossip.running.keys().isdisjoint(self._dealt)
-            or self._held != self._dealt
+            or bool(self._occupied)
         )
 
     def gossip(self, now: float, disk_trouble: str, steps_committed: int) -> Gossip:
@@ -76,6 +79,7 @@ class Holding:
         demand.observe(now, steps_committed, sum(g.steps_per_s for _, g in self._news.values()))
         loads = self._router.server_loads(now)
         self._down_here = {s.url for s in loads if s.state in _OUT and s.url in self._dealt}
+        self.overstays = any(s.running > self._dealt.get(s.url, 0) for s in loads)
         return Gossip(
             sorted(self._down_here),
             {server.url: server.running for server in loads if server.running},
@@ -101,9 +105,12 @@ class Holding:
             self._cells, self._dealt_around = cells, down
             # A borrower that found a server failing keeps one slot, to learn when it is well.
             self._dealt = dict.fromkeys(self._down_here, 1) | self.deal.slots(cells, down)
-        if (usable := self._usable(in_reach)) != self._held:
-            self._held = usable
-            self._router.hold(now, self._models, usable)
+        if self._dealt != self._held:
+            self._held, self._occupied = self._dealt, None
+            self._router.hold(now, self._models, self._dealt)
+        if (occupied := self._still_filled(in_reach)) != self._occupied:
+            self._occupied = occupied
+            self._router.occupy(occupied)
         return self._dealt != before
 
     def sentinels(self, now: float) -> list[Probe]:
@@ -115,17 +122,15 @@ class Holding:
         likely = [probe for probe in every if probe.server not in down] or every
         return random.sample(likely, min(_SENTINELS, len(likely)))
 
-    def _usable(self, in_reach: Collection[int]) -> Share:
-        """The slots dealt here, less any that their last holder's requests still fill."""
+    def _still_filled(self, in_reach: Collection[int]) -> Share:
+        """The slots dealt here that their last holder's requests still fill."""
         elsewhere = Counter[str]()
         for node in self._news.keys() & in_reach:
             running = self._news[node][1].running
             for url in running.keys() & self._dealt.keys():
                 elsewhere[url] += running[url]
-        return {
-            url: max(0, min(count, self._capacity[url] - elsewhere[url]))
-            for url, count in self._dealt.items()
-        }
+        elsewhere.subtract({url: self._capacity[url] - self._dealt[url] for url in elsewhere})
+        return dict(+elsewhere)
 
     def _down(self) -> set[str]:
         return self._down_here.union(*(gossip.down for _, gossip in self._news.values()))
