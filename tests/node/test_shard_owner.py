@@ -106,12 +106,12 @@ async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
 
 
 async def test_a_new_owner_restarts_every_job_but_only_some_in_each_turn(alone):
-    job_ids = {(await alone.accept("Why?"))[2] for _ in range(120)}
+    job_ids = {(await alone.accept("Why?"))[2] for _ in range(24)}
     router = Mock(**{"take_actions.return_value": []})
     heir, restarted = Cell(alone.replica, router, Tally()), []
     heir.handle(0.0, Gained(0, ""))
     for now in 0.0, 0.0, 0.1, 0.2:
         heir.take_requests(now)
         restarted.append(router.advance.call_count)
-    assert restarted == [50, 50, 100, 120]
+    assert restarted == [10, 10, 20, 24]
     assert {call.args[1].id for call in router.advance.call_args_list} == job_ids

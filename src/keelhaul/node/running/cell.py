@@ -29,9 +29,9 @@ from keelhaul.telemetry.tally import Tally, add
 _SWEEP_S = 0.5
 # How much of a shard's clock a power loss on every node can cost a time-out.
 _SAVE_CLOCK_S = 2.0
-# Restarting a thousand jobs at once would stall a new owner for long enough to unseat it.
-_RESUMED_AT_ONCE = 50
-_RESUME_EVERY_S = 0.025
+# After a fail-over every commit may need this node, so it restarts jobs a few in each turn.
+_RESUMED_AT_ONCE = 10
+_RESUME_EVERY_S = 0.012
 
 
 @dataclass(slots=True, eq=False)
