@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import time
 from unittest.mock import Mock
 
 import msgspec
@@ -139,3 +140,28 @@ async def test_a_connection_that_was_shut_unannounced_is_dropped_and_dialled_aga
             await first.ask("lost")
         assert await first.ask("again") == "AGAIN"
         real.abort()
+
+
+@pytest.mark.parametrize("pulses", [True, False])
+async def test_connections_outlast_a_long_turn_only_if_it_showed_life(monkeypatch, pulses):
+    async with pair() as (first, second, _):
+        await first.ask("up")
+        link, now = first.mesh.outgoing[1], time.monotonic
+        for long_s in range(1, 10):
+            clock = Mock(monotonic=lambda ahead_s=long_s: now() + ahead_s)
+            monkeypatch.setattr("keelhaul.peers.link.time", clock)
+            monkeypatch.setattr("keelhaul.peers.mesh.time", clock)
+            for end in (first, second) if pulses else ():
+                end.mesh.pulse()
+        with contextlib.suppress(Interrupted):
+            await first.ask("after it")
+        assert link.closed != pulses
+
+
+async def test_a_peer_that_falls_silent_loses_its_connection(monkeypatch):
+    monkeypatch.setattr("keelhaul.peers.mesh.ROUND_S", 0.01)
+    async with pair() as (first, _, _):
+        await until(lambda: first.mesh.outgoing)
+        link = first.mesh.outgoing[1]
+        link._transport.pause_reading()
+        await until(lambda: link.closed)

@@ -5,6 +5,9 @@ from simulation.script import Script
 
 from keelhaul.replication.limits import Limits
 
+# For races that must run their course before a node gives up on a link that was cut.
+UNHURRIED = Limits(silence_s=0.75)
+
 
 def test_an_emptied_node_copies_pages_and_a_checkpoint_after_the_logs_are_trimmed():
     cluster = Script(3, limits=Limits(tail_s=0.2))
@@ -48,7 +51,7 @@ def test_two_empty_disks_of_three_do_not_recover_from_each_other():
 
 
 def test_an_ack_is_void_once_its_sender_has_restarted():
-    cluster = Script(5)
+    cluster = Script(5, limits=UNHURRIED)
     mend_2 = cluster.cut([0], [2])
     cluster.cut([0], [3, 4])
     committed = cluster.propose(0)
@@ -64,7 +67,7 @@ def test_an_ack_is_void_once_its_sender_has_restarted():
 
 
 def test_recovery_needs_word_that_its_first_reporter_outlived_the_last_report():
-    cluster = Script(3)
+    cluster = Script(3, limits=UNHURRIED)
     mend_2 = cluster.cut([0], [2])
     cluster.restart(0)
     cluster.wait(1)

@@ -16,7 +16,7 @@ def test_a_staggered_start_gives_each_shard_to_its_own_node_at_once():
     assert cluster.tally["election"] == 5
 
 
-@pytest.mark.parametrize(("fault", "bound_s"), [("kill", 0.3), ("cut_power", 1.0)])
+@pytest.mark.parametrize(("fault", "bound_s"), [("kill", 0.3), ("cut_power", 0.7)])
 def test_five_of_twelve_fail_and_their_shards_spread_evenly(fault, bound_s):
     cluster = Script(12)
     for node in cluster.pick(0, 3, 4, 8, 11):

@@ -28,7 +28,7 @@ def run_schedule(size, seed, workload="records", trace=None):
     cluster = Cluster(setup, random, WORKLOADS[workload], trace)
     storm = Storm(cluster, loses_any_disks=ending is endings.waits_rather_than_loses)
     try:
-        cluster.timeline.run(random.uniform(3, 8) * setup.limits.silence_s)
+        cluster.timeline.run(random.uniform(3, 8) * setup.storm_unit_s)
         storm.end()
         cluster.note(f"ending: {ending.__name__}")
         ending(cluster)

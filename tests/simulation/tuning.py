@@ -26,6 +26,7 @@ class Setup:
     cells: int
     limits: Limits = field(default_factory=Limits)
     tick_s: float = TICK_S
+    storm_unit_s: float = 0.75
     latency_s: float = 0.001
     fsync_s: float = 0.003
     batching_s: float = 0.001
@@ -56,6 +57,7 @@ def draw_setup(random, size):
         cells=random.choice([1, size, random.randint(1, size)]),
         limits=limits,
         tick_s=0.14 if brisk else TICK_S,
+        storm_unit_s=0.5 if brisk else 0.75,
         latency_s=latency_s,
         fsync_s=fsync_s,
         batching_s=random.choice([0.0005, 0.005, 0.02]),

@@ -127,6 +127,8 @@ class NodeService:
     def _started(self) -> tuple[Worker, Charter]:
         if self.worker is None or self.charter is None:
             raise unavailable(self._starting())
+        # Every request passes here, and a flood of them makes for long turns of the loop.
+        self.worker.show_life()
         return self.worker, self.charter
 
     def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:

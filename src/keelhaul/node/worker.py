@@ -125,6 +125,9 @@ class Worker:
                 break
             await asyncio.sleep(limits.TICK_S)
 
+    def show_life(self) -> None:
+        self._commits.show_life(self._now())
+
     def end_waits(self) -> None:
         self.front.closing = True
         self._jobs.wake_jobs()

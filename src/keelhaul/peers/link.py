@@ -3,11 +3,13 @@
 import asyncio
 import hmac
 import os
+import time
 from collections.abc import Callable
 from typing import cast
 
 FORMAT = b"keelhaul-peer-1\n"
 SILENCE_S = 2.5
+ROUND_S = 0.25
 _PULSE_S = 0.5
 _NONCE_BYTES = 16
 _PROOF_BYTES = 32
@@ -50,9 +52,8 @@ class Link(asyncio.Protocol):
         self._limit = _MAX_UNPROVEN_BYTES
         self._parts: list[bytes] = []
         self._missing = 0
-        self._now = asyncio.get_running_loop().time
-        self._heard_at = self._now()
-        self._pulse_at = 0.0
+        self._silent_rounds = 0
+        self._pulsed_at = time.monotonic()
         self._wrote = False
         self._lost = False
         self._transport: asyncio.Transport
@@ -95,22 +96,27 @@ class Link(asyncio.Protocol):
         self._transport.abort()
         asyncio.get_running_loop().call_soon(self.connection_lost, None)
 
-    def keep_alive(self, now: float) -> None:
-        if now - self._heard_at > SILENCE_S:
+    def listen(self) -> None:
+        """Call each round. Silence is counted in these, so a slow process blames no peer."""
+        self._silent_rounds += 1
+        if self._silent_rounds * ROUND_S > SILENCE_S:
             self.close()
-        elif self.peer is not None and now >= self._pulse_at:
-            if not self._wrote:
+
+    def pulse(self, now: float) -> None:
+        if now - self._pulsed_at > SILENCE_S:
+            self.close()
+        elif now - self._pulsed_at >= _PULSE_S:
+            if self.peer is not None and not self._wrote:
                 self.write(framed(b""))
-            self._pulse_at, self._wrote = now + _PULSE_S, False
+            self._pulsed_at, self._wrote = now, False
 
     def data_received(self, data: bytes) -> None:
-        now = self._now()
-        if now - self._heard_at > SILENCE_S:
+        if time.monotonic() - self._pulsed_at > SILENCE_S:
             # What piled up while this process was stopped is too old to pass for news.
             self.close()
             return
         if self.peer is not None:
-            self._heard_at = now
+            self._silent_rounds = 0
         if self._parts:
             self._parts.append(data)
             self._missing -= len(data)

@@ -6,15 +6,15 @@ import logging
 import random
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
-from keelhaul.peers.link import SILENCE_S, Link, framed
+from keelhaul.peers.link import ROUND_S, SILENCE_S, Link, framed
 
 _log = logging.getLogger(__name__)
 _REDIAL_S = 0.15
-_KEEP_ALIVE_S = 0.25
 _MAX_STRANGERS = 256
 
 
@@ -72,14 +72,20 @@ class Mesh:
                 for peer in self._addresses():
                     tasks.create_task(self._keep_dialling(peer))
                 while True:
-                    await asyncio.sleep(_KEEP_ALIVE_S)
-                    now = loop.time()
-                    for link in list(self._links):
-                        link.keep_alive(now)
+                    await asyncio.sleep(ROUND_S)
+                    self.pulse()
+                    for link in self._links:
+                        link.listen()
         finally:
             server.close()
             for link in list(self._links):
                 link.close()
+
+    def pulse(self) -> None:
+        """Show on every quiet connection that this process runs."""
+        now = time.monotonic()
+        for link in self._links:
+            link.pulse(now)
 
     def send(self, peers: Iterable[int], message: bytes) -> None:
         """Best effort: a peer with no connection misses the message."""

@@ -186,7 +186,8 @@ class Elections:
     ) -> None:
         roster, number = self._roster, shard.number
         seat, ownership = self._seats[number], self.owned[number]
-        if roster.size > 1 and roster.waking_s - seat.confirmed_at > self._limits.isolation_s:
+        unconfirmed_s = (roster.waking_s - seat.confirmed_at) / roster.slowness
+        if roster.size > 1 and unconfirmed_s > self._limits.isolation_s:
             self._step_down(number, "no majority answered this node")
             return
         if seat.heir is None and (ownership.serving or flaw):

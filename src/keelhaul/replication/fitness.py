@@ -34,6 +34,7 @@ class Fitness:
             self._well_connected_at = roster.waking_s
         # Others may notice the same fault a silence later, and then show whose it is.
         patience_s = max(self._limits.settle_s, 2 * self._limits.silence_s)
+        patience_s *= max((roster.peers[node].slowness for node in self.misses), default=1)
         half_connected = roster.waking_s - self._well_connected_at > patience_s
         if disk_lags:
             self._disk_lagged_at = roster.waking_s

@@ -30,8 +30,7 @@ class Placement:
         """Where a fit owner should send a shard, if anywhere. `fit` includes the owner."""
         node = self._anchor(shard, fit)
         if node is None and shard < self._cells:
-            lightest = self._least_loaded(fit)
-            node = lightest if self._load[me] >= self._load[lightest] + 2 else None
+            node = self._relief(me, fit)
         if node is None or node == me:
             return None
         self._move(shard, node)
@@ -42,6 +41,17 @@ class Placement:
         if shard >= self._cells:
             return f"it joins the rest of its cell, one of {self._cells}"
         return "it returns to its home node" if heir == shard else "another node has fewer"
+
+    def _relief(self, me: int, fit: Collection[int]) -> int | None:
+        """Owners choose at the same moment, so only the busiest may, and only if nothing moves."""
+        load, holders = self._load, self._holders
+        if None in holders[: self._cells] or me != max(load, key=lambda node: (load[node], node)):
+            return None
+        # A node that lacks its own shard is about to get that.
+        lightest = self._least_loaded(
+            [n for n in fit if n >= self._cells or holders[n] == n] or [me]
+        )
+        return lightest if load[me] >= load[lightest] + 2 else None
 
     def _anchor(self, shard: int, fit: Collection[int]) -> int | None:
         node = shard if shard < self._cells else self._holders[shard % self._cells]

@@ -103,6 +103,10 @@ class Replica:
         self._wants_reply = self._outbox.tell_all = True
         return self.roster.stamp
 
+    def beat(self) -> None:
+        """Make the next frame go to every peer, news or no news."""
+        self._outbox.tell_all = True
+
     def receive(self, now: float, node: int, message: Message) -> None:
         if isinstance(message, Frame):
             self._receive_frame(now, node, message)
@@ -135,7 +139,7 @@ class Replica:
         self.roster.tick(now)
         self._review(now)
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
-            outbox.tell_all = True
+            self.beat()
         shard = self.shards[next(self._to_trim)]
         shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
         backlog = outbox.change_bytes + sum(
@@ -253,7 +257,7 @@ class Replica:
             # This process was rolled back with its disk, as a resumed snapshot of a machine is.
             self._reincarnate(roster.incarnations[roster.me], vouched=False)
         before = roster.peers[node].frame
-        roster.record(node, frame)
+        roster.record(now, node, frame)
         if standing.terms != self._terms:
             for shard, term in zip(self.shards, standing.terms, strict=True):
                 elections.observe_term(shard, term)

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from keelhaul.replication.limits import TICK_S, Limits
+from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import NO_SERIAL, Frame
 
 
@@ -15,6 +15,10 @@ class Peer:
     answered_at: float = -math.inf
     up_since: float = math.inf
     fit_since: float = math.inf
+    # As `answered_at`, but on the real clock, so that this node's own stalls show too.
+    really_answered_at: float = math.inf
+    # From 1 up: how many times the usual patience its recent delays have earned it.
+    slowness: float = 1.0
 
 
 class Roster:
@@ -31,20 +35,28 @@ class Roster:
         self.heard = [-math.inf] * size
         # Stands still while this process is stalled, so that a stall condemns no peer.
         self.waking_s = 0.0
+        # That of most peers, which shows whether this node or the whole cluster is slow.
+        self.slowness = 1.0
         self._last_tick: float | None = None
         self._limits = limits
 
     def tick(self, now: float) -> None:
-        if self._last_tick is not None:
-            self.waking_s += min(now - self._last_tick, 3 * TICK_S)
+        limits = self._limits
+        elapsed_s = 0.0 if self._last_tick is None else now - self._last_tick
         self._last_tick = now
+        self.waking_s += min(elapsed_s, limits.heartbeat_s)
+        kept = math.exp(-elapsed_s / limits.lateness_s)
+        for peer in self.peers:
+            peer.slowness **= kept
+        self.slowness = sorted(peer.slowness for peer in self.peers)[self.size // 2]
 
-    def record(self, node: int, frame: Frame) -> None:
+    def record(self, now: float, node: int, frame: Frame) -> None:
         peer, me = self.peers[node], self.me
         if self.hears_this_start(frame) and (
             peer.frame is None or frame.heard[me] > peer.frame.heard[me]
         ):
-            peer.answered_at = self.waking_s
+            self._note_delay(peer, now - peer.really_answered_at)
+            peer.answered_at, peer.really_answered_at = self.waking_s, now
         if not frame.standing.recovering and peer.up_since == math.inf:
             peer.up_since = self.waking_s
         if not frame.fit:
@@ -68,23 +80,24 @@ class Roster:
         peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
 
     def gone(self, node: int, voters: dict[int, Frame]) -> bool:
-        """Whether its connections to this node and to all of these have closed."""
+        """Whether this node does not hear it, and none of these reaches it."""
         return (
             node != self.me
-            and self.heard[node] == -math.inf
-            and all(frame.heard[node] == -math.inf for frame in voters.values())
+            and not self.audible(node)
+            and all(node in frame.misses for frame in voters.values())
         )
 
     def audible(self, node: int) -> bool:
-        return self.waking_s - self.peers[node].heard_at < self._limits.silence_s
+        peer = self.peers[node]
+        return self.waking_s - peer.heard_at < self._limits.silence_s * peer.slowness
 
     def in_reach(self) -> dict[int, Frame]:
         """The last frame of each peer that hears this node and is heard by it."""
-        since = self.waking_s - self._limits.silence_s
+        waking_s, silence_s = self.waking_s, self._limits.silence_s
         return {
             node: peer.frame
             for node, peer in enumerate(self.peers)
-            if peer.frame is not None and peer.answered_at > since
+            if peer.frame is not None and waking_s - peer.answered_at < silence_s * peer.slowness
         }
 
     def voters(self) -> dict[int, Frame]:
@@ -94,4 +107,12 @@ class Roster:
         return self.waking_s - self.peers[node].up_since < self._limits.settle_s
 
     def settled(self, node: int) -> bool:
-        return self.waking_s - self.peers[node].fit_since >= self._limits.settle_s
+        peer = self.peers[node]
+        return peer.heard_at - peer.fit_since >= self._limits.settle_s * peer.slowness
+
+    def _note_delay(self, peer: Peer, gap_s: float) -> None:
+        """One delay at most doubles the patience, since it may have been an outage."""
+        limits = self._limits
+        overdue = 2 * gap_s / limits.silence_s - 1
+        if overdue > 0:
+            peer.slowness = min(peer.slowness + min(overdue, peer.slowness), limits.most_slowness)

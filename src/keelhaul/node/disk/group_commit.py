@@ -59,11 +59,16 @@ class GroupCommit:
         self._stagger = 1 - replica.roster.me / replica.roster.size / 2
         self._closed = False
 
+    def show_life(self, now: float) -> None:
+        """In a long turn of the loop no timer runs, and peers would take the silence for death."""
+        if time.monotonic() > self._overdue_at and self._replica.roster.size > 1:
+            self._replica.beat()
+            self._send_frame(now)
+            self._mesh.pulse()
+
     def schedule(self, now: float) -> None:
         replica = self._replica
-        # In a long turn of the loop no timer runs, and peers would take the silence for death.
-        if time.monotonic() > self._overdue_at and replica.roster.size > 1:
-            self._send_frame(now)
+        self.show_life(now)
         if self._timer is None and (
             replica.wants_frame or (replica.wants_write and self._writing_since is None)
         ):
