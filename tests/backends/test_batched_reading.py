@@ -1,6 +1,7 @@
 """A server that sends a chunk for every token is read in batches, with the same results."""
 
 import asyncio
+import time
 
 import pytest
 from support.scripted_server import (
@@ -45,8 +46,8 @@ def batched(monkeypatch):
 )
 def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
     learned = Pacing()
-    learned.observe("a", chunks, duration_s)
-    assert (learned.worth_batching("a"), learned.worth_batching("b")) == (worth, False)
+    learned.observe_pace("a", chunks, duration_s)
+    assert [learned.worth_batching(model, "url") for model in "ab"] == [worth, False]
 
 
 async def test_the_client_learns_to_batch(harness):
@@ -73,6 +74,34 @@ async def test_sweeps_see_progress_and_an_end_with_no_close(harness, batched):
         await until(lambda: all(attempt.streamed_chars == 8 for attempt in attempts))
         end.set()
         assert {(await harness.outcome(attempt)).text for attempt in attempts} == {"0 0 1 2 "}
+
+
+@pytest.mark.parametrize(("last", "then_asked"), [(CLOSE, "close"), (HANG, None)])
+async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
+    harness, batched, monkeypatch, last, then_asked
+):
+    monkeypatch.setattr(client, "SWEEP_S", 0.05 if last is HANG else 3600)
+    end = asyncio.Event()
+    async with ScriptedServer([CLOSING_HEAD, *tokens(1), end, ENDING, last]) as server:
+        attempts = [harness.send(server.url) for _ in range(pacing.LATE_ENDS_IN_A_ROW)]
+        await until(lambda: all(attempt.streamed_chars for attempt in attempts))
+        end.set()
+        assert {(await harness.outcome(attempt)).text for attempt in attempts} == {text(1)}
+        await harness.run(server.url)
+    assert server.requests[-1].headers.get("connection") == then_asked
+
+
+async def test_a_slow_loop_does_not_stretch_the_sweeps(harness):
+    """Or a starved node would take its own lateness for the servers' silence."""
+    more = asyncio.Event()
+    async with ScriptedServer([HEAD, *tokens(1), more, framed(delta("x")), HANG]) as server:
+        attempts = [harness.send(server.url) for _ in range(300)]
+        await until(lambda: all(attempt.streamed_chars for attempt in attempts))
+        more.set()
+        for _ in range(5):
+            time.sleep(pacing.SWEEP_S * 0.6)
+            await asyncio.sleep(0.001)
+        assert {attempt.streamed_chars for attempt in attempts} == {3}
 
 
 async def test_a_burst_past_the_low_water_mark_is_whole(harness, batched):

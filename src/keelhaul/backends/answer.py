@@ -19,20 +19,6 @@ _MAX_COUNT = 1 << 31
 
 
 class Answer:
-    __slots__ = (
-        "_chance_count",
-        "_chance_sum",
-        "_model",
-        "_pieces",
-        "_reasoning_chars",
-        "_score",
-        "_usage",
-        "chars",
-        "chunk_count",
-        "done",
-        "finish_reason",
-    )
-
     def __init__(self, model: Model) -> None:
         self.chars = 0  # reasoning included
         self.chunk_count = 0

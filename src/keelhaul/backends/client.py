@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+from collections import OrderedDict
 from collections.abc import Callable
 
 import msgspec
@@ -17,9 +18,8 @@ from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Fault
 
 PROBE_TIMEOUT_S = 2.0
-# A sweep goes in slices, so that it never holds the loop for long.
-SWEEP_SLICES = 20
-STREAMS_PER_SLICE = 50
+# Streams that fall due within this time are swept together.
+SWEEP_GRAIN_S = 0.025
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -35,13 +35,12 @@ class ModelClient:
     ) -> None:
         self._on_finished = on_finished
         self._on_failed = on_failed
-        self._streams: dict[Attempt, Stream] = {}
+        # In the order in which they are due to be swept.
+        self._streams: OrderedDict[Attempt, Stream] = OrderedDict()
         self._scoring: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
         self._pacing = Pacing()
         self._sweeper: asyncio.TimerHandle | None = None
-        self._unswept: list[list[Stream]] = []
-        self._slices = 1
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property
@@ -58,6 +57,10 @@ class ModelClient:
             stream.close()
         elif (scoring := self._scoring.pop(attempt, None)) is not None:
             scoring.cancel()
+
+    def close_all(self) -> None:
+        for attempt in [*self._streams, *self._scoring]:
+            self.close(attempt)
 
     async def probe(self, server: str, model: Model) -> bool:
         listing = route("GET", server, "/models", model.api_key)
@@ -77,8 +80,7 @@ class ModelClient:
         return cause is None
 
     async def aclose(self) -> None:
-        for attempt in [*self._streams, *self._scoring]:
-            self.close(attempt)
+        self.close_all()
         if self._sweeper is not None:
             self._sweeper.cancel()
             self._sweeper = None
@@ -86,19 +88,15 @@ class ModelClient:
         await asyncio.sleep(0.01)  # transports close on later turns of the loop
 
     def _sweep(self) -> None:
-        loop = self._pool.loop
-        if not self._unswept:
-            streams = list(self._streams.values())
-            self._slices = min(SWEEP_SLICES, 1 + len(streams) // STREAMS_PER_SLICE)
-            size = len(streams) // self._slices + 1
-            self._unswept = [streams[i * size : (i + 1) * size] for i in range(self._slices)]
-        if not self._streams:
-            self._unswept, self._sweeper = [], None
-            return
-        self._sweeper = loop.call_later(SWEEP_S / self._slices, self._sweep)
-        now = loop.time()
-        for stream in self._unswept.pop():
+        now = self._pool.loop.time()
+        while self._streams:
+            attempt, stream = next(iter(self._streams.items()))
+            if (due_in_s := stream.swept_at + SWEEP_S - now) > 0:
+                self._sweeper = self._pool.loop.call_later(due_in_s + SWEEP_GRAIN_S, self._sweep)
+                return
+            self._streams.move_to_end(attempt)
             stream.sweep(now)
+        self._sweeper = None
 
     def _on_outcome(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:
         del self._streams[attempt]

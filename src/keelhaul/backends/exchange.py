@@ -17,8 +17,6 @@ MAX_FETCH_BYTES = 4 << 20
 class Exchange(abc.ABC):
     """Ends in one call of `on_unreachable` or `on_response`, unless it is closed first."""
 
-    __slots__ = ("_connecting", "_origin", "_pool", "_request", "_stale_until", "connection")
-
     def __init__(self, pool: Pool, origin: Origin, request: bytes) -> None:
         self._pool = pool
         self._origin = origin
@@ -94,8 +92,6 @@ class FetchError(Exception):
 
 
 class _Fetch(Exchange):
-    __slots__ = ("outcome",)
-
     def __init__(self, pool: Pool, route: Route, body: bytes | None) -> None:
         self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
         super().__init__(pool, route.origin, route.request(body))

@@ -13,17 +13,29 @@ CONNECTION_COST_READS = 30
 # Chunks that come faster than this arrive together anyway.
 MAX_READS_PER_S = 1_000
 
+# A server that lingers before it closes would delay every step. Chance does not give such a run.
+LATE_ENDS_IN_A_ROW = 8
+
 _WEIGHT_OF_NEWEST = 0.05
 
 
 class Pacing:
     def __init__(self) -> None:
-        self._reads_saved: dict[str, float] = {}
+        self._reads_saved_by_model: dict[str, float] = {}
+        self._late_ends_by_server: dict[str, int] = {}
 
-    def worth_batching(self, model: str) -> bool:
-        return self._reads_saved.get(model, 0.0) > CONNECTION_COST_READS
+    def worth_batching(self, model: str, server: str) -> bool:
+        return (
+            self._reads_saved_by_model.get(model, 0.0) > CONNECTION_COST_READS
+            and self._late_ends_by_server.get(server, 0) < LATE_ENDS_IN_A_ROW
+        )
 
-    def observe(self, model: str, chunks: int, duration_s: float) -> None:
+    def observe_pace(self, model: str, chunks: int, duration_s: float) -> None:
         saved = min(chunks, duration_s * MAX_READS_PER_S) - duration_s / SWEEP_S
-        mean = self._reads_saved.get(model, saved)
-        self._reads_saved[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)
+        mean = self._reads_saved_by_model.get(model, saved)
+        self._reads_saved_by_model[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)
+
+    def observe_batched_end(self, server: str, *, found_by_sweep: bool) -> None:
+        late_ends = self._late_ends_by_server.pop(server, 0)
+        if found_by_sweep:
+            self._late_ends_by_server[server] = late_ends + 1

@@ -6,7 +6,7 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pacing import SWEEP_S, Pacing
+from keelhaul.backends.pacing import Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.config.schema import Model
@@ -21,8 +21,6 @@ Outcome = Completion | AttemptError
 
 
 class Stream(Exchange):
-    __slots__ = ("_answer", "_attempt", "_batched", "_model", "_on_outcome", "_pacing", "_sent_at")
-
     def __init__(
         self,
         pool: Pool,
@@ -36,16 +34,20 @@ class Stream(Exchange):
         self._pacing = pacing
         self._answer = Answer(model)
         self._on_outcome = on_outcome
-        self._sent_at = pool.loop.time()
+        self._sent_at = self.swept_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
-        self._batched = not chat.origin.secure and pacing.worth_batching(attempt.model)
+        self._batched = not chat.origin.secure and pacing.worth_batching(model.name, attempt.server)
+        self._sweeping = False
         request = chat.request(chat_body(attempt, model), closing=self._batched)
         super().__init__(pool, chat.origin, request)
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
+        came_at, self.swept_at = (self.swept_at + now) / 2, now  # on average
         if self._batched and self.connection is not None:
-            self.connection.collect(came_at=now - SWEEP_S / 2)  # on average
+            self._sweeping = True
+            self.connection.collect(came_at)
+            self._sweeping = False
         if self.connection is not None and self.connection.body:
             self.on_body()
         connection, answer = self.connection, self._answer
@@ -100,6 +102,7 @@ class Stream(Exchange):
             attempt.last_heard_at = connection.heard_at
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
+                self._request = b""  # it can be megabytes, and will not be sent again
                 connection.eager = False  # only the first token needs an exact time
                 if self._batched and self.connection is not None:
                     connection.batch()
@@ -107,7 +110,9 @@ class Stream(Exchange):
     def _observe_pace(self) -> None:
         attempt = self._attempt
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
-        self._pacing.observe(attempt.model, self._answer.chunk_count, duration_s)
+        self._pacing.observe_pace(self._model.name, self._answer.chunk_count, duration_s)
+        if self._batched:
+            self._pacing.observe_batched_end(attempt.server, found_by_sweep=self._sweeping)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()

@@ -232,7 +232,7 @@ class Worker:
             await self._keeper.save_learned(learned)
 
     async def _replace_router(self, culprit: routing.Task | None) -> None:
-        self._models.close_all()
+        self._models.client.close_all()
         # The pause keeps a fault that recurs from flooding the servers with restarted steps.
         await asyncio.sleep(_ROUTER_PAUSE_S)
         self._guard.replace()

@@ -27,7 +27,6 @@ class ModelCalls:
         self._spawn = spawn
         self._pump = pump
         self._now = asyncio.get_running_loop().time
-        self._open: set[Attempt] = set()
         self._models: dict[str, Model] = {}
 
     def configure(self, config: Config) -> None:
@@ -36,17 +35,11 @@ class ModelCalls:
 
     def perform(self, request: Send | Close | Probe) -> None:
         if isinstance(request, Send):
-            self._open.add(request.attempt)
             self.client.send(request.attempt, self._models[request.attempt.model])
         elif isinstance(request, Close):
-            self._open.discard(request.attempt)
             self.client.close(request.attempt)
         else:
             self._spawn(self._probe_for_router(request))
-
-    def close_all(self) -> None:
-        while self._open:
-            self.client.close(self._open.pop())
 
     def probe_sentinels(self, now: float) -> None:
         for probe in self._holding.sentinels(now):
@@ -63,13 +56,11 @@ class ModelCalls:
         self._pump()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
-        self._open.discard(attempt)
         now = self._holding.reached_at = self._now()
         self._router.finished(now, attempt, completion)
         self._pump()
 
     def _failed(self, attempt: Attempt, fault: Fault, message: str) -> None:
-        self._open.discard(attempt)
         add(self._tally.attempts_failed, fault.value)
         self._router.failed(self._now(), attempt, fault, message)
         self._pump()
