@@ -160,3 +160,12 @@ def test_a_borrowed_server_that_fails_is_made_up_for_and_used_again_when_it_is_w
     borrower.failing = dead
     gossip_for_a_while()
     assert borrower.working_slots(dead) == 24
+
+
+def test_a_peers_count_of_cells_holds_for_as_long_as_it_is_in_reach():
+    holding = holding_of(Reporter(), pool((2, 4)))
+    holding.hear(0.0, 1, Gossip([], {}, "", 0, 2, None))
+    holding.update(10.0, {0}, [1])
+    assert holding.deal.cells == 2
+    holding.update(10.0, {0}, [])
+    assert holding.deal.cells == 1

@@ -91,7 +91,12 @@ class Holding:
 
     def update(self, now: float, shards: set[int], in_reach: Collection[int]) -> bool:
         """Deal again if need be. True if slots moved, which their next holder should hear of."""
-        self._news = {n: news for n, news in self._news.items() if now - news[0] < _NEWS_LASTS_S}
+        # A slow peer's news must not lapse, or the count of cells would flicker and move shards.
+        self._news = {
+            node: news
+            for node, news in self._news.items()
+            if node in in_reach or now - news[0] < _NEWS_LASTS_S
+        }
         needed = max([self._demand.cells, *(g.cells_needed for _, g in self._news.values())])
         if needed != self._cells_needed:
             self._cells_needed = needed
