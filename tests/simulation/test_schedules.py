@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from simulation.planted import hunt
+from simulation.planted import BUGS, hunt, planted
 from simulation.schedule import run_schedule
 
 
@@ -61,3 +61,9 @@ def test_a_seed_replays_exactly_in_another_process(workload):
 def test_a_planted_bug_is_caught(bug, rule):
     _, broken = hunt(bug, most_seeds=1000)
     assert broken == rule
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_every_planted_bug_still_fits_the_code(name):
+    with planted(BUGS[name]):
+        pass

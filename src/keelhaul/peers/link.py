@@ -8,7 +8,8 @@ from collections.abc import Callable
 from typing import cast
 
 FORMAT = b"keelhaul-peer-1\n"
-SILENCE_S = 2.5
+# A quiet connection may have carried nothing for a second before its peer even stalls.
+SILENCE_S = 3.5
 ROUND_S = 0.25
 _PULSE_S = 0.5
 _NONCE_BYTES = 16

@@ -10,9 +10,10 @@ class Limits:
     heartbeat_s: float = 0.1
     # A punctual peer that is silent for this long counts as down.
     silence_s: float = 0.5
-    # A peer that has been late gets up to this many times as long. That fades by e in `lateness_s`.
+    # A peer that has been late gets up to this many times as long.
     most_slowness: float = 5.0
-    lateness_s: float = 10.0
+    # The logarithm of that factor falls by e in this time.
+    forgiveness_s: float = 10.0
     # An owner that no majority confirms for this long steps down.
     isolation_s: float = 1.2
     # How long the chosen candidate has before others stand. Doubles with each failed election.

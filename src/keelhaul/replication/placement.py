@@ -48,9 +48,8 @@ class Placement:
         if None in holders[: self._cells] or me != max(load, key=lambda node: (load[node], node)):
             return None
         # A node that lacks its own shard is about to get that.
-        lightest = self._least_loaded(
-            [n for n in fit if n >= self._cells or holders[n] == n] or [me]
-        )
+        spare = [node for node in fit if node >= self._cells or holders[node] == node]
+        lightest = self._least_loaded([me, *spare])
         return lightest if load[me] >= load[lightest] + 2 else None
 
     def _anchor(self, shard: int, fit: Collection[int]) -> int | None:

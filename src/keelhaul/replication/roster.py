@@ -45,7 +45,7 @@ class Roster:
         elapsed_s = 0.0 if self._last_tick is None else now - self._last_tick
         self._last_tick = now
         self.waking_s += min(elapsed_s, limits.heartbeat_s)
-        kept = math.exp(-elapsed_s / limits.lateness_s)
+        kept = math.exp(-elapsed_s / limits.forgiveness_s)
         for peer in self.peers:
             peer.slowness **= kept
         self.slowness = sorted(peer.slowness for peer in self.peers)[self.size // 2]
