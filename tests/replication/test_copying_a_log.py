@@ -40,7 +40,7 @@ def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own(
     shard.extend(0, [Entry(3, 0.0), Entry(3, 1.0)])
     shard.commit_through(2)
     with pytest.raises(RuntimeError, match="gone on without entry 2 of shard 0"):
-        shard.adopt(5.0, Transfer(0, 1, 3, 0.0, [Entry(4, 2.0), Entry(4, 3.0)]))
+        shard.adopt(5.0, Transfer(0, 1, 3, 0.0, [Entry(4, 2.0), Entry(4, 3.0)]), 0)
     assert shard.log.position == (3, 2)
 
 

@@ -56,6 +56,9 @@ class Checks:
                 claimed = self._cluster.timeline.now - (now - shard.current_at)
                 holds = claimed <= times[shard.commit] + _ROUNDING_S
                 require(holds, "a replica knows how stale it is", process.me, shard.number)
+            if shard.lacks_rows and process.node.loss is None:
+                self._cluster.tally["ticks spent backfilling"] += 1
+                self._check_kept(shard)
 
     def synced(self, process, standing):
         node = process.node
@@ -106,6 +109,8 @@ class Checks:
             for index, row in rows.items()
             if index <= shard.commit
         }
+        lacked = range(archive.through[shard.number] + 1, shard.ledger.rows_after + 1)
+        ended = {index: row for index, row in ended.items() if index in held or index not in lacked}
         require(held == ended, "replicas agree", *where, "ended jobs")
 
     def _check_applied(self, shard, through, entries):
@@ -140,6 +145,14 @@ class Checks:
                 for node in self._cluster.nodes
             )
             require(copies >= self._cluster.quorum, "commits are on a majority", shard, position)
+
+    def _check_kept(self, shard):
+        """Each ended job that a node does without would survive the loss of any minority."""
+        nodes = self._cluster.nodes
+        for index in range(shard.archived + 1, shard.ledger.rows_after + 1):
+            copies = sum(n.loss is not None or n.disk.keeps(shard.number, index) for n in nodes)
+            enough = max(2, len(nodes) - self._cluster.quorum + 1)
+            require(copies >= enough, "ended jobs are on enough disks", shard.number, index)
 
     def _check_gained(self, shard):
         committed = self.committed[shard.number]

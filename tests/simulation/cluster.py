@@ -30,6 +30,12 @@ class Node:
     def up(self):
         return self.process is not None and self.process.replica.up
 
+    @property
+    def whole(self):
+        """Whether its disk is neither lost nor being backfilled."""
+        backfilling = self.process.replica.backfilling if self.process else self.disk.lacks_rows
+        return self.loss is None and not backfilling
+
 
 class Cluster:
     def __init__(self, setup, random=None, workload=RecordWorkload, trace=None):
@@ -40,6 +46,8 @@ class Cluster:
         self.tally = Counter()
         # How long each wait for progress took.
         self.waits_s = []
+        # Added to each page of a backfill, which would otherwise be over before a fault came.
+        self.backfill_s = 0.0
         self._trace = trace
         self.nodes = [Node(number, self.size) for number in range(self.size)]
         self.network = Network(self, setup.latency_s, encodes=setup.encodes)

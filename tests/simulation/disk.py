@@ -1,7 +1,14 @@
 """What survives a crash: the write-ahead log's synced records, and the archive."""
 
 import enum
+import operator
 from copy import copy
+
+import msgspec
+
+from keelhaul.replication.messages import Batch, Transfer
+
+_decode = msgspec.msgpack.Decoder(Batch).decode
 
 
 class Loss(enum.Enum):
@@ -38,6 +45,8 @@ class Disk:
         self.damaged = False
         # What the last record says of the node. Only the checks may look.
         self.standing = None
+        # By shard: the last checkpoint leaves out the rows through here.
+        self._rows_after = [0] * size
 
     def append(self, write):
         if write.starts_segment:
@@ -45,6 +54,18 @@ class Disk:
         self.segments[-1].append(write.payload)
         self.standing = write.standing
         self.damaged = False
+        for change in _decode(write.payload).changes:
+            if type(change) is Transfer:
+                self._rows_after[change.shard] = change.ledger.rows_after
+
+    @property
+    def lacks_rows(self):
+        return any(map(operator.lt, self.archive.through, self._rows_after))
+
+    def keeps(self, shard, index):
+        """Whether the archive or the log has what that entry ended."""
+        logged = self.standing.last_indexes[shard] if self.standing else 0
+        return index <= self.archive.through[shard] or self._rows_after[shard] < index <= logged
 
     def drop_older(self):
         del self.segments[:-1]
@@ -62,4 +83,5 @@ class Disk:
         twin = Disk(0)
         twin.segments = [list(segment) for segment in self.segments]
         twin.archive, twin.damaged, twin.standing = copy(self.archive), self.damaged, self.standing
+        twin._rows_after = list(self._rows_after)
         return twin

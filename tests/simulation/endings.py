@@ -59,6 +59,19 @@ def nobody_is_unseated(cluster):
     require(after == before, "a half-connected node unseats nobody", node.number, before, after)
 
 
+def a_disk_refills_slowly(cluster):
+    """Its node serves meanwhile, so that clients meet it."""
+    _await(cluster, "every archive fills", lambda: _all_whole(cluster))
+    if cluster.size > 1:
+        cluster.backfill_s = 1.0
+        node = cluster.random.choice(cluster.nodes)
+        cluster.empty_disk(node)
+        cluster.start(node)
+        cluster.timeline.run(2.0)
+        cluster.backfill_s = 0.0
+    all_recover(cluster)
+
+
 def waits_rather_than_loses(cluster):
     """Too many disks may be gone to carry on, so only safety is asked."""
     cluster.timeline.run(2 * cluster.setup.limits.recovery_grace_s + 1)
@@ -100,6 +113,11 @@ def _await_agreement(cluster):
         "every copy catches up",
         lambda: all(s.commit >= goals[s.number] for _, s in copies),
     )
+    _await(cluster, "every archive fills", lambda: _all_whole(cluster))
+
+
+def _all_whole(cluster):
+    return all(node.up and node.whole for node in cluster.nodes)
 
 
 def _all_home(cluster):
@@ -120,7 +138,10 @@ def _can_recover(cluster, healthy):
     needed = math.ceil(cluster.size / 2)
     if all(node.up for node in healthy):
         return True
-    return len(healthy) > needed and sum(node.loss is None for node in healthy) >= needed
+    intact = [node for node in healthy if node.loss is None]
+    # Exactly half are enough only if none of them is being backfilled.
+    enough = needed if all(node.whole for node in intact) else cluster.quorum
+    return len(healthy) > needed and len(intact) >= enough
 
 
 def _die(cluster, node):

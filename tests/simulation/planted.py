@@ -31,9 +31,6 @@ BUGS = {
         "replication.recovery", "return intact or", "return True or intact or"
     ),
     "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
-    "a lost archive goes unnoticed": Bug(
-        "replication.writes", "shard.ledger.rows_after > shard.archived", "False"
-    ),
     "no crash vector": Bug("replication.replica", "ownership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
         "replication.replica",
@@ -82,10 +79,16 @@ BUGS = {
     ),
     "freshness ignores delay": Bug("replication.shard", "sent_after - append", "now - append"),
     "rows are dropped before they are archived": Bug(
-        "replication.shard", "min(self.archived, self.log.base_index)", "self.log.base_index"
+        "replication.shard", "min(covered, self.log.base_index)", "self.log.base_index"
     ),
-    "a checkpoint skips the pages": Bug(
-        "replication.catch_up", "fetch.archived >= shard.ledger.rows_after", "True"
+    "one copy of an ended job is enough": Bug(
+        "replication.catch_up", "max(2, math.ceil(roster.size / 2))", "1"
+    ),
+    "a backfill is taken for a lost archive": Bug(
+        "replication.writes", " and number not in last.lacking_rows", ""
+    ),
+    "a backfilling node archives around its gap": Bug(
+        "replication.replica", "shard.ledger.rows_after <= shard.archived <", "shard.archived <"
     ),
     "the old segment goes too soon": Bug(
         "replication.writes", "(len(shards), 1))", "(len(shards), len(shards)))"
@@ -93,6 +96,9 @@ BUGS = {
     "accepted before the commit": _job_bug("node.serving.owner", "shard.commit < index", "False"),
     "keys are not looked up on disk": _job_bug(
         "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
+    ),
+    "a backfilling node reads its own archive": _job_bug(
+        "node.serving.ended_jobs", "if not shard.lacks_rows:", "if True:"
     ),
     "a doubtful request is called refused": _job_bug(
         "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"

@@ -103,7 +103,9 @@ class Process:
         elif kind is StorePage:
             page = event.page
             self.cluster.tally["archive pages"] += 1
-            self._store([(page.shard, page.rows, page.through)], is_page=True)
+            is_backfill = self.replica.shards[page.shard].lacks_rows
+            batches = [(page.shard, page.rows, page.through)]
+            self._timeline.after(self.cluster.backfill_s * is_backfill, self._store, batches, True)
         else:
             self.application.handle(event)
 

@@ -35,10 +35,12 @@ class Storm:
         self._kinds = random.choices(every, k=random.choice([2, 4, 8]))
         self._gap_s = random.choice([0.06, 0.2, 0.4])
         self._lasts_s = random.choice([0.1, 0.5, 1.0])
+        cluster.backfill_s = random.choice([0.0, 0.3, 3.0])
         cluster.timeline.after(random.uniform(0, 0.8), self._strike)
 
     def end(self):
         self._raging = False
+        self._cluster.backfill_s = 0.0
         while self._undos:
             self._undo(self._undos[0])
 
@@ -90,9 +92,10 @@ class Storm:
 
     def _lose_disk(self, node):
         cluster, losses = self._cluster, self._other_losses(node)
-        if Loss.HIDDEN in losses or (
-            len(losses) >= cluster.size // 2 and not self._loses_any_disks
-        ):
+        # Exactly half the disks may go only while no other is being backfilled.
+        rest_whole = all(n.whole or n.loss for n in cluster.nodes if n is not node)
+        most = cluster.size // 2 if rest_whole else cluster.size - cluster.quorum
+        if Loss.HIDDEN in losses or (len(losses) >= most and not self._loses_any_disks):
             return
         self._crash(node)
         ways = [cluster.empty_disk, cluster.empty_disk, cluster.damage_log, cluster.empty_archive]

@@ -53,7 +53,7 @@ def test_a_seed_replays_exactly_in_another_process(workload):
 @pytest.mark.parametrize(
     ("bug", "rule"),
     [
-        ("no recovery", "commits are on a majority"),
+        ("no recovery", "ended jobs are on enough disks"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
     ],

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 import msgspec
 
 from keelhaul.config.schema import Model
-from keelhaul.node.requests import OwnerRequest
+from keelhaul.node.requests import OwnerRequest, ReadArchive
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.confirmations import Confirmations
+from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
@@ -28,7 +29,7 @@ _MODELS = [
     Model("large", ("http://c",), slots=4),
 ]
 _decode_call = msgspec.msgpack.Decoder(CallMessage).decode
-_decode_request = msgspec.msgpack.Decoder(OwnerRequest).decode
+_decode_request = msgspec.msgpack.Decoder(OwnerRequest | ReadArchive).decode
 
 
 class Worker:
@@ -45,12 +46,14 @@ class Worker:
         self.router.hold(process.now, _MODELS, slots)
         with self.loop.running():
             self.cell = Cell(replica, self.router, Tally())
-            self.calls = Calls(lambda request: owner.serve(_decode_request(request)))
+            self.calls = Calls(self._serve)
             self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
-            self._jobs = jobs = LocalJobs(replica, _Archiver(process))
+            mesh = SimpleNamespace(outgoing=self._outgoing)
+            self._archived = EndedJobs(replica, _Archiver(process), mesh, self.calls)
+            self._jobs = jobs = LocalJobs(replica, self._archived)
             unusable = self._condition.unusable
             self._confirmations = Confirmations(replica, unusable, process.settle)
-            owner = Owner(
+            self._owner = owner = Owner(
                 replica,
                 self.cell,
                 self.router,
@@ -60,7 +63,6 @@ class Worker:
                 self._disk_trouble,
                 process.settle,
             )
-            mesh = SimpleNamespace(outgoing=self._outgoing)
             self._owners = OwnerCalls(replica, owner, mesh, self.calls, unusable)
             self.front = Front(replica, jobs, self._owners, self._condition, self._confirmations)
             self.front._throttle = _Strain(self._random)
@@ -95,6 +97,12 @@ class Worker:
 
     def close(self):
         self.loop.close()
+
+    def _serve(self, encoded):
+        if isinstance(request := _decode_request(encoded), ReadArchive):
+            self._cluster.tally["reads of a peer's archive"] += 1
+            return self._archived.serve(request)
+        return self._owner.serve(request)
 
     def _disk_trouble(self):
         return "The disk is failing." if self.process.node.disk_failures else ""

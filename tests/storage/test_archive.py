@@ -5,7 +5,7 @@ import pytest
 from support.archive_rows import ArchiveModel, all_rows, deletion_row, job_row, slot_of
 
 from keelhaul.storage.archive import Archive, recent_slots, writer
-from keelhaul.storage.archive.archive import MAX_EXPIRED_A_CALL, MAX_PAGE_ROWS
+from keelhaul.storage.archive.archive import EXPIRED_A_CALL, MAX_PAGE_ROWS
 
 
 @pytest.fixture
@@ -99,10 +99,19 @@ def test_rows_out_of_place_are_refused_whole(archive, rows):
 
 
 def test_one_call_expires_a_bounded_number_of_rows(archive):
-    count = MAX_EXPIRED_A_CALL + 10
+    count = EXPIRED_A_CALL + 10
     archive.store([(0, [job_row(0, n + 1) for n in range(count)], count)])
+    archive.expire(0, 0)
     archive.expire(0, 1e9)
     assert len(all_rows(archive, 0)) == 10
+
+
+def test_expiry_keeps_up_however_many_rows_come_between_two_calls(archive):
+    count = 2 * EXPIRED_A_CALL
+    for first in range(0, 3 * count, count):
+        archive.store([(0, [job_row(0, first + n + 1) for n in range(count)], first + count)])
+        archive.expire(0, first / 10)
+    assert len(all_rows(archive, 0)) == count
 
 
 def test_disk_use_is_flat_when_rows_expire_as_fast_as_they_come(archive, small_limits):

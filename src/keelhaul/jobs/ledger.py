@@ -86,9 +86,9 @@ class Ledger:
     def image(self, archived: int) -> LedgerImage:
         """The whole state, for a reader whose archive is complete through `archived`."""
         live = {slot: list(history) for slot, history in self.live.items()}
-        rows = self.rows_since(archived)
+        rows, after = self.rows_since(archived), max(archived, self.rows_after)
         return LedgerImage(
-            live, rows, archived, self.expired_through_s, self.last_ended_s, self.last_expiry
+            live, rows, after, self.expired_through_s, self.last_ended_s, self.last_expiry
         )
 
     def _end(self, index: int, slot: bytes) -> None:

@@ -87,5 +87,24 @@ class CopyRow(_Request, frozen=True, tag=18):
     index: int
 
 
+class ArchivePage(_Request, frozen=True):
+    """The arguments of `Archive.summaries`."""
+
+    tenant: str | None
+    failed: bool | None
+    before: tuple[float, str] | None
+    limit: int
+    expired_through_s: dict[int, float]
+
+
+class ReadArchive(_Request, frozen=True, tag=19):
+    # By shard: how far the archive must go.
+    through: dict[int, int]
+    # A slot's newest row, or a page of a listing.
+    query: bytes | ArchivePage
+
+
 # For a lane's worker on the node that the client called.
-LaneRequest = Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health | CopyRow
+LaneRequest = (
+    Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health | CopyRow | ReadArchive
+)

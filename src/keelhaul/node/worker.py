@@ -26,6 +26,7 @@ from keelhaul.node.running.model_calls import ModelCalls
 from keelhaul.node.running.router_guard import RouterGuard
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.confirmations import Confirmations
+from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.node.serving.front import Front
 from keelhaul.node.serving.listing import list_jobs
 from keelhaul.node.serving.local_jobs import LocalJobs
@@ -79,7 +80,8 @@ class Worker:
         self._cell = Cell(replica, router, tally)
         self._holding = Holding(self._now(), router, len(identity.nodes), lane, lanes)
         self._models = ModelCalls(router, self._holding, tally, self._spawn, self._pump)
-        self._jobs = jobs = LocalJobs(replica, self._archiver)
+        self._archived = EndedJobs(replica, self._archiver, peers.mesh, peers.calls)
+        self._jobs = jobs = LocalJobs(replica, self._archived)
         self._strain = strain = Strain(self._cell.jobs)
         unusable = self.condition.unusable
         self._confirmations = confirmations = Confirmations(replica, unusable, self._pump)
@@ -146,7 +148,7 @@ class Worker:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                return await list_jobs(request, self._replica, self._archiver, self._confirmations)
+                return await list_jobs(request, self._replica, self._archived, self._confirmations)
             case requests.Report():
                 others = await self._peers_reports() if request.whole_lane else []
                 return [self._report(), *others]
@@ -155,6 +157,8 @@ class Worker:
                 return self._unready(), nodes
             case requests.CopyRow():
                 return await self._archiver.copy_row(request)
+            case requests.ReadArchive():
+                return await self._archived.serve(request)
             case _:
                 return await self._owner.serve(request)
 
@@ -304,7 +308,7 @@ class Worker:
     def _state(self) -> str:
         """What an operator should know first about this worker. Empty if all is well."""
         blind = "This node reaches no model server." if self._holding.blind(self._now()) else ""
-        return self._unready() or self._disk_trouble() or blind
+        return self._unready() or self._disk_trouble() or blind or self.condition.shortfall()
 
     def _report(self) -> WorkerReport:
         now = self._now()

@@ -1,11 +1,14 @@
 """Pulling a log that is further on, and serving peers that pull.
 
-A peer a little behind gets entries. One far behind pages through the archive first, then gets a
-checkpoint, so no replica ever holds a ledger without the ended jobs before it.
+A peer a little behind gets entries. One far behind gets a checkpoint, which leaves out the jobs
+that ended before it. If enough other nodes have archived those, it takes the checkpoint at once and
+pages through their archives afterwards. If not, it pages first.
 """
 
+import math
+
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import Fetch, Page
+from keelhaul.replication.messages import Fetch, FetchPage, Page
 from keelhaul.replication.outbox import Outbox, ReadPage, SendTo, StorePage
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
@@ -16,28 +19,42 @@ class CatchUp:
         self._roster = roster
         self._outbox = outbox
         self._limits = limits
-        # By shard: the peer that was asked, and when to give up on it.
-        self._asked: dict[int, tuple[int, float]] = {}
+        # More than any minority, and more than one.
+        self._enough_copies = max(2, math.ceil(roster.size / 2))
+        # By shard and kind of request: the peer that was asked, and when to give up on it.
+        self._asked: dict[tuple[int, type], tuple[int, float]] = {}
         # By shard: the page on its way to the archive, as its source and last index.
         self._storing: dict[int, tuple[int, int]] = {}
+        self._turn = 0
+
+    def covered(self, shard: Shard) -> int:
+        """The index through which the shard's ended jobs are safe without this node's log."""
+        claims = sorted(self._roster.archives(shard.number).values())
+        enough = len(claims) >= self._enough_copies
+        return max(shard.archived, claims[-self._enough_copies] if enough else 0)
 
     def pull(self, shard: Shard, source: int) -> None:
         """Ask `source` for its log, unless an answer is already on its way."""
-        roster, number = self._roster, shard.number
-        if number in self._storing:
-            return
-        if number in self._asked:
-            asked, deadline = self._asked[number]
-            if roster.waking_s < deadline and asked in roster.in_reach():
-                return
-        if source in roster.in_reach():
-            self._asked[number] = source, roster.waking_s + self._limits.fetch_s
-            self._outbox.events.append(SendTo(source, Fetch(number, shard.commit, shard.archived)))
+        is_paging_first = shard.number in self._storing and not shard.lacks_rows
+        if not is_paging_first and not self._awaits(shard, Fetch):
+            fetch = Fetch(shard.number, shard.commit, shard.archived, self.covered(shard))
+            self._ask(source, fetch)
 
-    def serve(self, shard: Shard, node: int, fetch: Fetch) -> None:
-        if fetch.commit >= shard.log.base_index:
+    def backfill(self, shard: Shard, source: int | None = None) -> None:
+        """Ask for the archive's next page, from `source` or else from each peer in turn."""
+        if shard.number in self._storing or self._awaits(shard, FetchPage):
+            return
+        archives = self._roster.archives(shard.number)
+        if holders := [node for node, archived in archives.items() if archived > shard.archived]:
+            if source is None or source not in holders:
+                self._turn += 1
+                source = holders[self._turn % len(holders)]
+            self._ask(source, FetchPage(shard.number, shard.archived))
+
+    def serve(self, shard: Shard, node: int, fetch: Fetch | FetchPage) -> None:
+        if isinstance(fetch, Fetch) and fetch.commit >= shard.log.base_index:
             transfer = shard.transfer_after(min(fetch.commit, shard.log.last_index))
-        elif fetch.archived >= shard.ledger.rows_after:
+        elif isinstance(fetch, Fetch) and fetch.covered >= shard.ledger.rows_after:
             transfer = shard.checkpoint(fetch.archived)
         else:
             self._outbox.events.append(ReadPage(node, shard.number, fetch.archived))
@@ -45,11 +62,14 @@ class CatchUp:
         self._outbox.events.append(SendTo(node, transfer))
 
     def answered(self, shard: Shard) -> None:
-        self._asked.pop(shard.number, None)
+        self._asked.pop((shard.number, Fetch), None)
 
     def paged(self, shard: Shard, node: int, page: Page) -> None:
-        self.answered(shard)
-        if page.after <= shard.archived < page.through and shard.number not in self._storing:
+        self._forget(node, shard.number)
+        if page.through <= page.after:
+            # It has the log that is wanted, but is itself still copying the archive.
+            self.backfill(shard)
+        elif page.after <= shard.archived < page.through and shard.number not in self._storing:
             self._storing[shard.number] = node, page.through
             self._outbox.events.append(StorePage(page))
 
@@ -58,7 +78,24 @@ class CatchUp:
             source, through = self._storing[shard.number]
             if shard.archived >= through:
                 del self._storing[shard.number]
-                self.pull(shard, source)
+                (self.backfill if shard.lacks_rows else self.pull)(shard, source)
 
     def disconnected(self, node: int) -> None:
-        self._asked = {number: asked for number, asked in self._asked.items() if asked[0] != node}
+        self._forget(node)
+
+    def _awaits(self, shard: Shard, kind: type) -> bool:
+        node, deadline = self._asked.get((shard.number, kind), (None, -math.inf))
+        return self._roster.waking_s < deadline and node in self._roster.in_reach()
+
+    def _ask(self, source: int, fetch: Fetch | FetchPage) -> None:
+        if source in self._roster.in_reach():
+            deadline = self._roster.waking_s + self._limits.fetch_s
+            self._asked[fetch.shard, type(fetch)] = source, deadline
+            self._outbox.events.append(SendTo(source, fetch))
+
+    def _forget(self, node: int, number: int | None = None) -> None:
+        self._asked = {
+            key: asked
+            for key, asked in self._asked.items()
+            if asked[0] != node or number not in (None, key[0])
+        }

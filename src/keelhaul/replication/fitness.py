@@ -53,7 +53,10 @@ class Fitness:
             (leaving, "this node is stopping"),
             (not self.saving, "this node's disk is slow"),
             (not commits, "no majority with sound disks is in reach"),
-            (not able, "this node reaches no model server, or its disk is full or failing"),
+            (
+                not able,
+                "this node reaches no model server, or its disk is full, failing or refilling",
+            ),
             (half_connected, "this node is apart from a peer that others reach"),
         )
         self.flaw = next((flaw for holds, flaw in flaws if holds), "")

@@ -63,12 +63,22 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     # False if its disk was lately stuck or far behind, so that its acks cannot be counted on.
     saving: bool
     wants_reply: bool
+    # By shard: the index through which its archive has every row.
+    archived: list[int]
+    backfilling: bool
     appends: list[Append]
 
 
 class Fetch(msgspec.Struct, frozen=True, array_like=True, tag=2):
     shard: int
     commit: int
+    archived: int
+    # The sender can do without the rows through here for now.
+    covered: int
+
+
+class FetchPage(msgspec.Struct, frozen=True, array_like=True, tag=7):
+    shard: int
     archived: int
 
 
@@ -97,7 +107,7 @@ class TakeOver(msgspec.Struct, frozen=True, array_like=True, tag=5):
     term: int
 
 
-Message = Frame | Fetch | Transfer | Page | TakeOver
+Message = Frame | Fetch | FetchPage | Transfer | Page | TakeOver
 
 
 class Extend(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=6):
@@ -117,3 +127,5 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
     # Each shard's clock less the machine's monotonic one, which `clock_id` names.
     clock_offsets_s: list[float]
     clock_id: str
+    # The shards whose archive is known to fall short of the log, and is being backfilled.
+    lacking_rows: list[int] = []

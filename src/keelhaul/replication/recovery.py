@@ -55,6 +55,9 @@ class Recovery:
         if behind:
             self.waiting_for = f"{behind} of {len(shards)} shards to be copied from other nodes"
             return False
+        if any(catch_up.covered(shard) < shard.ledger.rows_after for shard in shards):
+            self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
+            return False
         # A recovering reporter may itself be on an old disk, so others are worth a short wait.
         self.waiting_for = "a moment, in case more nodes report"
         return self._reports_overlap() and (

@@ -18,6 +18,7 @@ from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import (
     NO_SERIAL,
     Fetch,
+    FetchPage,
     Frame,
     Message,
     Page,
@@ -85,6 +86,10 @@ class Replica:
     def up(self) -> bool:
         return self.recovery is None and self.saved is not None and not self.saved.recovering
 
+    @property
+    def backfilling(self) -> bool:
+        return any(shard.lacks_rows for shard in self.shards)
+
     def owner_of(self, shard: int) -> int | None:
         term = self.elections.following[shard]
         return term % self.roster.size if term else None
@@ -112,7 +117,7 @@ class Replica:
             self._receive_frame(now, node, message)
             return
         shard = self.shards[message.shard]
-        if isinstance(message, Fetch):
+        if isinstance(message, Fetch | FetchPage):
             self._catch_up.serve(shard, node, message)
         elif isinstance(message, Page):
             self._catch_up.paged(shard, node, message)
@@ -121,7 +126,7 @@ class Replica:
             newest = message.entries[-1].term if message.entries else message.index_term
             self.elections.observe_term(shard, newest)
             if shard.number not in self.elections.owned:
-                shard.adopt(now, message)
+                shard.adopt(now, message, self._catch_up.covered(shard))
                 self._outbox.tell_after_sync.update(self.roster.others)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
@@ -141,7 +146,12 @@ class Replica:
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
             self.beat()
         shard = self.shards[next(self._to_trim)]
-        shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
+        covered = shard.archived
+        if shard.lacks_rows:
+            # Newer rows are not archived meanwhile, but let go of and copied in their turn.
+            covered = self._catch_up.covered(shard)
+            self._catch_up.backfill(shard)
+        shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes, covered)
         backlog = outbox.change_bytes + sum(
             [max(0, shard.ledger.row_bytes - 2 * limits.tail_bytes) for shard in self.shards]
         )
@@ -176,6 +186,8 @@ class Replica:
             self._fitness.can_commit,
             self._fitness.saving,
             self._wants_reply,
+            [shard.archived for shard in self.shards],
+            self.backfilling,
             [ownership.next_append(now) for ownership in owned.values()],
         )
         nodes = roster.others if outbox.tell_all else sorted(outbox.tell)
@@ -207,11 +219,11 @@ class Replica:
             self._review(now)
 
     def unarchived(self) -> list[tuple[int, list[Row], int]]:
-        """For each shard that has some: the rows to archive, and the index that they reach."""
+        """For each shard that has moved on: the rows to archive, and the index that they reach."""
         return [
-            (shard.number, rows, shard.commit)
+            (shard.number, shard.ledger.rows_since(shard.archived), shard.commit)
             for shard in self.shards
-            if (rows := shard.ledger.rows_since(shard.archived))
+            if shard.ledger.rows_after <= shard.archived < shard.commit
         ]
 
     def archived(self, number: int, through: int) -> None:
@@ -297,7 +309,8 @@ class Replica:
             self._outbox.standing_changed = True
         fitness, was_fit = self._fitness, self._fitness.fit
         disk_lags = self._writes.stuck or self.congested
-        fitness.update(up=self.up, disk_lags=disk_lags, able=self.able, leaving=self.leaving)
+        able = self.able and not self.backfilling
+        fitness.update(up=self.up, disk_lags=disk_lags, able=able, leaving=self.leaving)
         self.has_majority = self.up and 1 + len(fitness.voters) >= roster.quorum
         if fitness.fit != was_fit:
             self._outbox.tell_all = True

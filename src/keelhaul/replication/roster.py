@@ -103,6 +103,10 @@ class Roster:
     def voters(self) -> dict[int, Frame]:
         return {n: frame for n, frame in self.in_reach().items() if not frame.standing.recovering}
 
+    def archives(self, shard: int) -> dict[int, int]:
+        """How far the archive of each peer in reach goes."""
+        return {node: frame.archived[shard] for node, frame in self.in_reach().items()}
+
     def newly_up(self, node: int) -> bool:
         return self.waking_s - self.peers[node].up_since < self._limits.settle_s
 

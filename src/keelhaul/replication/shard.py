@@ -30,6 +30,11 @@ class Shard:
         self.current_at = -math.inf
         self._outbox = outbox
 
+    @property
+    def lacks_rows(self) -> bool:
+        """Whether some ended jobs are in neither the ledger nor the archive, but only on peers."""
+        return self.archived < self.ledger.rows_after
+
     def clock(self, now: float) -> float:
         return now + self.clock_offset_s
 
@@ -78,8 +83,8 @@ class Shard:
         tail = self.log.after(self.commit)
         return Transfer(self.number, self.commit, entry.term, entry.time_s, tail, image)
 
-    def adopt(self, now: float, transfer: Transfer) -> None:
-        """Replace this log with a peer's, if that is further on."""
+    def adopt(self, now: float, transfer: Transfer, covered: int) -> None:
+        """Replace this log with a peer's, if that is further on. See `CatchUp.covered`."""
         entries, last_term = transfer.entries, self.log.last.term
         theirs = entries[-1].term if entries else transfer.index_term, transfer.index + len(entries)
         if theirs <= self.log.position:
@@ -87,7 +92,7 @@ class Shard:
         if transfer.index <= self.commit:
             self._check_same_history(transfer)
             self.extend(self.commit, entries[self.commit - transfer.index :])
-        elif transfer.ledger is not None and transfer.ledger.rows_after <= self.archived:
+        elif transfer.ledger is not None and transfer.ledger.rows_after <= covered:
             self.install(transfer)
             self._outbox.changes.append(transfer)
             self._outbox.events.append(Replaced(self.number))
@@ -103,13 +108,13 @@ class Shard:
         self.log.extend(checkpoint.index, checkpoint.entries)
         self.commit = checkpoint.index
 
-    def trim(self, older_than_s: float, keep_bytes: int) -> None:
+    def trim(self, older_than_s: float, keep_bytes: int, covered: int) -> None:
         self.log.trim(self.commit, older_than_s, keep_bytes)
         # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
-        self.ledger.forget_rows(min(self.archived, self.log.base_index))
+        self.ledger.forget_rows(min(covered, self.log.base_index))
         # A row holds a whole job, so a short tail of entries can stand for a great deal of them.
         if self.ledger.row_bytes > 2 * keep_bytes:
-            self.ledger.forget_rows(self.archived)
+            self.ledger.forget_rows(covered)
 
     def _check_same_history(self, transfer: Transfer) -> None:
         """Only a fault past the protocol's limits can fail this, and going on would hide it."""

@@ -80,12 +80,13 @@ class Writes:
         )
         commits = [shard.commit for shard in shards]
         offsets_s = [shard.clock_offset_s for shard in shards]
-        payload = _encode(Batch(outbox.changes, standing, commits, offsets_s, self._clock_id))
+        lacking = [shard.number for shard in shards if shard.lacks_rows]
+        batch = Batch(outbox.changes, standing, commits, offsets_s, self._clock_id, lacking)
         tell = roster.others if outbox.standing_changed else outbox.tell_after_sync
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
         outbox.standing_changed = False
         self._writing_since = roster.waking_s
-        return Write(payload, starts_segment, frees_older, standing, tell)
+        return Write(_encode(batch), starts_segment, frees_older, standing, tell)
 
     def synced(self) -> None:
         self._writing_since = math.inf
@@ -97,7 +98,7 @@ class Writes:
         self._roster.witnessed = list(standing.witnessed)
         for number, shard in enumerate(self._shards):
             whole = shard.log.position == standing.position(number)
-            if not whole or shard.ledger.rows_after > shard.archived:
+            if not whole or (shard.lacks_rows and number not in last.lacking_rows):
                 shard = self._shards[number] = Shard(number, shard.archived, self._outbox)
                 self.serial = NO_SERIAL
                 # So that no later replay joins new entries to what is dropped here.

@@ -16,6 +16,10 @@ from keelhaul.storage.errors import Damaged, WrongFolder
 from keelhaul.storage.log import copy_log
 
 CONTENTS_FILE = "backup"
+# An empty file in a worker's folder, for as long as its archive lacks jobs that peers have.
+INCOMPLETE_FILE = "incomplete"
+# Enough for the backfill that follows a short absence.
+_COMPLETION_S = 10.0
 _IDENTITY_FILE = "identity"
 # What a folder may hold and still count as empty. A new file system has the second.
 _NOT_DATA = {files.LOCK_NAME, "lost+found"}
@@ -76,6 +80,7 @@ def restore(backup: Path, data: Path) -> Contents:
 
 
 def _copy_worker(source: Path, target: Path) -> int:
+    _await_complete(source)
     files.make_private_folder(target)
     # The log forgets a job only once the archive has it, so this order leaves no gap.
     copy_log(source / "log", target / "log")
@@ -87,6 +92,17 @@ def _copy_worker(source: Path, target: Path) -> int:
         if (learned := files.read_checked(source / "learned")) is not None:
             files.write_atomically(target / "learned", learned)
     return jobs
+
+
+def _await_complete(worker: Path) -> None:
+    deadline = time.monotonic() + _COMPLETION_S
+    while (worker / INCOMPLETE_FILE).exists():
+        if time.monotonic() > deadline:
+            raise WrongFolder(
+                f"{worker.parent} is still copying ended jobs from other nodes; let its node "
+                "finish, or back up another"
+            )
+        time.sleep(0.1)
 
 
 @contextmanager

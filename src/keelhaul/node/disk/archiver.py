@@ -2,16 +2,19 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
-from typing import ParamSpec, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import JobSummary
 from keelhaul.node.disk.thread import DiskThread
-from keelhaul.node.requests import CopyRow
+from keelhaul.node.requests import ArchivePage, CopyRow
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica
 from keelhaul.storage.archive import Archive
@@ -21,7 +24,6 @@ _log = logging.getLogger(__name__)
 _STORE_EVERY_S = 1.0
 _PAGE_BYTES = 2 << 20
 
-_P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 
@@ -33,7 +35,7 @@ class Archiver:
         pump: Callable[[], None],
         ask_lane: Callable[[CopyRow], Awaitable[list[msgspec.Raw]]],
     ) -> None:
-        self.archive = archive
+        self._archive = archive
         self.damaged = False
         # By kind of write. A failure stops new jobs, so its end must not wait for one to be stored.
         self._failures: dict[object, str] = {}
@@ -44,8 +46,9 @@ class Archiver:
         # Two, so that no submission waits behind a listing or a peer's catch-up.
         self._finder = DiskThread("archive-finder")
         self._scanner = DiskThread("archive-scanner")
-        self._screening = asyncio.Lock()
-        self._next_screen: tuple[list[bytes], asyncio.Task[set[bytes] | None]] | None = None
+        self._loop = asyncio.get_running_loop()
+        self._to_screen: deque[tuple[bytes, asyncio.Future[bool]]] = deque()
+        self._will_screen = False
 
     @property
     def failure(self) -> str:
@@ -63,28 +66,30 @@ class Archiver:
     async def find(self, slot: bytes) -> Row | None:
         # Most slots are new keys. A busy loop lets a thread run only a few hundred times a
         # second, so all that come up meanwhile are ruled out in one call.
-        if self._next_screen is None:
-            self._next_screen = [], asyncio.create_task(self._screen())
-        slots, screened = self._next_screen
-        slots.append(slot)
-        known = await asyncio.shield(screened)
-        if known is not None and slot not in known:
+        may_exist: asyncio.Future[bool] = self._loop.create_future()
+        self._to_screen.append((slot, may_exist))
+        if not self._will_screen:
+            self._will_screen = True
+            self._finder.run(self._screen)
+        if not await may_exist:
             return None
-        return await self._read(self._finder, partial(self.archive.find, slot))
+        return await self._read(self._finder, partial(self._archive.find, slot))
 
-    async def scan(self, call: Callable[_P, _T], *args: _P.args, **kwargs: _P.kwargs) -> _T:
-        return await self._read(self._scanner, partial(call, *args, **kwargs))
+    async def summaries(self, page: ArchivePage) -> list[JobSummary]:
+        read = partial(self._archive.summaries, *msgspec.structs.astuple(page))
+        return await self._read(self._scanner, read)
 
     async def read_page(self, shard: int, after: int) -> Page | None:
+        read = partial(self._archive.page, shard, after, _PAGE_BYTES)
         try:
-            rows, through = await self.scan(self.archive.page, shard, after, _PAGE_BYTES)
+            rows, through = await self._read(self._scanner, read)
         except Problem:
             return None
         return Page(shard, after, through, rows)
 
     async def copy_row(self, wanted: CopyRow) -> list[Row]:
         """For a peer whose own copy is damaged. Empty if there is no good one here."""
-        read = partial(self.archive.page, wanted.shard, wanted.index - 1, 0)
+        read = partial(self._archive.page, wanted.shard, wanted.index - 1, 0)
         try:
             rows, _ = await self._scanner.run(read)
         except (OSError, Damaged):
@@ -98,17 +103,18 @@ class Archiver:
     async def close(self) -> None:
         for thread in self._finder, self._scanner, self._writer:
             await thread.close()
-        await asyncio.to_thread(self.archive.close)
+        await asyncio.to_thread(self._archive.close)
 
-    async def _screen(self) -> set[bytes] | None:
-        """None if it failed, so that each slot's own read meets the error."""
-        async with self._screening:
-            slots = self._next_screen[0] if self._next_screen else []
-            self._next_screen = None
-            try:
-                return await self._finder.run(partial(self.archive.screen, slots))
-            except (OSError, Damaged):
-                return None
+    def _screen(self) -> None:
+        """On the finder's thread. If it fails, each slot's own read meets the error."""
+        self._will_screen = False
+        asked = [self._to_screen.popleft() for _ in range(len(self._to_screen))]
+        known = {slot for slot, _ in asked}
+        try:
+            with suppress(OSError, Damaged):
+                known = self._archive.screen(known)
+        finally:
+            self._loop.call_soon_threadsafe(_tell, asked, known)
 
     async def _read(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
         try:
@@ -132,12 +138,12 @@ class Archiver:
     async def _mend(self, wanted: CopyRow) -> bool:
         for reply in await self._ask_lane(wanted):
             for row in msgspec.msgpack.decode(reply, type=list[Row]):
-                if await self._writer.run(partial(self.archive.mend, wanted.shard, row)):
+                if await self._writer.run(partial(self._archive.mend, wanted.shard, row)):
                     return True
         return False
 
     async def _store(self, batches: list[tuple[int, list[Row], int]]) -> bool:
-        if stored := await self._write(self.archive.store, batches):
+        if stored := await self._write(self._archive.store, batches):
             for shard, _, through in batches:
                 self._replica.archived(shard, through)
             self._pump()
@@ -155,10 +161,16 @@ class Archiver:
 
     def _expire(self, expiries: list[tuple[int, float]]) -> None:
         for shard, through_s in expiries:
-            self.archive.expire(shard, through_s)
+            self._archive.expire(shard, through_s)
 
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):
             _log.error("the archive failed", extra={"cause": str(error)})
         # One bad row is no reason to give up the rest, which may be a peer's only good copy.
         self.damaged |= isinstance(error, Damaged) and not isinstance(error, DamagedRow)
+
+
+def _tell(asked: list[tuple[bytes, asyncio.Future[bool]]], known: set[bytes]) -> None:
+    for slot, may_exist in asked:
+        if not may_exist.done():
+            may_exist.set_result(slot in known)

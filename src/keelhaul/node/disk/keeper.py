@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.disk.group_commit import GroupCommit
 from keelhaul.node.disk.opening import WorkerDisk
 from keelhaul.node.disk.space import DiskSpace
+from keelhaul.storage.backup import INCOMPLETE_FILE
 from keelhaul.storage.files import write_atomically
 
 _ROUND_S = 1.0
@@ -36,17 +38,25 @@ class DiskKeeper:
             self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
             self._commits.compact_if_due(now, short_of_space=self.space.low)
             # A node that gives up a copy counts for nothing, so the others must be a majority.
-            spare = len(replica.roster.voters()) >= replica.roster.quorum
+            whole = [f for f in replica.roster.voters().values() if not f.backfilling]
+            spare = len(whole) >= replica.roster.quorum
             if self._archiver.damaged and spare:
                 raise ArchiveDamaged
             # These hold the text of jobs that may since have been deleted.
             while disk.leftovers and (replica.up or (self.space.low and spare)):
                 await asyncio.to_thread(shutil.rmtree, disk.leftovers.pop(), ignore_errors=True)
+            await self._mark(incomplete=replica.backfilling)
             await asyncio.sleep(_ROUND_S)
 
     async def save_learned(self, learned: bytes) -> None:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_atomically, self._disk.folder / "learned", learned)
+
+    async def _mark(self, *, incomplete: bool) -> None:
+        path = self._disk.folder / INCOMPLETE_FILE
+        with contextlib.suppress(OSError):
+            if incomplete != path.exists():
+                await asyncio.to_thread(partial(path.touch, 0o600) if incomplete else path.unlink)
 
     async def close(self) -> None:
         await self._commits.close()

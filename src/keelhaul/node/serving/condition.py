@@ -10,6 +10,7 @@ from keelhaul.replication.replica import Replica
 _OUTAGE_S = 2.5
 _STARTING_S = 3.0
 _NO_MAJORITY = "No majority of the nodes is in reach."
+_BACKFILLING = "This node is still copying ended jobs."
 
 
 class Condition:
@@ -67,6 +68,9 @@ class Condition:
             return f"This node is not in step with the owners of {behind} shards."
         return None
 
+    def shortfall(self) -> str:
+        return _BACKFILLING if self._replica.backfilling else ""
+
     def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
         replica = self._replica
         reached = replica.roster.in_reach()
@@ -80,7 +84,6 @@ class Condition:
                 )
             else:
                 recovering = reached[node].standing.recovering
-                states.append(
-                    NodeState(name, "recovering" if recovering else "up", troubles.get(node, ""))
-                )
+                detail = troubles.get(node, _BACKFILLING if reached[node].backfilling else "")
+                states.append(NodeState(name, "recovering" if recovering else "up", detail))
         return states

@@ -7,9 +7,9 @@ from operator import attrgetter
 
 from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
 from keelhaul.jobs.view import JobSummary, Status
-from keelhaul.node.disk.archiver import Archiver
-from keelhaul.node.requests import ListJobs
+from keelhaul.node.requests import ArchivePage, ListJobs
 from keelhaul.node.serving.confirmations import Confirmations
+from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.node.serving.naming import slot_of_id
 from keelhaul.node.serving.owner_calls import in_time
 from keelhaul.replication.replica import Replica
@@ -23,7 +23,7 @@ def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
 
 
 async def list_jobs(
-    query: ListJobs, replica: Replica, archiver: Archiver, confirmations: Confirmations
+    query: ListJobs, replica: Replica, archived: EndedJobs, confirmations: Confirmations
 ) -> list[JobSummary]:
     async with in_time():
         outcomes = await asyncio.gather(
@@ -45,8 +45,8 @@ async def list_jobs(
         stored: list[JobSummary] = []
         before = query.before
         while len(stored) < query.limit:
-            page = await archiver.scan(
-                archiver.archive.summaries, query.tenant, failed, before, _PAGE, expired
+            page = await archived.summaries(
+                ArchivePage(query.tenant, failed, before, _PAGE, expired)
             )
             stored += [job for job in page if slot_of_id(job.id) not in superseded]
             if len(page) < _PAGE:

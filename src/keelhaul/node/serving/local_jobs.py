@@ -5,7 +5,7 @@ from collections.abc import Hashable
 
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.records import Entry, Expired, ends_job
-from keelhaul.node.disk.archiver import Archiver
+from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.replication.outbox import Applied, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
 
@@ -49,14 +49,14 @@ def _wake(woken: asyncio.Future[None]) -> None:
 
 
 class LocalJobs:
-    def __init__(self, replica: Replica, archiver: Archiver) -> None:
+    def __init__(self, replica: Replica, archived: EndedJobs) -> None:
         # By slot.
         self.changed = Signals()
         self.ended = Signals()
         # By shard: its commit index rose, or its ownership here was lost.
         self.progressed = Signals()
         self._replica = replica
-        self._archiver = archiver
+        self._archived = archived
         self._unpacking = asyncio.Lock()
 
     def handle(self, event: Event) -> None:
@@ -84,7 +84,7 @@ class LocalJobs:
             return history
         row = ledger.newest_row.get(slot)
         if row is None and on_disk and ledger.rows_after:
-            row = await self._archiver.find(slot)
+            row = await self._archived.find(shard, slot)
         if row is None or not row.records or row.ended_s <= ledger.expired_through_s:
             return None
         return history_of(row)

@@ -2,7 +2,8 @@
 
 import math
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate, takewhile
 from pathlib import Path
@@ -22,7 +23,8 @@ from keelhaul.storage.errors import Damaged
 
 ROWS_FOLDER = "rows"
 MAX_PAGE_ROWS = 2048
-MAX_EXPIRED_A_CALL = 4096
+# And as many as were stored since the last call, so that expiry keeps up however slow the calls.
+EXPIRED_A_CALL = 4096
 
 _T = TypeVar("_T")
 
@@ -48,6 +50,7 @@ class Archive:
             raise
         # Reads hide rows through these indexes at once. The next commit removes them.
         self._expired = dict(self._writer.removed)
+        self._stored_since_expiry = Counter[int]()
 
     @property
     def used_bytes(self) -> int:
@@ -67,9 +70,10 @@ class Archive:
         """Adds each (shard, rows in order, index through which they are complete), all or none."""
         with self._write_lock:
             self._commit(batches)
+            self._stored_since_expiry.update({shard: len(rows) for shard, rows, _ in batches})
 
     def expire(self, shard: int, through_s: float) -> None:
-        """Drops up to `MAX_EXPIRED_A_CALL` rows that ended by `through_s`.
+        """Drops a bounded number of the rows that ended by `through_s`.
 
         Their space is freed by the next `store`, or else the next `expire` of this shard, which
         saves a commit for each shard. A crash before then brings them back.
@@ -83,7 +87,7 @@ class Archive:
                 first + expired,
                 first + LAST_INDEX,
                 through_s,
-                MAX_EXPIRED_A_CALL,
+                EXPIRED_A_CALL + self._stored_since_expiry.pop(shard, 0),
             )
             if last is not None and last >= oldest:
                 self._expired[shard] = last - first
@@ -98,7 +102,7 @@ class Archive:
             found = self._database.query(catalog.ADDRESS, shard << INDEX_BITS | row.index)
             return bool(found) and rewrite_row(self._rows_folder, found[0], row)
 
-    def screen(self, slots: Sequence[bytes]) -> set[bytes]:
+    def screen(self, slots: Collection[bytes]) -> set[bytes]:
         """Those that `find` may have a row for. One query rules out all the others."""
         known = {slot for slot in slots if self._writer.recent.get(slot) is not None}
         asked = msgspec.json.encode([slot.hex() for slot in slots]).decode()

@@ -25,6 +25,14 @@ class RecentSlots:
         for slot, row_id in entries:
             buckets[slot[0]][slot] = row_id
 
+    def restore(self, newest_first: Iterable[tuple[int, bytes, int]], stored: int) -> None:
+        """Takes serials, slots and ids, and keeps those whose bucket has had no turn since."""
+        turn = stored // _ROWS_A_TURN
+        written = [(turn - (turn - 1 - n) % _BUCKETS) * _ROWS_A_TURN for n in range(_BUCKETS)]
+        for serial, slot, row_id in newest_first:
+            if serial > written[slot[0]]:
+                self._buckets[slot[0]].setdefault(slot, row_id)
+
     def due(
         self, arriving: Mapping[bytes, int], before: int, after: int
     ) -> list[tuple[bytes, int]]:

@@ -74,8 +74,8 @@ class Writer:
         # Rows written for commits that failed, to be erased once one succeeds.
         self._strays: list[Extent] = []
         self.recent = RecentSlots()
-        newest = sorted(chain.from_iterable(map(self._newest_rows, self.archived)))
-        self.recent.add((slot, row_id) for _, slot, row_id in newest)
+        for shard in self.archived:
+            self.recent.restore(self._newest_rows(shard), state.stored)
         self._files = RowFiles(folder, state.oldest_file, state.file, state.end)
         with suppress(OSError):
             self.remove_text()

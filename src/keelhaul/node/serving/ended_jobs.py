@@ -1,0 +1,72 @@
+"""Reading archived jobs: from this node's disk, or from a peer's until this one has them all."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import JobSummary
+from keelhaul.node.disk.archiver import Archiver
+from keelhaul.node.requests import ArchivePage, ReadArchive
+from keelhaul.peers.calls import Calls, Interrupted
+from keelhaul.peers.mesh import Mesh
+from keelhaul.replication.replica import Replica
+
+# After this long a peer is taken to be paused, and the next is asked.
+_PEER_S = 1.5
+_RETRY_S = 0.05
+
+
+class EndedJobs:
+    """Each read covers all the rows that the ledgers had let go of when it began."""
+
+    def __init__(self, replica: Replica, archiver: Archiver, mesh: Mesh, calls: Calls) -> None:
+        self._replica = replica
+        self._archiver = archiver
+        self._mesh = mesh
+        self._calls = calls
+        self._turn = 0
+
+    async def find(self, number: int, slot: bytes) -> Row | None:
+        shard = self._replica.shards[number]
+        if not shard.lacks_rows:
+            return await self._archiver.find(slot)
+        reply = await self._ask_a_peer(ReadArchive({number: shard.ledger.rows_after}, slot))
+        return msgspec.msgpack.decode(reply, type=Row | None)
+
+    async def summaries(self, page: ArchivePage) -> list[JobSummary]:
+        if not self._replica.backfilling:
+            return await self._archiver.summaries(page)
+        through = {shard.number: shard.ledger.rows_after for shard in self._replica.shards}
+        reply = await self._ask_a_peer(ReadArchive(through, page))
+        return msgspec.msgpack.decode(reply, type=list[JobSummary])
+
+    async def serve(self, read: ReadArchive) -> Any:
+        if not _reaches([shard.archived for shard in self._replica.shards], read.through):
+            raise unavailable("This node is still copying ended jobs.")
+        if isinstance(read.query, bytes):
+            return await self._archiver.find(read.query)
+        return await self._archiver.summaries(read.query)
+
+    async def _ask_a_peer(self, read: ReadArchive) -> msgspec.Raw:
+        """Until the caller gives up."""
+        while True:
+            links = [
+                self._mesh.outgoing[node]
+                for node, frame in self._replica.roster.in_reach().items()
+                if node in self._mesh.outgoing and _reaches(frame.archived, read.through)
+            ]
+            if links:
+                self._turn += 1
+                with contextlib.suppress(Interrupted, Problem, TimeoutError):
+                    async with asyncio.timeout(_PEER_S):
+                        return await self._calls.call(links[self._turn % len(links)], read)
+            await asyncio.sleep(_RETRY_S)
+
+
+def _reaches(archived: list[int], through: Mapping[int, int]) -> bool:
+    return all(archived[shard] >= index for shard, index in through.items())

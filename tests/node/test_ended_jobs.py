@@ -1,0 +1,44 @@
+"""Which archive answers while a node's own is short of jobs."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import pytest
+from support.archive_rows import job_row
+
+from keelhaul.jobs.problem import Problem
+from keelhaul.node.requests import ReadArchive
+from keelhaul.node.serving import ended_jobs
+from keelhaul.node.serving.ended_jobs import EndedJobs
+
+ROW = job_row(0, 7)
+
+
+def backfilling_node(claims, call):
+    """It has archived through 3, and its ledger starts after 9."""
+    ledger = SimpleNamespace(rows_after=9)
+    shard = SimpleNamespace(number=0, archived=3, lacks_rows=True, ledger=ledger)
+    frames = {node: SimpleNamespace(archived=[index]) for node, index in claims.items()}
+    replica = SimpleNamespace(shards=[shard], roster=SimpleNamespace(in_reach=lambda: frames))
+    mesh = SimpleNamespace(outgoing={node: node for node in claims})
+    archiver = AsyncMock(**{"find.return_value": None})
+    return EndedJobs(replica, archiver, mesh, SimpleNamespace(call=call))
+
+
+async def test_it_asks_only_peers_that_have_every_row_and_passes_over_a_paused_one(monkeypatch):
+    monkeypatch.setattr(ended_jobs, "_PEER_S", 0.01)
+
+    async def call(node, _):
+        if node == "paused":
+            await asyncio.Future()
+        return msgspec.msgpack.encode(ROW if node == "whole" else None)
+
+    node = backfilling_node({"short": 8, "paused": 9, "whole": 9}, call)
+    assert [await node.find(0, ROW.slot) for _ in range(3)] == [ROW] * 3
+
+
+async def test_it_does_not_answer_a_peer_that_overrates_its_archive():
+    with pytest.raises(Problem):
+        await backfilling_node({}, None).serve(ReadArchive({0: 4}, ROW.slot))

@@ -1,0 +1,79 @@
+"""A node takes the log first and the ended jobs afterwards, if enough others have those."""
+
+from copy import copy
+
+import pytest
+from simulation.script import Script
+
+from keelhaul.jobs.records import Accepted, Failed
+from keelhaul.replication.limits import Limits
+
+FOR_EVER_S = 1000.0
+
+
+def end_jobs(cluster, count):
+    for _ in range(count):
+        (owner,) = cluster.owners(0)
+        slot = b"%d" % owner.replica.shards[0].log.last_index
+        owner.replica.propose(owner.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(1000)))
+        owner.replica.propose(owner.now, 0, Failed(slot, "cancelled", ""))
+        cluster.commit(0)
+
+
+def with_an_archive(size):
+    cluster = Script(size, limits=Limits(tail_s=0.2, tail_bytes=5000, backlog_bytes=20_000))
+    end_jobs(cluster, 20)
+    cluster.wait(2)
+    return cluster
+
+
+def refill_slowly(cluster, number):
+    cluster.backfill_s = FOR_EVER_S
+    cluster.wipe(number)
+    assert cluster.within(3, lambda: cluster.nodes[number].up)
+    return cluster.replica(number).shards[0].lacks_rows
+
+
+def test_a_backfilling_node_completes_a_bare_majority_for_as_long_as_it_takes():
+    cluster = with_an_archive(12)
+    assert refill_slowly(cluster, 11)
+    for node in cluster.nodes[1:6]:
+        cluster.kill(node)
+    cluster.wait(2)
+    for _ in range(10):
+        end_jobs(cluster, 10)
+        cluster.wait(0.7)
+    cluster.restart(11)
+    assert cluster.within(3, lambda: cluster.nodes[11].up)
+    assert cluster.replica(11).backfilling
+    assert 11 not in cluster.owner_numbers()
+
+
+@pytest.mark.parametrize(("size", "early"), [(2, 0), (3, 1), (4, 2), (5, 2), (12, 6)])
+def test_replacing_each_disk_in_turn_waits_once_too_few_archives_are_whole(size, early):
+    cluster = with_an_archive(size)
+    assert [refill_slowly(cluster, n) for n in range(early + 1)] == [True] * early + [False]
+
+
+def test_a_gap_that_comes_back_with_an_old_disk_must_be_covered_again():
+    cluster = with_an_archive(3)
+    assert refill_slowly(cluster, 0)
+    cluster.wait(0.5)
+    unfinished = copy(cluster.nodes[0].disk)
+    cluster.backfill_s = 0.0
+    cluster.restart(0)
+    cluster.wait(2)
+    assert refill_slowly(cluster, 1)
+    cluster.restore_disk(cluster.nodes[0], unfinished)
+    cluster.start(cluster.nodes[0])
+    cluster.wait(3)
+    assert "ended jobs" in cluster.replica(0).recovery.waiting_for
+
+
+def test_a_backfill_ends_and_the_node_takes_its_shard_back():
+    cluster = with_an_archive(3)
+    cluster.backfill_s = 0.2
+    cluster.wipe(0)
+    assert cluster.within(2, lambda: cluster.nodes[0].up and cluster.replica(0).backfilling)
+    assert cluster.within(10, lambda: cluster.owner_numbers() == [0, 1, 2])
+    assert cluster.nodes[0].disk.archive.rows == cluster.nodes[1].disk.archive.rows
