@@ -19,7 +19,8 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import client, pacing
+from keelhaul.backends import client, pacing, stream
+from keelhaul.backends.connection import Connection
 from keelhaul.backends.pacing import Pacing
 from keelhaul.routing.interface import Fault
 
@@ -83,12 +84,29 @@ async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
     monkeypatch.setattr(client, "SWEEP_S", 0.05 if last is HANG else 3600)
     end = asyncio.Event()
     async with ScriptedServer([CLOSING_HEAD, *tokens(1), end, ENDING, last]) as server:
-        attempts = [harness.send(server.url) for _ in range(pacing.LATE_ENDS_IN_A_ROW)]
+        attempts = [harness.send(server.url) for _ in range(pacing.LATE_CLOSES_IN_A_ROW)]
         await until(lambda: all(attempt.streamed_chars for attempt in attempts))
         end.set()
         assert {(await harness.outcome(attempt)).text for attempt in attempts} == {text(1)}
         await harness.run(server.url)
     assert server.requests[-1].headers.get("connection") == then_asked
+
+
+@pytest.mark.parametrize(("last", "closes"), [(CLOSE, True), (HANG, False)])
+async def test_a_server_that_does_not_confirm_is_judged_by_what_it_does(
+    harness, batched, monkeypatch, last, closes
+):
+    reads, receive = [], Connection.data_received
+    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    monkeypatch.setattr(pacing, "LATE_CLOSES_IN_A_ROW", 1)
+    monkeypatch.setattr(stream, "CLOSING_S", 0.4)
+    async with ScriptedServer([HEAD, *tokens(60), ENDING, last]) as server:
+        await harness.run(server.url)
+        await asyncio.sleep(0.5)
+        reads.clear()
+        assert (await harness.run(server.url)).text == text(60)
+    assert (server.requests[1].headers.get("connection") == "close") is closes
+    assert (len(reads) < 15) is closes
 
 
 async def test_a_slow_loop_does_not_stretch_the_sweeps(harness):

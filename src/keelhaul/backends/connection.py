@@ -44,6 +44,10 @@ class Connection(asyncio.Protocol):
         # A reset closes the transport a turn before `connection_lost` says so.
         return not self._closed and not self._transport.is_closing()
 
+    @property
+    def is_batched(self) -> bool:
+        return self._batched_descriptor is not None
+
     def send(self, request: bytes, reader: Reader) -> None:
         self.body.clear()
         self.status = 0
@@ -60,10 +64,11 @@ class Connection(asyncio.Protocol):
             self._closed = True
             self._transport.abort()
 
-    def batch(self) -> None:
+    def batch(self, *, known_to_close: bool) -> None:
         """Stop waking for each chunk, if the server will close at the end. Not for TLS."""
-        if self._keep_alive or not self.is_open:
+        if (self._keep_alive and not known_to_close) or not self.is_open:
             return
+        self._keep_alive = False
         with contextlib.suppress(OSError):
             sock = self._transport.get_extra_info("socket")
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, LOW_WATER_BYTES)

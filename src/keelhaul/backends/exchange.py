@@ -40,6 +40,9 @@ class Exchange(abc.ABC):
     def on_response(self, connection: Connection, cause: str | None) -> None:
         """The response is over; `cause` says why if it was cut short. Read it before returning."""
 
+    def on_left_open(self, connection: Connection) -> None:
+        self._pool.keep(self._origin, connection)
+
     def close(self) -> None:
         if self._connecting is not None:
             self._connecting.cancel()
@@ -52,7 +55,7 @@ class Exchange(abc.ABC):
         connection, self.connection = self.connection, None
         assert connection is not None
         if reusable:
-            self._pool.keep(self._origin, connection)
+            self.on_left_open(connection)
         else:
             connection.close()
         unheard = not connection.heard_at or connection.status == 408

@@ -13,8 +13,10 @@ CONNECTION_COST_READS = 30
 # Chunks that come faster than this arrive together anyway.
 MAX_READS_PER_S = 1_000
 
-# A server that lingers before it closes would delay every step. Chance does not give such a run.
-LATE_ENDS_IN_A_ROW = 8
+# A server that does not close at once would delay every step. Chance does not give such a run.
+LATE_CLOSES_IN_A_ROW = 8
+# Some close when asked to without saying that they will. This is how long they have to show it.
+CLOSING_S = 0.1
 
 _WEIGHT_OF_NEWEST = 0.05
 
@@ -22,12 +24,12 @@ _WEIGHT_OF_NEWEST = 0.05
 class Pacing:
     def __init__(self) -> None:
         self._reads_saved_by_model: dict[str, float] = {}
-        self._late_ends_by_server: dict[str, int] = {}
+        self._late_closes_by_server: dict[str, int] = {}
 
     def worth_batching(self, model: str, server: str) -> bool:
         return (
             self._reads_saved_by_model.get(model, 0.0) > CONNECTION_COST_READS
-            and self._late_ends_by_server.get(server, 0) < LATE_ENDS_IN_A_ROW
+            and self._late_closes_by_server.get(server, 0) < LATE_CLOSES_IN_A_ROW
         )
 
     def observe_pace(self, model: str, chunks: int, duration_s: float) -> None:
@@ -35,7 +37,9 @@ class Pacing:
         mean = self._reads_saved_by_model.get(model, saved)
         self._reads_saved_by_model[model] = mean + _WEIGHT_OF_NEWEST * (saved - mean)
 
-    def observe_batched_end(self, server: str, *, found_by_sweep: bool) -> None:
-        late_ends = self._late_ends_by_server.pop(server, 0)
-        if found_by_sweep:
-            self._late_ends_by_server[server] = late_ends + 1
+    def observe_close(self, server: str, *, prompt: bool) -> None:
+        late_closes = self._late_closes_by_server.get(server, 0)
+        self._late_closes_by_server[server] = 0 if prompt else late_closes + 1
+
+    def closed_promptly(self, server: str) -> bool:
+        return self._late_closes_by_server.get(server) == 0

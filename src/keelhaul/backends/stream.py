@@ -6,7 +6,7 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pacing import Pacing
+from keelhaul.backends.pacing import CLOSING_S, Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.config.schema import Model
@@ -36,15 +36,16 @@ class Stream(Exchange):
         self._on_outcome = on_outcome
         self._sent_at = self.swept_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
-        self._batched = not chat.origin.secure and pacing.worth_batching(model.name, attempt.server)
+        worth_batching = pacing.worth_batching(model.name, attempt.server)
+        self._asks_to_close = worth_batching and not chat.origin.secure
         self._sweeping = False
-        request = chat.request(chat_body(attempt, model), closing=self._batched)
+        request = chat.request(chat_body(attempt, model), closing=self._asks_to_close)
         super().__init__(pool, chat.origin, request)
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
         came_at, self.swept_at = (self.swept_at + now) / 2, now  # on average
-        if self._batched and self.connection is not None:
+        if self.connection is not None:
             self._sweeping = True
             self.connection.collect(came_at)
             self._sweeping = False
@@ -90,10 +91,20 @@ class Stream(Exchange):
                 if cause is not None and self._answer.finish_reason is None:
                     raise AttemptError(Fault.BROKEN, f"{cause} before a finish_reason")
                 outcome = self._answer.completion()
-                self._observe_pace()
+                self._observe_pace(connection)
             except AttemptError as error:
                 outcome = error.with_traceback(None)
         self._end(outcome)
+
+    def on_left_open(self, connection: Connection) -> None:
+        if self._asks_to_close:
+            self._pool.loop.call_later(CLOSING_S, self._see_whether_closed, connection)
+        else:
+            super().on_left_open(connection)
+
+    def _see_whether_closed(self, connection: Connection) -> None:
+        self._pacing.observe_close(self._attempt.server, prompt=not connection.is_open)
+        connection.close()
 
     def _note_progress(self, connection: Connection) -> None:
         attempt, chars = self._attempt, self._answer.chars
@@ -104,15 +115,15 @@ class Stream(Exchange):
                 attempt.first_heard_at = connection.heard_at
                 self._request = b""  # it can be megabytes, and will not be sent again
                 connection.eager = False  # only the first token needs an exact time
-                if self._batched and self.connection is not None:
-                    connection.batch()
+                if self._asks_to_close and self.connection is not None:
+                    connection.batch(known_to_close=self._pacing.closed_promptly(attempt.server))
 
-    def _observe_pace(self) -> None:
+    def _observe_pace(self, connection: Connection) -> None:
         attempt = self._attempt
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
         self._pacing.observe_pace(self._model.name, self._answer.chunk_count, duration_s)
-        if self._batched:
-            self._pacing.observe_batched_end(attempt.server, found_by_sweep=self._sweeping)
+        if connection.is_batched:
+            self._pacing.observe_close(attempt.server, prompt=not self._sweeping)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()
