@@ -34,7 +34,7 @@ class Alone:
         self.confirmations = Confirmations(replica, lambda: None, self.pump)
         strain = Strain(self.cell.jobs)
         self.owner = owner.Owner(
-            replica, self.cell, self.router, self.jobs, self.confirmations, strain, str, self.pump
+            replica, self.cell, self.jobs, self.confirmations, strain, str, self.pump
         )
 
     def pump(self):

@@ -1,4 +1,4 @@
-"""The production path of a request and a job, wired as `node/worker.py` wires it.
+"""The production path of a request and a job, on simulated parts.
 
 Only the sockets, the archive, the measure of strain and the model servers are stand-ins.
 """
@@ -9,15 +9,10 @@ from types import SimpleNamespace
 import msgspec
 
 from keelhaul.config.schema import Model
-from keelhaul.node.requests import OwnerRequest, ReadArchive
+from keelhaul.node.job_path import JobPath
+from keelhaul.node.requests import JobsRequest, ReadArchive
 from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
-from keelhaul.node.serving.confirmations import Confirmations
-from keelhaul.node.serving.ended_jobs import EndedJobs
-from keelhaul.node.serving.front import Front
-from keelhaul.node.serving.local_jobs import LocalJobs
-from keelhaul.node.serving.owner import Owner
-from keelhaul.node.serving.owner_calls import OwnerCalls
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Fault, Refusal, Send
@@ -29,7 +24,7 @@ _MODELS = [
     Model("large", ("http://c",), slots=4),
 ]
 _decode_call = msgspec.msgpack.Decoder(CallMessage).decode
-_decode_request = msgspec.msgpack.Decoder(OwnerRequest | ReadArchive).decode
+_decode_request = msgspec.msgpack.Decoder(JobsRequest).decode
 
 
 class Worker:
@@ -39,7 +34,6 @@ class Worker:
         self._random = self._cluster.random
         self._promises, self._retention_s = promises, retention_s
         self._attempts = set()
-        self._usable = False
         self._outgoing, self._incoming = {}, {}
         self.router = create_router(self._random.getrandbits(32))
         slots = {server: model.slots for model in _MODELS for server in model.servers}
@@ -47,29 +41,22 @@ class Worker:
         with self.loop.running():
             self.cell = Cell(replica, self.router, Tally())
             self.calls = Calls(self._serve)
-            self._condition = Condition(replica, tuple(map(str, range(self._cluster.size))), {})
-            mesh = SimpleNamespace(outgoing=self._outgoing)
-            self._archived = EndedJobs(replica, _Archiver(process), mesh, self.calls)
-            self._jobs = jobs = LocalJobs(replica, self._archived)
-            unusable = self._condition.unusable
-            self._confirmations = Confirmations(replica, unusable, process.settle)
-            self._owner = owner = Owner(
+            self._path = JobPath(
                 replica,
                 self.cell,
-                self.router,
-                jobs,
-                self._confirmations,
+                _Archiver(process),
+                SimpleNamespace(mesh=SimpleNamespace(outgoing=self._outgoing), calls=self.calls),
+                Condition(replica, tuple(map(str, range(self._cluster.size))), {}),
                 _Strain(self._random),
-                self._disk_trouble,
-                process.settle,
+                disk_trouble=self._disk_trouble,
+                pump=process.settle,
             )
-            self._owners = OwnerCalls(replica, owner, mesh, self.calls, unusable)
-            self.front = Front(replica, jobs, self._owners, self._condition, self._confirmations)
+            self.front = self._path.front
             self.front._throttle = _Strain(self._random)
 
     def handle(self, event):
         self.cell.handle(self.process.now, event)
-        self._jobs.handle(event)
+        self._path.handle(event)
 
     def pump(self):
         for request in self.cell.take_requests(self.process.now):
@@ -79,15 +66,11 @@ class Worker:
                 self._attempts.discard(request.attempt)
             else:
                 self.loop.call_later(0.01, self._probed, request.server)
-        self._owners.notice_new_owners()
-        self._confirmations.review()
+        self._path.review()
 
     def tick(self):
-        self._condition.tick()
+        self._path.tick()
         self.cell.tick(self.process.now, self._retention_s)
-        if self._usable != (usable := self._condition.unusable() is None):
-            self._usable = usable
-            self._jobs.wake_jobs()
         self._redial()
         self.process.settle()
 
@@ -101,8 +84,7 @@ class Worker:
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
             self._cluster.tally["reads of a peer's archive"] += 1
-            return self._archived.serve(request)
-        return self._owner.serve(request)
+        return self._path.serve(request)
 
     def _disk_trouble(self):
         return "The disk is failing." if self.process.node.disk_failures else ""

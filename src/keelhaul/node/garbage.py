@@ -12,6 +12,8 @@ import resource
 import time
 
 _QUICK_S = 0.1
+# Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
+_MOST_SHARE = 0.02
 # A range, so that nodes which start together do not pause together.
 _FULL_SCAN_S = (300, 600)
 _GROWTH_KIB = 256 << 10
@@ -25,8 +27,9 @@ async def collect_garbage() -> None:
         due_at = time.monotonic() + random.uniform(*_FULL_SCAN_S)
         most_kib = _peak_kib() + _GROWTH_KIB
         while time.monotonic() < due_at and _peak_kib() < most_kib:
-            await asyncio.sleep(_QUICK_S)
+            began_at = time.thread_time()
             gc.collect(0)
+            await asyncio.sleep(max(_QUICK_S, (time.thread_time() - began_at) / _MOST_SHARE))
         gc.collect()
 
 

@@ -8,7 +8,7 @@ import msgspec
 
 from keelhaul.config.schema import Config
 from keelhaul.node.identity import Greeting, Identity, peer_address, peer_security, read_greeting
-from keelhaul.node.requests import LaneRequest, OwnerRequest
+from keelhaul.node.requests import Request
 from keelhaul.node.running.holding import Gossip
 from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
 from keelhaul.peers.link import Link
@@ -17,7 +17,7 @@ from keelhaul.replication.messages import Message
 
 _ASK_ALL_S = 1.0
 _decode = msgspec.msgpack.Decoder(Message | CallMessage | Gossip).decode
-_decode_request = msgspec.msgpack.Decoder(OwnerRequest | LaneRequest).decode
+_decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
 class LanePeers:
@@ -31,7 +31,7 @@ class LanePeers:
         config: Callable[[], Config],
         *,
         in_reach: Callable[[], Iterable[int]],
-        serve: Callable[[OwnerRequest | LaneRequest], Awaitable[Any]],
+        serve: Callable[[Request], Awaitable[Any]],
         on_message: Callable[[int, Message | Gossip], None],
         on_disconnect: Callable[[int], None],
     ) -> None:
@@ -53,7 +53,7 @@ class LanePeers:
     def sibling(self, lane: int) -> Link | None:
         return self.mesh.outgoing.get(len(self._identity.nodes) + lane)
 
-    async def ask_all(self, request: LaneRequest) -> list[msgspec.Raw]:
+    async def ask_all(self, request: Request) -> list[msgspec.Raw]:
         """The answers of this lane's other workers, leaving out those that are slow."""
         links = [self.mesh.outgoing.get(node) for node in self._in_reach()]
         replies = [self.calls.call(link, request) for link in links if link is not None]

@@ -124,7 +124,7 @@ class _Process:
                     await service.worker.hand_over()
                 closing = tasks.create_task(api.stop())
                 if service.worker is not None:
-                    service.worker.end_waits()
+                    service.worker.path.end_waits()
                 await closing
                 await self._siblings.wait()
                 working.cancel()

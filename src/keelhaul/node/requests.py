@@ -104,7 +104,5 @@ class ReadArchive(_Request, frozen=True, tag=19):
     query: bytes | ArchivePage
 
 
-# For a lane's worker on the node that the client called.
-LaneRequest = (
-    Submit | Read | Stop | Delete | Feedback | ListJobs | Report | Health | CopyRow | ReadArchive
-)
+JobsRequest = OwnerRequest | Submit | Read | Stop | Delete | Feedback | ListJobs | ReadArchive
+Request = JobsRequest | Report | Health | CopyRow

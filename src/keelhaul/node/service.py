@@ -40,7 +40,7 @@ class NodeService:
         tenant = request.tenant or DEFAULT_TENANT
         slot = random_slot() if key is None else slot_of_key(charter.id, tenant, key)
         if (lane := lane_of(slot, charter.workers)) == self._lane:
-            return await worker.front.submit(slot, request, keyed=key is not None)
+            return await worker.path.front.submit(slot, request, keyed=key is not None)
         submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
         return await self._ask(lane, submit, tuple[Rendered, bool], changes=True)
 
@@ -137,7 +137,7 @@ class NodeService:
         return lane_of(slot, self._started()[1].workers), requests.Read(slot, job_id, tenant)
 
     async def _ask_every_lane(
-        self, request: requests.LaneRequest, result: type[_T]
+        self, request: requests.Request, result: type[_T]
     ) -> list[_T | Problem]:
         async def ask(lane: int) -> _T | Problem:
             try:
@@ -150,7 +150,7 @@ class NodeService:
     async def _ask(
         self,
         lane: int,
-        request: requests.LaneRequest,
+        request: requests.Request,
         result: type[_T],
         *,
         wait_s: float = 0.0,

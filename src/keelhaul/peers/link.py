@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from typing import cast
 
-FORMAT = b"keelhaul-peer-1\n"
+FORMAT = b"keelhaul-peer-2\n"
 # A quiet connection may have carried nothing for a second before its peer even stalls.
 SILENCE_S = 3.5
 ROUND_S = 0.25

@@ -56,7 +56,7 @@ class Cell:
         self.request_bytes = Counter[str]()
         self.shards: set[int] = set()
         self._replica = replica
-        self._router = router
+        self.router = router
         self._tally = tally
         self._to_resume: deque[Run] = deque()
         self._resume_at = 0.0
@@ -67,7 +67,7 @@ class Cell:
         self, now: float, shard: int, record: Accepted, request: JobRequest
     ) -> Refusal | None:
         run = Run(record.job_id, request, now, shard=shard, slot=record.slot)
-        if (refusal := self._router.admit(now, run)) is None:
+        if (refusal := self.router.admit(now, run)) is None:
             self._enter(run, record)
             self._replica.propose(now, shard, record)
         return refusal
@@ -75,7 +75,7 @@ class Cell:
     def fail(self, now: float, run: Run, code: str, message: str) -> None:
         if not run.ending and self._replica.serves(run.shard):
             run.ending = True
-            self._router.drop(now, run)
+            self.router.drop(now, run)
             self._replica.propose(now, run.shard, Failed(run.slot, code, message))
 
     def brief_new_router(self, now: float, culprit: Task | None) -> None:
@@ -96,10 +96,10 @@ class Cell:
             self.shards.discard(event.shard)
             for run in [run for run in self.runs.values() if run.shard == event.shard]:
                 self._forget(run)
-                self._router.drop(now, run)
+                self.router.drop(now, run)
 
     def tick(self, now: float, retention_s: float) -> None:
-        self._router.tick(now)
+        self.router.tick(now)
         if now < self._sweep_at:
             return
         self._sweep_at = now + _SWEEP_S
@@ -115,7 +115,7 @@ class Cell:
         if self._to_resume and now >= self._resume_at:
             self._resume_some(now)
         requests: list[Send | Close | Probe] = []
-        while actions := self._router.take_actions():
+        while actions := self.router.take_actions():
             for action in actions:
                 if isinstance(action, Send | Close | Probe):
                     requests.append(action)
@@ -177,7 +177,7 @@ class Cell:
             tally.jobs_on_time += took_s <= (run.request.deadline_s or DEFAULT_DEADLINE_S)
             tally.job_duration.observe(took_s)
         if last or not run.ending:
-            self._router.advance(now, run)
+            self.router.advance(now, run)
 
     def _take_over(self, number: int) -> None:
         self.shards.add(number)
@@ -203,7 +203,7 @@ class Cell:
         for _ in range(min(_RESUMED_AT_ONCE, len(self._to_resume))):
             run = self._to_resume.popleft()
             if self.runs.get(run.slot) is run and not run.ending and run.proposed is None:
-                self._router.advance(now, run)
+                self.router.advance(now, run)
 
     def _keep_time(self, now: float, number: int, retention_s: float) -> None:
         """Expire ended jobs, and get the shard's clock onto disk while any job depends on it."""

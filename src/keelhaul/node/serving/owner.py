@@ -15,7 +15,7 @@ from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
 from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replica import Replica
-from keelhaul.routing.interface import Refusal, Router, Task
+from keelhaul.routing.interface import Refusal, Task
 
 # Between workers only. The first says that nothing was done; the second, that something may be.
 NOT_OWNER = "not_owner"
@@ -35,7 +35,6 @@ class Owner:
         self,
         replica: Replica,
         cell: Cell,
-        router: Router,
         jobs: LocalJobs,
         confirmations: Confirmations,
         strain: Strain,
@@ -44,7 +43,6 @@ class Owner:
     ) -> None:
         self._replica = replica
         self._cell = cell
-        self._router = router
         self._jobs = jobs
         self._confirmations = confirmations
         self._strain = strain
@@ -123,7 +121,9 @@ class Owner:
         if len(self._labels) > _LABELS_REMEMBERED:
             self._labels.popitem(last=False)
         job = JobState.from_history(history)
-        self._router.feedback(now, Task(label.job_id, job.request, now, job.results), label.correct)
+        self._cell.router.feedback(
+            now, Task(label.job_id, job.request, now, job.results), label.correct
+        )
 
     async def _find(
         self, shard: int, term: int, slot: bytes, *, on_disk: bool
