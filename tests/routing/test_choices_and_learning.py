@@ -149,7 +149,7 @@ def test_unusable_saved_learning_is_refused(saved):
 def test_a_clear_scale_gives_away_its_error_rate(error_rate):
     rng, scale = random.Random(1), scores.Scale()
     for _ in range(2000):
-        scale.add(0.3 + 0.4 * (rng.random() > error_rate) + rng.gauss(0, 0.1), 1.0)
+        scale.add(0.3 + 0.4 * (rng.random() > error_rate) + rng.gauss(0, 0.1), 0.84)
     scores.calibrate([scale])
     assert scores.chance(-scale.margin) == pytest.approx(error_rate, abs=0.05)
     assert scale.odds(0.3) < 0.05 < 20 < scale.odds(0.7)

@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 
-from keelhaul.routing import attempts, fitting, odds, record
+from keelhaul.routing import attempts, fitting, record
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.policy import Policy
@@ -40,13 +40,14 @@ class Dispatcher:
 
     def choices(self, step: Step, tiers: list[Tier]) -> list[Choice]:
         predictor, forecast = self._cell.predictor, step.job.forecast
-        margins = predictor.quality.margins(forecast, step.index, tiers)
+        prospects = predictor.quality.prospects(forecast, step.index, tiers)
         choices = []
-        for tier, margin in zip(tiers, margins, strict=True):
+        for tier, prospect in zip(tiers, prospects, strict=True):
             limit = fitting.max_tokens(step, tier)
-            tokens = min(step.tokens * predictor.lengths.verbosity(tier), limit)
+            stretch = predictor.lengths.stretch(forecast, tier)
+            tokens = min(step.tokens * stretch, limit)
             seconds = tier.speed.seconds(step.prompt_chars, tokens) + step.job.extra_s
-            choices.append(Choice(tier, odds.chance(margin), margin, tokens, seconds, limit))
+            choices.append(Choice(tier, prospect, stretch, tokens, seconds, limit))
         return choices
 
     def start(self, now: float, step: Step) -> None:
@@ -215,10 +216,11 @@ class Dispatcher:
         self.stop(now, step)
         job = step.job
         job.last_server = best.run.host
-        job.forecast.sound = job.forecast.sound_after(best.confidence)
+        self._cell.predictor.judge.commit(step, best)
         self._cell.actions.append(Commit(job.task, record.result(now, step, best)))
         # Runs point back at their step, so this frees them without the cycle collector.
         step.drafts.clear()
+        step.best = None
 
     def _place(self, now: float, step: Step, choice: Choice) -> None:
         tier = choice.tier

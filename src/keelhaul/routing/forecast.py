@@ -1,33 +1,39 @@
 """What is believed about one job."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
+from keelhaul.routing.effects import Effect
 from keelhaul.routing.features import Features
-from keelhaul.routing.regression import JobEffect
 
 # The chance that a wrong step spoils a sound job, and that a right one mends a spoiled job.
 HARM = 0.75
-REPAIR = 0.06
+REPAIR = 0.08
+# A job's longer steps are taken to carry more of its answer.
+BULK_HARM = 0.3
 
 
 @dataclass(slots=True)
 class Forecast:
     features: Features
     # How much longer its steps are than the usual (a logarithm), and how much easier (a margin).
-    size: JobEffect
-    ease: JobEffect
+    size: Effect
+    ease: Effect
     # How much longer each step is than the job's others, again as a logarithm.
     bulks: list[float]
+    # How kindly its outputs are scored, whether right or wrong, in deviations of a score's noise.
+    favour: float = 0.0
+    favour_variance: float = 0.09
+    # The luck of the current step, once one of its outputs has lost to another.
+    luck: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
     sound: float = 1.0
-    # How much better than expected each model, by position, suits it.
-    knacks: dict[int, JobEffect] = field(default_factory=dict)
-
-    def sound_after(self, confidence: float) -> float:
-        """What `sound` becomes if the next output committed is this likely to be right."""
-        return self.sound * (1 - HARM * (1 - confidence)) + (1 - self.sound) * REPAIR * confidence
 
     @property
-    def stake(self) -> float:
-        """How much more sound a right output leaves it than a wrong one."""
-        return self.sound * HARM + (1 - self.sound) * REPAIR
+    def step_variance(self) -> float:
+        """The part of an attempt's luck that does not belong to the job."""
+        return 1 - self.ease.prior_variance - self.ease.own_variance
+
+    def stakes(self, index: int) -> tuple[float, float]:
+        """What `sound` becomes if this step is wrong, and how much higher if it is right."""
+        harm = min(max(HARM + BULK_HARM * self.bulks[index], 0.3), 1.0)
+        return self.sound * (1 - harm), self.sound * harm + (1 - self.sound) * REPAIR

@@ -3,33 +3,58 @@
 import math
 from collections.abc import Sequence
 
+import msgspec
+
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.effects import Effect
 from keelhaul.routing.features import Features
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.regression import Regression
-from keelhaul.routing.work import DEFAULT_MAX_TOKENS
+from keelhaul.routing.work import DEFAULT_MAX_TOKENS, Draft
 
 GUESSED_LOG_TOKENS = math.log(100)
-VARIANCE_RATE = 0.02
+STEP_RATE = 0.02
+JOB_RATE = 0.005
 LEAST_VARIANCE = 0.02
+MOST_VARIANCE = 3.0
+
+
+class Variances(msgspec.Struct):
+    """Of log length: between the steps of a job, between jobs, and between models on one job."""
+
+    step: float = 0.4
+    job: float = 0.4
+    model: float = 0.03
 
 
 class Lengths:
     def __init__(self) -> None:
-        self.regression = Regression(job_variance=0.4, most_job_variance=3.0)
-        self.step_variance = 0.4
+        self.regression = Regression()
+        self.variances = Variances()
+
+    def size(self, features: Features) -> Effect:
+        mean = self.regression.job_mean(features.job)
+        return Effect(mean, self.variances.job, self.variances.model)
+
+    def conclude(self, forecast: Forecast) -> None:
+        size, variances = forecast.size, self.variances
+        self.regression.conclude(forecast.features.job, size)
+        if size.own:
+            variances.job = _follow(variances.job, size.mean - size.prior_mean, size.variance)
+        for mean, variance in size.own_parts():
+            variances.model = _follow(variances.model, mean, variance)
 
     def spread(self, forecast: Forecast) -> float:
-        return math.sqrt(self.step_variance + forecast.size.variance)
+        return math.sqrt(self.variances.step + forecast.size.variance + forecast.size.own_variance)
 
     def step_tokens(
         self, forecast: Forecast, steps: Sequence[StepRequest], first: int
     ) -> list[float]:
         """The mean length, on a typical model, of each step from `first` on."""
-        size, weights = forecast.size, self.regression.weights
-        log_mean = GUESSED_LOG_TOKENS + size.mean + (self.step_variance + size.variance) / 2
+        weights = self.regression.weights
+        log_mean = GUESSED_LOG_TOKENS + forecast.size.mean + self.spread(forecast) ** 2 / 2
         return [
             min(
                 1 + math.exp(log_mean + weights[overall] + weights[kind] + weights[detail]),
@@ -49,20 +74,51 @@ class Lengths:
     def verbosity(self, tier: Tier) -> float:
         return math.exp(self.regression.weights[tier.position])
 
+    def stretch(self, forecast: Forecast, tier: Tier) -> float:
+        """The model's verbosity on this job. One model may ramble where another is brief."""
+        size, log = forecast.size, self.regression.weights[tier.position]
+        if tier.position in size.own:
+            mean, shared, own = size.on(tier.position)
+            log += mean - size.mean + (shared + own - size.variance - size.own_variance) / 2
+        return math.exp(log)
+
     def learn(self, forecast: Forecast, index: int, tier: Tier, completion: Completion) -> float:
-        """Returns the logarithm of the output's length over the predicted median."""
-        size, positions = forecast.size, (*forecast.features.steps[index], tier.position)
-        predicted = GUESSED_LOG_TOKENS + size.mean + self.regression.total(positions)
-        residual = min(max(math.log(max(completion.output_tokens, 1)) - predicted, -6.0), 6.0)
+        """From a step's first output. Returns its log-error over that error's variance."""
+        positions = (*forecast.features.steps[index], tier.position)
+        mean, shared, own = forecast.size.on(tier.position)
+        predicted = GUESSED_LOG_TOKENS + mean + self.regression.total(positions)
+        residual = min(max(_log_tokens(completion) - predicted, -6.0), 6.0)
         # An output that was cut short shows only that the step is at least this long.
         if completion.finish_reason == "length" and residual < 0:
             return 0.0
-        variance = self.step_variance
-        spread = self.regression.observe(positions, residual, variance + size.variance)
-        size.mean += residual * size.variance / spread
-        size.variance *= 1 - size.variance / spread
-        size.evidence += 1 / variance
+        variance = self.variances.step
+        spread = self.regression.observe(positions, residual, variance + shared + own)
+        forecast.size.observe(tier.position, residual / spread, 1 / spread)
         surprise = min(residual * residual / spread, 9.0) - 1
-        variance *= 1 + VARIANCE_RATE * surprise * variance / spread
-        self.step_variance = max(variance, LEAST_VARIANCE)
+        variance *= 1 + STEP_RATE * surprise * variance / spread
+        self.variances.step = max(variance, LEAST_VARIANCE)
+        return residual / spread
+
+    def compare(
+        self, forecast: Forecast, tier: Tier, completion: Completion, earlier: Draft
+    ) -> float:
+        """From a further output. Returns how far it overran the earlier one, as a logarithm."""
+        other, weights, size = earlier.run.choice.tier, self.regression.weights, forecast.size
+        residual = _log_tokens(completion) - _log_tokens(earlier.completion)
+        if tier is not other:
+            mean, shared, own = size.on(tier.position)
+            residual -= mean + weights[tier.position]
+            residual += size.on(other.position)[0] + weights[other.position]
+            spread = self.variances.step + shared + own
+            size.observe(tier.position, min(max(residual, -6.0), 6.0) / spread, 1 / spread)
         return residual
+
+
+def _follow(variance: float, mean: float, left: float) -> float:
+    """Move a learned variance toward that of one effect, of which `left` is still unknown."""
+    variance += JOB_RATE * (mean * mean + left - variance)
+    return min(max(variance, LEAST_VARIANCE), MOST_VARIANCE)
+
+
+def _log_tokens(completion: Completion) -> float:
+    return math.log(max(completion.output_tokens, 1))

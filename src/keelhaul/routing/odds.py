@@ -1,21 +1,45 @@
 """The arithmetic of chances. A margin is the probit of the chance that an attempt is right."""
 
+from dataclasses import dataclass
 from math import erfc, exp, log, pi, sqrt
+from statistics import NormalDist
 
 MOST_MARGIN = 3.2
+_NORMAL = NormalDist()
 _HALF_ROOT = sqrt(0.5)
 _PEAK = 1 / sqrt(2 * pi)
+
+
+@dataclass(slots=True)
+class Prospect:
+    """What is believed of an attempt before its output is seen."""
+
+    margin: float
+    chance: float
+    # The standard deviation of all that is unknown about it, which is the margin's unit.
+    deviation: float
+    # The parts of that variance which other models share, and which the same model would repeat.
+    shared: float
+    lasting: float
+
+    def kinship(self, other: "Prospect", same_model: bool) -> float:
+        """The correlation of its luck with another attempt's."""
+        return self.lasting if same_model else sqrt(self.shared * other.shared)
 
 
 def chance(margin: float) -> float:
     return 0.5 * erfc(-margin * _HALF_ROOT)
 
 
+def probit(chance: float) -> float:
+    return _NORMAL.inv_cdf(min(max(chance, 1e-4), 1 - 1e-4))
+
+
 def bounded(margin: float) -> float:
     return MOST_MARGIN if margin > MOST_MARGIN else max(margin, -MOST_MARGIN)
 
 
-def _density(margin: float) -> float:
+def density(margin: float) -> float:
     return _PEAK * exp(-0.5 * margin * margin)
 
 
@@ -24,19 +48,22 @@ def judged(prior: float, odds: float) -> float:
     return prior * odds / (1 + prior * (odds - 1))
 
 
-def surprise(margin: float, odds: float, separation: float) -> tuple[float, float]:
-    """The slope of the evidence's log-likelihood in the margin, and its expected information."""
-    right, density = chance(margin), _density(margin)
-    variance = right * (1 - right)
+def surprise(prospect: Prospect, odds: float) -> float:
+    """The gradient of the evidence's log-likelihood in the margin."""
+    return (odds - 1) * density(prospect.margin) / (1 + (odds - 1) * prospect.chance)
+
+
+def lesson(prior: float, odds: float, separation: float) -> tuple[float, float]:
+    """The gradient of the evidence's log-likelihood in the log-odds, and its usual curvature."""
+    variance = prior * (1 - prior)
     # A close fit to the share of the outcome's variance that such evidence reveals.
     revealed = separation**2 * (variance + 0.01 * separation**2 * sqrt(variance))
-    gradient = (odds - 1) * density / (1 + (odds - 1) * right)
-    return gradient, revealed / (1 + revealed) * density * density / variance
+    return judged(prior, odds) - prior, variance * revealed / (1 + revealed)
 
 
 def bad_luck(margin: float) -> tuple[float, float]:
     """The mean of an attempt's luck given that it was wrong, and the variance that this removes."""
-    mean = _density(margin) / chance(-margin)
+    mean = density(margin) / chance(-margin)
     return mean, mean * (mean - margin)
 
 
@@ -45,10 +72,11 @@ def rescue(luck: tuple[float, float], margin: float, kinship: float) -> float:
     return chance((margin - kinship * luck[0]) / sqrt(1 - kinship * kinship * luck[1]))
 
 
-def second_chances(first: float, second: float, kinship: float) -> tuple[float, float]:
+def second_chances(first: Prospect, second: Prospect, same_model: bool) -> tuple[float, float]:
     """The chances that a second attempt is right if the first is wrong, and if it is right."""
-    if_wrong, right = rescue(bad_luck(first), second, kinship), chance(first)
-    return if_wrong, min(max((chance(second) - (1 - right) * if_wrong) / right, 0.0), 1.0)
+    if_wrong = rescue(bad_luck(first.margin), second.margin, first.kinship(second, same_model))
+    if_right = (second.chance - (1 - first.chance) * if_wrong) / first.chance
+    return if_wrong, min(max(if_right, 0.0), 1.0)
 
 
 def worth_of_looking(gain: float, loss: float, separation: float) -> float:

@@ -1,11 +1,10 @@
-"""What a job is worth from its current step on: its chance of ending right and on time, less cost.
+"""What a job is worth from its current step on: its chance of ending right and on time.
 
 The later steps are planned as if they all ran on one model, whichever serves the job best.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from keelhaul.routing.forecast import HARM, REPAIR
 from keelhaul.routing.predictor import Predictor
@@ -14,27 +13,17 @@ from keelhaul.routing.work import Choice, Step
 # What a right answer is worth when it is late, and what using up a whole deadline costs anyway.
 LATE_WORTH = 0.05
 TIME_COST = 0.02
-# Later steps can still switch to a faster model, so only this part of the extra time is at risk.
+# Later steps can still switch to another model, so only this part of a plan's cost and of its
+# extra time is at stake.
 COMMITMENT = 0.6
 # The share of later mistakes that second attempts will leave.
 UNMENDED = 0.85
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
-TIME_VARIANCE = 0.08
-
-
-@dataclass(slots=True)
-class Plan:
-    worth: float = 0.0
-    # The chance of a right answer, what one would be worth, and what the job's being sound is.
-    right: float = 0.0
-    if_right: float = 0.0
-    sway: float = 0.0
-    # To the job's end.
-    seconds: float = 0.0
+TIME_VARIANCE = 0.05
 
 
 class Outlook:
-    __slots__ = ("_plans", "_slack_s", "_steepness", "_weight", "time_cost")
+    __slots__ = ("_slack_s", "_steepness", "_weight", "if_wrong", "later_s", "stake", "time_cost")
 
     def __init__(
         self,
@@ -44,62 +33,62 @@ class Outlook:
         predictor: Predictor,
         weight: float,
     ) -> None:
-        job, lengths = step.job, predictor.lengths
+        job = step.job
         later = len(job.task.request.steps) - step.index - 1
-        variance = job.forecast.size.variance + lengths.step_variance / (1 + 0.7 * later)
+        unseen = predictor.lengths.variances.step * (0.3 if step.drafts else 1.0)
+        variance = job.forecast.size.variance + unseen / (1 + 0.7 * later)
         self.time_cost = TIME_COST / max(job.deadline_s, choices[0].seconds)
         self._weight = weight
         # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
         self._slack_s = (job.due_at - now) * math.exp(variance / 2)
-        # Each is the chance of being mended, the part of soundness kept, seconds and cost.
-        self._plans = [(0.0, 1.0, 0.0, 0.0)]
-        if not later:
-            return
-        tiers = [choice.tier for choice in choices]
-        chances = predictor.quality.usual_chances(job.forecast, tiers)
-        tokens, plans, fastest_s = max(job.remaining_tokens - step.tokens, 0.0), [], math.inf
-        for choice, chance in zip(choices, chances, strict=True):
-            tier = choice.tier
-            wrong = (1 - chance) * (UNMENDED if tier.scale.separation else 1.0)
-            mending = REPAIR * (1 - wrong)
-            keeping = 1 - HARM * wrong - mending
-            kept = keeping**later
-            seconds = later * tier.speed.seconds(
-                step.prompt_chars, tokens * lengths.verbosity(tier) / later
-            )
-            seconds += later * job.extra_s
-            cost = seconds * (choice.price + self.time_cost)
-            seconds += later * tier.wait_s()
-            fastest_s = min(fastest_s, seconds)
-            plans.append((mending * (1 - kept) / (1 - keeping), kept, seconds, cost))
-        self._plans = [
-            (mended, kept, fastest_s + COMMITMENT * (seconds - fastest_s), cost)
-            for mended, kept, seconds, cost in reversed(plans)
-        ]
+        # The job's chance of ending right if this step is wrong, and how much higher if it is not.
+        self.if_wrong, self.stake = job.forecast.stakes(step.index)
+        self.later_s = 0.0
+        if later:
+            self._plan(step, later, choices, predictor)
 
     def if_right(self, seconds: float) -> float:
-        """The worth of a right answer that is predicted to come in this many seconds."""
+        """The worth of a right answer, if this step is predicted to take this many seconds."""
+        seconds += self.later_s
         if seconds >= 100 * self._slack_s:
             return LATE_WORTH * self._weight
         on_time = 1 / (1 + math.pow(seconds / self._slack_s, self._steepness))
         return self._weight * (LATE_WORTH + (1 - LATE_WORTH) * on_time)
 
-    def plan(self, sound: float, seconds: float) -> Plan:
-        """The best plan if this step takes `seconds` and leaves the job this likely to be sound."""
-        best = (-math.inf, 0.0, 0.0, 0.0, 0.0)
-        for mended, kept, later_s, cost in self._plans:
-            right = mended + kept * sound
-            # Only a plan that would win if it were sure to be on time needs its risk worked out.
-            if right * self._weight - cost > best[0]:
-                if_right = self.if_right(seconds + later_s)
-                if right * if_right - cost > best[0]:
-                    best = (right * if_right - cost, right, if_right, kept, seconds + later_s)
-        worth, right, if_right, kept, total_s = best
-        return Plan(worth - seconds * self.time_cost, right, if_right, kept * if_right, total_s)
+    def right(self, confidence: float) -> float:
+        return self.if_wrong + self.stake * confidence
 
-    def haste(self, plan: Plan) -> float:
+    def haste(self, confidence: float, seconds: float) -> float:
         """What a second's delay would cost the job."""
-        delay_s = 0.1 * plan.seconds + 1e-6
-        lost = plan.right * (plan.if_right - self.if_right(plan.seconds + delay_s))
-        return lost / delay_s + self.time_cost
+        delay_s = 0.1 * (seconds + self.later_s) + 1e-6
+        lost = self.if_right(seconds) - self.if_right(seconds + delay_s)
+        return self.right(confidence) * lost / delay_s + self.time_cost
+
+    def _plan(
+        self, step: Step, later: int, choices: Sequence[Choice], predictor: Predictor
+    ) -> None:
+        job, forecast = step.job, step.job.forecast
+        tokens = max(job.remaining_tokens - step.tokens, 0.0) / later
+        plans, fastest_s = [], math.inf
+        for choice in choices:
+            tier = choice.tier
+            wrong = predictor.quality.usual_risk(forecast, tier, later)
+            wrong *= UNMENDED if tier.scale.separation else 1.0
+            mending = REPAIR * (1 - wrong)
+            keeping = 1 - HARM * wrong - mending
+            kept = keeping**later
+            seconds = tier.speed.seconds(step.prompt_chars, tokens * choice.stretch) + job.extra_s
+            cost = later * seconds * (choice.price + self.time_cost)
+            seconds = later * (seconds + tier.wait_s())
+            fastest_s = min(fastest_s, seconds)
+            plans.append((mending * (1 - kept) / (1 - keeping), kept, seconds, cost, choice))
+        best, most = (0.0, 1.0, 0.0), -math.inf
+        for mended, kept, seconds, cost, choice in plans:
+            seconds = fastest_s + COMMITMENT * (seconds - fastest_s)
+            if_right = self.if_right(seconds + COMMITMENT * choice.seconds)
+            worth = (mended + kept * forecast.sound) * if_right - COMMITMENT * cost
+            if worth > most:
+                best, most = (mended, kept, seconds), worth
+        mended, kept, self.later_s = best
+        self.if_wrong, self.stake = mended + kept * self.if_wrong, kept * self.stake

@@ -5,18 +5,18 @@ from collections.abc import Sequence
 
 from keelhaul.routing import odds
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.outlook import Outlook, Plan
+from keelhaul.routing.outlook import Outlook
 from keelhaul.routing.pacing import Pacing
 from keelhaul.routing.work import Choice, Step
 
-MAX_DRAFTS = 4
+MAX_DRAFTS = 5
 LEAST_DOUBT = 0.02
 # What any further request must gain, for the work that it causes outside the model server.
 LEAST_GAIN = 0.002
 # A second output also tells more about the first, which the arithmetic leaves out.
 SECOND_OPINION = 1.2
-# Each further draft is this much less likely to succeed where the earlier ones failed.
-FATIGUE = 0.6
+# The most that the option of a second attempt is ever worth, as a share of the first one's risk.
+MOST_MENDED = 0.85
 EXPLORATION = 0.003
 EARLY_EXPLORATION = 0.1
 EARLY_SAMPLES = 25
@@ -39,22 +39,20 @@ class Planner(Pacing):
         if explored := self._explore(choices):
             step.reason = "explore" if step.reason == "first" else step.reason
             return explored
-        forecast = step.job.forecast
-        best, best_plan, most = choices[0], Plan(), -math.inf
-        for choice in choices:
-            sound = forecast.sound_after(choice.confidence)
-            plan = outlook.plan(sound, choice.seconds + choice.wait_s)
-            worth = plan.worth - choice.price * choice.seconds
-            stake, harmless_doubt = plan.sway * forecast.stake, 0.0
-            if choice.tier.scale.separation and worth + stake * (1 - choice.confidence) > most:
-                gain, harmless_doubt = self._second_chance(choice, choices, outlook, plan, stake)
+        best, most = choices[0], -math.inf
+        for choice in reversed(choices):
+            if_right, harmless_doubt = outlook.if_right(choice.seconds + choice.wait_s), 0.0
+            worth = outlook.right(choice.confidence) * if_right - choice.cost
+            at_risk = outlook.stake * if_right * (1 - choice.confidence)
+            if choice.tier.scale.separation and worth + MOST_MENDED * at_risk > most:
+                gain, harmless_doubt = _second_chance(choice, choices, outlook, if_right)
                 worth += gain
             if worth > most:
-                best, best_plan, most = choice, plan, worth
-                step.harmless_doubt = harmless_doubt
-        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - best_plan.seconds)
+                best, most, step.harmless_doubt = choice, worth, harmless_doubt
+        seconds = best.seconds + best.wait_s
+        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - outlook.later_s)
         if not step.options:
-            self.prices.note_haste(best.tier, outlook.haste(best_plan), best.seconds)
+            self.prices.note_haste(best.tier, outlook.haste(best.confidence, seconds), best.seconds)
         return best
 
     def is_content(self, step: Step) -> bool:
@@ -69,23 +67,22 @@ class Planner(Pacing):
         )
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
-        draft, forecast = self.best_draft(step), step.job.forecast
-        outlook = self._look(now, step, choices)
-        confidence, tried = draft.confidence, [d.run.choice.tier for d in step.drafts]
-        best, most = None, outlook.plan(forecast.sound_after(confidence), 0.0).worth + LEAST_GAIN
+        draft, outlook = self.best_draft(step), self._look(now, step, choices)
+        confidence, tier = draft.confidence, draft.run.choice.tier
+        best, most = None, outlook.right(confidence) * outlook.if_right(0.0) + LEAST_GAIN
         for choice in choices:
-            seconds = choice.seconds + choice.wait_s
-            if choice.price * choice.seconds > 1 - confidence:
+            if choice.cost + LEAST_GAIN > outlook.stake * (1 - confidence):
                 continue
-            kinship = self.cell.predictor.quality.kinship(choice.tier in tried)
-            if_wrong, if_right = odds.second_chances(draft.margin, choice.margin, kinship)
+            if_wrong, if_right = odds.second_chances(
+                draft.prospect, choice.prospect, choice.tier is tier
+            )
             gain = SECOND_OPINION * odds.worth_of_looking(
-                (1 - confidence) * if_wrong * FATIGUE ** (len(tried) - 1),
+                (1 - confidence) * if_wrong,
                 confidence * (1 - if_right),
                 choice.tier.scale.separation,
             )
-            worth = outlook.plan(forecast.sound_after(confidence + gain), seconds).worth
-            worth -= choice.price * choice.seconds
+            worth = outlook.right(confidence + gain)
+            worth = worth * outlook.if_right(choice.seconds + choice.wait_s) - choice.cost
             if worth > most:
                 best, most = choice, worth
         return best
@@ -109,32 +106,36 @@ class Planner(Pacing):
             if choice.tier.waiting and step.priority is None:
                 step.priority = self.priority(now, step)
             choice.wait_s = choice.tier.wait_s(step.priority or 0.0)
-        return Outlook(now, step, choices, self.cell.predictor, step.job.weight)
+        outlook = Outlook(now, step, choices, self.cell.predictor, step.job.weight)
+        for choice in choices:
+            choice.cost = choice.price * choice.seconds
+            choice.cost += outlook.time_cost * (choice.seconds + choice.wait_s)
+        return outlook
 
-    def _second_chance(
-        self, first: Choice, choices: Sequence[Choice], outlook: Outlook, plan: Plan, stake: float
-    ) -> tuple[float, float]:
-        """The worth of being able to see this attempt's score and then make another.
 
-        Also gives the doubt in its output below which no other attempt could pay.
-        """
-        separation, quality = first.tier.scale.separation, self.cell.predictor.quality
-        # A better output counts only if its score shows it.
-        stake *= odds.chance(separation / math.sqrt(2))
-        luck, doubt = odds.bad_luck(first.margin), 1 - first.confidence
-        most, harmless_doubt = 0.0, 1.0
-        for second in reversed(choices):
-            seconds = second.seconds + second.wait_s
-            cost = second.price * second.seconds + outlook.time_cost * seconds
-            if cost >= stake:
-                continue
-            gain = stake * odds.rescue(luck, second.margin, quality.kinship(second is first))
-            if cost + LEAST_GAIN < harmless_doubt * gain:
-                harmless_doubt = (cost + LEAST_GAIN) / gain
-            if (gain - cost) * doubt > most:
-                cost += plan.right * (plan.if_right - outlook.if_right(plan.seconds + seconds))
-                looking = odds.worth_of_looking(
-                    (gain - cost) * doubt, cost * (1 - doubt), separation
-                )
-                most = max(most, looking)
-        return most, harmless_doubt / SECOND_OPINION
+def _second_chance(
+    first: Choice, choices: Sequence[Choice], outlook: Outlook, if_right: float
+) -> tuple[float, float]:
+    """The worth of being able to see this attempt's score and then make another.
+
+    Also gives the doubt in its output below which no other attempt could pay.
+    """
+    prospect, stake = first.prospect, outlook.stake * if_right
+    luck, doubt = odds.bad_luck(prospect.margin), 1 - prospect.chance
+    most, harmless_doubt = 0.0, 1.0
+    for second in reversed(choices):
+        cost = second.cost + LEAST_GAIN
+        if cost >= stake:
+            continue
+        kinship = prospect.kinship(second.prospect, second is first)
+        gain = stake * odds.rescue(luck, second.prospect.margin, kinship)
+        if cost < harmless_doubt * gain:
+            harmless_doubt = cost / gain
+        if (gain - cost) * doubt > most:
+            seconds = first.seconds + first.wait_s + second.seconds + second.wait_s
+            cost += outlook.right(prospect.chance) * (if_right - outlook.if_right(seconds))
+            looking = odds.worth_of_looking(
+                (gain - cost) * doubt, cost * (1 - doubt), first.tier.scale.separation
+            )
+            most = max(most, looking)
+    return most, harmless_doubt / SECOND_OPINION

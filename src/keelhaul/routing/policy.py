@@ -42,9 +42,8 @@ class Policy(ABC):
         return None
 
     def best_draft(self, step: Step) -> Draft:
-        if len(step.drafts) == 1:
-            return step.drafts[0]
-        return max(step.drafts, key=lambda draft: draft.confidence)
+        assert step.best is not None
+        return step.best
 
     def queueing_s(self, now: float, job: Job) -> float:
         """How long a new job would queue in all, if it may use any model."""

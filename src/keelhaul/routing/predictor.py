@@ -8,14 +8,16 @@ from keelhaul.routing import scores
 from keelhaul.routing.features import read_features
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Completion, Task
-from keelhaul.routing.lengths import Lengths
+from keelhaul.routing.judging import Judge
+from keelhaul.routing.lengths import Lengths, Variances
+from keelhaul.routing.odds import chance
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.quality import Quality, Traits
 from keelhaul.routing.regression import SavedRegression
 from keelhaul.routing.speed import Speed
 from keelhaul.routing.work import Draft, Run
 
-FORMAT = 2
+FORMAT = 3
 
 
 class _Shared(msgspec.Struct, array_like=True):
@@ -31,10 +33,10 @@ class _Versioned(msgspec.Struct):
 
 class _Saved(_Versioned):
     lengths: SavedRegression
-    step_variance: float
     quality: SavedRegression
-    traits: Traits
     models: dict[str, tuple[Speed, scores.Histogram]]
+    traits: Traits
+    variances: Variances = msgspec.field(default_factory=Variances)
 
 
 class Predictor:
@@ -42,27 +44,25 @@ class Predictor:
         self._tiers = tiers
         self.lengths = Lengths()
         self.quality = Quality()
+        self.judge = Judge(self.quality)
 
     def forecast(self, task: Task) -> Forecast:
         features = read_features(task.request)
-        return Forecast(
-            features,
-            self.lengths.regression.job_effect(features.job),
-            self.quality.regression.job_effect(features.job),
-            self.lengths.bulks(features),
-        )
+        size, ease = self.lengths.size(features), self.quality.ease(features)
+        return Forecast(features, size, ease, self.lengths.bulks(features))
 
-    def judge(self, now: float, run: Run, completion: Completion) -> Draft:
+    def read(self, now: float, run: Run, completion: Completion) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
-        step = run.step
-        if step.drafts:
-            return self.quality.judge_again(now, run, completion)
-        overrun = self.lengths.learn(step.job.forecast, step.index, run.choice.tier, completion)
-        return self.quality.judge_first(now, run, completion, overrun)
+        step, tier = run.step, run.choice.tier
+        if step.best is None:
+            overrun = self.lengths.learn(step.job.forecast, step.index, tier, completion)
+        else:
+            overrun = self.lengths.compare(step.job.forecast, tier, completion, step.best)
+        return self.judge.weigh(now, run, completion, overrun)
 
     def conclude(self, forecast: Forecast) -> None:
-        self.lengths.regression.conclude(forecast.features.job, forecast.size)
-        self.quality.conclude(forecast)
+        self.lengths.conclude(forecast)
+        self.quality.regression.conclude(forecast.features.job, forecast.ease)
 
     def feedback(self, task: Task, correct: bool) -> None:
         """A label teaches about the steps that had no score. A score has said more already."""
@@ -72,7 +72,7 @@ class Predictor:
             for index, result in enumerate(task.results)
             if result.model in tiers and result.quality_score is None
         ]
-        self.quality.learn_label(forecast, steps, correct)
+        self.judge.learn_label(forecast, steps, correct)
         self.conclude(forecast)
 
     def tick(self) -> None:
@@ -100,24 +100,27 @@ class Predictor:
         saved = _Saved(
             FORMAT,
             self.lengths.regression.save(),
-            self.lengths.step_variance,
             self.quality.regression.save(),
-            self.quality.traits,
             {tier.name: (tier.speed, tier.scale.save()) for tier in self._tiers},
+            self.quality.traits,
+            self.lengths.variances,
         )
         return msgspec.msgpack.encode(saved)
 
     def restore(self, data: bytes) -> None:
         found = msgspec.msgpack.decode(data, type=_Versioned).format
-        if found != FORMAT:
+        if found not in (2, FORMAT):
             raise ValueError(f"What was learned is in format {found}, not {FORMAT}.")
         saved = msgspec.msgpack.decode(data, type=_Saved)
         self.lengths.regression.restore(saved.lengths)
-        self.lengths.step_variance = saved.step_variance
+        self.lengths.variances = saved.variances
         self.quality.regression.restore(saved.quality)
         self.quality.traits = saved.traits
         for tier in self._tiers:
             if tier.name in saved.models:
                 tier.speed, histogram = saved.models[tier.name]
+                if found == 2 and (count := sum(histogram.counts)):
+                    # That format summed margins where this one sums chances.
+                    histogram.expected_right = count * chance(histogram.expected_right / count)
                 tier.scale.restore(histogram)
         self.tick()

@@ -5,46 +5,34 @@ follows what its steps show, and teaches those weights when the job ends.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 
+from keelhaul.routing.effects import Effect
 from keelhaul.routing.features import REGIONS, TABLE_SIZE, Positions
 
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
 SHARED_EVIDENCE = 0.05
-JOB_RATE = 0.005
-LEAST_JOB_VARIANCE = 0.02
+# One word or label of a job in this many is taken to tell, with that many times the usual variance.
+SPARSITY = 10.0
 
 _PRIOR = np.concatenate([np.full(r.size, 1 / r.prior_variance) for r in REGIONS])
 _CEILING = np.concatenate([np.full(r.size, 1 / r.least_variance) for r in REGIONS])
 _EVIDENCE = np.dtype([("position", "<u2"), ("precision", "<f4"), ("pull", "<f4")])
 
 
-@dataclass(slots=True)
-class JobEffect:
-    mean: float
-    variance: float
-    prior_mean: float
-    prior_variance: float
-    # How much its steps have told, as a precision.
-    evidence: float = 0.0
-
-
 class SavedRegression(msgspec.Struct):
     evidence: bytes
-    job_variance: float
 
 
 class Regression:
-    def __init__(self, job_variance: float, most_job_variance: float) -> None:
-        # How much jobs differ beyond what their text and labels tell.
-        self.job_variance = job_variance
-        self._most_job_variance = most_job_variance
+    def __init__(self) -> None:
         self._means = np.zeros(TABLE_SIZE)
         self._precisions = _PRIOR.copy()
+        self._sparse_means = np.zeros(TABLE_SIZE)
+        self._sparse_variances = 1 / _PRIOR
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
         self._has_news = False
@@ -60,9 +48,8 @@ class Regression:
             )
         ]
 
-    def job_effect(self, positions: Positions) -> JobEffect:
-        mean = float(self._means[positions].sum())
-        return JobEffect(mean, self.job_variance, mean, self.job_variance)
+    def job_mean(self, positions: Positions) -> float:
+        return float(self._sparse_means[positions].sum())
 
     def total(self, positions: Iterable[int]) -> float:
         return sum(map(self.weights.__getitem__, positions))
@@ -82,24 +69,19 @@ class Regression:
         self._has_news = True
         return spread
 
-    def conclude(self, positions: Positions, effect: JobEffect) -> None:
-        """Credit what a job's steps showed to its words and labels."""
-        if effect.evidence < 1e-3:
+    def conclude(self, positions: Positions, effect: Effect) -> None:
+        """Credit what a job's steps showed, if anything, to its words and labels."""
+        if not effect.own:
             return
-        moved = effect.mean - effect.prior_mean
-        unexplained = effect.prior_variance + 1 / effect.evidence
-        means, precisions = self._means[positions], self._precisions[positions]
-        variances = 1 / precisions
-        residual = moved / effect.prior_variance * unexplained
-        residual += effect.prior_mean - float(means.sum())
-        spread = unexplained + float(variances.sum())
-        gained = 1 / (spread - variances)
+        means, variances = self._sparse_means[positions], self._sparse_variances[positions]
+        curvature = (1 - effect.variance / effect.prior_variance) / effect.prior_variance
+        gradient = (effect.mean - effect.prior_mean) / effect.prior_variance
+        gradient += curvature * (effect.prior_mean - float(means.sum()))
+        share = 1 / (1 + curvature * (float(variances.sum()) - variances))
+        gained, pulls = curvature * share, (gradient + curvature * means) * share
         self._unshared_precisions[positions] += gained
-        self._unshared_pulls[positions] += gained * (means + residual)
-        self._means[positions] = means + variances * (residual / spread)
-        self._precisions[positions] = np.minimum(precisions + gained, _CEILING[positions])
-        self.job_variance += JOB_RATE * (moved * moved + effect.variance - self.job_variance)
-        self.job_variance = min(max(self.job_variance, LEAST_JOB_VARIANCE), self._most_job_variance)
+        self._unshared_pulls[positions] += pulls
+        self._add(positions, gained, pulls)
 
     def share(self) -> bytes:
         if not self._has_news:
@@ -126,19 +108,30 @@ class Regression:
             or not np.isfinite(gained + pulls).all()
         ):
             raise ValueError("The learned weights are damaged.")
-        before = self._precisions[positions]
-        after = before + gained
-        self._means[positions] = (self._means[positions] * before + pulls) / after
-        self._precisions[positions] = np.minimum(after, _CEILING[positions])
+        self._add(positions, gained, pulls)
 
     def save(self) -> SavedRegression:
         gained = self._precisions - _PRIOR
         packed = _pack(np.flatnonzero(gained), gained, self._means * self._precisions)
-        return SavedRegression(packed, self.job_variance)
+        return SavedRegression(packed)
 
     def restore(self, saved: SavedRegression) -> None:
         self.absorb(saved.evidence)
-        self.job_variance = saved.job_variance
+
+    def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
+        before, prior = self._precisions[positions], _PRIOR[positions]
+        after = before + gained
+        self._means[positions] = means = (self._means[positions] * before + pulls) / after
+        self._precisions[positions] = after = np.minimum(after, _CEILING[positions])
+        # Most words mean nothing and a few mean much. So each is weighed under both beliefs.
+        pulls, evidence = means * after, after - prior
+        idle, telling = 1 / (evidence + prior * SPARSITY), 1 / (evidence + prior / SPARSITY)
+        gap = telling - idle
+        doubt = (SPARSITY - 1) * SPARSITY * np.sqrt(idle / telling) * np.exp(-(pulls**2) * gap / 2)
+        belief = 1 / (1 + doubt)
+        variances = idle + belief * gap
+        self._sparse_means[positions] = pulls * variances
+        self._sparse_variances[positions] = variances + doubt * (belief * pulls * gap) ** 2
 
 
 def _pack(positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> bytes:

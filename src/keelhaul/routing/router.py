@@ -94,16 +94,14 @@ class CellRouter:
         self._watch.notice_own_stall(now)
         timing.measure(now, run, completion, self._watch.woke_at)
         tier.scored = completion.quality_score is not None
-        draft = self.cell.predictor.judge(now, run, completion)
-        if not step.drafts:
-            self._revise(
-                step, completion.output_tokens / self.cell.predictor.lengths.verbosity(tier)
-            )
+        draft = self.cell.predictor.read(now, run, completion)
+        stretch = self.cell.predictor.lengths.stretch(step.job.forecast, tier)
+        self._revise(step, completion.output_tokens / stretch)
         if fitting.find_more_room(run, completion, self.cell.tiers):
             step.cut_draft, step.reason = draft, "more_room"
             record.note_setback(now, run, "cut_short")
         else:
-            step.drafts.append(draft)
+            self.cell.predictor.judge.keep(step, draft)
         for other in step.runs[:]:
             if (
                 other.stalled

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from keelhaul.routing.odds import chance
+from keelhaul.routing.odds import chance, probit
 
 Floats = NDArray[np.float64]
 
@@ -73,12 +73,12 @@ def _bin_of(score: float) -> int:
 
 class News(msgspec.Struct, array_like=True):
     bins: bytes
-    expected_margin: float
+    expected_chance: float
 
 
 class Histogram(msgspec.Struct, array_like=True):
     counts: Annotated[list[float], msgspec.Meta(min_length=BINS, max_length=BINS)]
-    expected_margins: float
+    expected_right: float
 
 
 class Scale:
@@ -87,8 +87,8 @@ class Scale:
     def __init__(self) -> None:
         self.counts = np.zeros(BINS)
         self.total = 0.0
-        # Summed over those scores: the margin that the model's place in the order suggested.
-        self.expected_margins = 0.0
+        # Summed over those scores: the chances that the model's place in the order suggested.
+        self.expected_right = 0.0
         # 0 until enough scores have been seen to read one.
         self.separation = 0.0
         self.margin = 0.0
@@ -97,11 +97,11 @@ class Scale:
         self._odds = [1.0] * BINS
         self._fit = np.ones((2, len(_MARGINS), len(_SEPARATIONS)))
 
-    def add(self, score: float, expected_margin: float) -> None:
+    def add(self, score: float, expected_chance: float) -> None:
         is_settled = self.total >= SETTLED_SCORES
-        self._count(_bin_of(score), expected_margin, SETTLED_WEIGHT if is_settled else 1.0)
+        self._count(_bin_of(score), expected_chance, SETTLED_WEIGHT if is_settled else 1.0)
         if not is_settled and len(self._unshared) < MAX_SHARED_SCORES:
-            self._unshared.append((_bin_of(score), expected_margin))
+            self._unshared.append((_bin_of(score), expected_chance))
 
     def odds(self, score: float) -> float:
         """How many times likelier this score is for a right output than for a wrong one."""
@@ -117,20 +117,20 @@ class Scale:
     def absorb(self, news: News) -> None:
         if self.total < SETTLED_SCORES:
             for score_bin in news.bins:
-                self._count(score_bin, news.expected_margin, 1.0)
+                self._count(score_bin, news.expected_chance, 1.0)
 
     def save(self) -> Histogram:
-        return Histogram(self.counts.tolist(), self.expected_margins)
+        return Histogram(self.counts.tolist(), self.expected_right)
 
     def restore(self, saved: Histogram) -> None:
         self.counts[:] = saved.counts
-        self.total, self.expected_margins = sum(saved.counts), saved.expected_margins
+        self.total, self.expected_right = sum(saved.counts), saved.expected_right
         self._fitted_total = 0.0
 
-    def _count(self, score_bin: int, expected_margin: float, weight: float) -> None:
+    def _count(self, score_bin: int, expected_chance: float, weight: float) -> None:
         self.counts[score_bin] += weight
         self.total += weight
-        self.expected_margins += weight * expected_margin
+        self.expected_right += weight * expected_chance
 
     @property
     def is_stale(self) -> bool:
@@ -143,7 +143,7 @@ class Scale:
         if self.total > 2 * SETTLED_SCORES:
             self.counts /= 2
             self.total /= 2
-            self.expected_margins /= 2
+            self.expected_right /= 2
         self._fitted_total = self.total
         used = np.flatnonzero(self.counts)
         shares = np.cumsum(self.counts[used]) / self.total
@@ -197,7 +197,7 @@ def calibrate(scales: Sequence[Scale]) -> None:
             scale._weigh_candidates()
         mean = float(scale.counts @ _CENTRES) / scale.total
         best_mean = max(best_mean, mean)
-        expected = scale.expected_margins / scale.total
+        expected = probit(scale.expected_right / scale.total)
         expected -= 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
         near_margin = _bell(_LEVELS[:, None] + max(expected, -1.4) - _MARGINS, OWN_MARGIN_SPREAD)
         near_margin /= near_margin.sum(axis=1, keepdims=True)

@@ -10,6 +10,7 @@ from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TI
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Attempt, Completion, Task
+from keelhaul.routing.odds import Prospect, judged
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool import Tier
@@ -82,6 +83,7 @@ class Step:
     runs: list[Run] = field(default_factory=list)
     # Whole outputs, one of which will be committed.
     drafts: list[Draft] = field(default_factory=list)
+    best: Draft | None = None
     # An output cut short to fit a context, kept in case no model turns out to have more room.
     cut_draft: Draft | None = None
     # Servers that failed it and until when to shun them, models that cannot run it, and room
@@ -105,16 +107,22 @@ class Choice:
     """A model that could run a step, with what is predicted of it."""
 
     tier: Tier
-    # The chance that it does the step right, and the probit of that chance.
-    confidence: float
-    margin: float
+    prospect: Prospect
+    # Its length for each token on a typical model, and for this step.
+    stretch: float
     tokens: float
     # On a server, not counting any wait for a slot.
     seconds: float
     max_tokens: int
-    # A policy may fill these in: the price of a second, and the predicted wait for a slot.
+    # A policy may fill these in: the price of a second, the wait for a slot, and the cost in all.
     price: float = 0.0
     wait_s: float = 0.0
+    cost: float = 0.0
+
+    @property
+    def confidence(self) -> float:
+        """The chance that it does the step right."""
+        return self.prospect.chance
 
 
 @dataclass(slots=True, eq=False)
@@ -166,8 +174,10 @@ class Draft:
     run: Run
     completion: Completion
     ended_at: float
-    # The chance that this output is right, now that its score is known.
-    confidence: float
-    # Its margin before the score was read, and how much likelier that score is if it is right.
-    margin: float
-    evidence: float
+    # What all else says of it, and how much likelier its score and length are if it is right.
+    prospect: Prospect
+    evidence: float = 1.0
+
+    @property
+    def confidence(self) -> float:
+        return judged(self.prospect.chance, self.evidence)

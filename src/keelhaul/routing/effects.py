@@ -1,0 +1,66 @@
+"""Gaussian beliefs that are updated one observation at a time.
+
+An observation is given by the gradient and curvature of its log-likelihood in the predicted mean.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+
+
+class Effect:
+    """How one job or step differs from the usual: a part for all models, and each model's own."""
+
+    __slots__ = ("mean", "own", "own_variance", "prior_mean", "prior_variance", "variance")
+
+    def __init__(self, mean: float, variance: float, own_variance: float) -> None:
+        self.mean = self.prior_mean = mean
+        self.variance = self.prior_variance = variance
+        self.own_variance = own_variance
+        # Given the shared part, a model that was seen has `offset + weight * shared`, within this
+        # variance. Keeping it in that form makes the update exact at a constant cost.
+        self.own: dict[int, tuple[float, float, float]] = {}
+
+    def on(self, model: int) -> tuple[float, float, float]:
+        """Its mean on this model, and the variances that are shared and the model's own."""
+        if model not in self.own:
+            return self.mean, self.variance, self.own_variance
+        offset, weight, variance = self.own[model]
+        return offset + weight * self.mean, weight * weight * self.variance, variance
+
+    def observe(self, model: int, gradient: float, curvature: float) -> None:
+        offset, weight, variance = self.own.get(model) or (0.0, 1.0, self.own_variance)
+        reach = weight * self.variance
+        noise = max(1 - curvature * (weight * reach + variance), 0.02)
+        kept = noise / (noise + variance * curvature)
+        offset += variance * (gradient + curvature * (offset + weight * self.mean)) / noise
+        self.own[model] = kept * offset, kept * weight, kept * variance
+        self.mean += reach * gradient
+        self.variance -= reach * reach * curvature
+
+    def own_parts(self) -> list[tuple[float, float]]:
+        """The mean and variance of each model's difference from the shared part."""
+        return [
+            (offset + (weight - 1) * self.mean, (weight - 1) ** 2 * self.variance + variance)
+            for offset, weight, variance in self.own.values()
+        ]
+
+
+class Limits(NamedTuple):
+    least: float
+    most: float
+    # Held below this, a coefficient keeps following a change of traffic.
+    precision: float
+
+
+class Slope(msgspec.Struct, array_like=True):
+    """One learned coefficient."""
+
+    value: float
+    precision: float
+
+    def learn(self, x: float, lesson: tuple[float, float], limits: Limits) -> None:
+        gradient, curvature = lesson
+        self.precision = min(self.precision + curvature * x * x, limits.precision)
+        value = self.value + gradient * x / self.precision
+        self.value = min(max(value, limits.least), limits.most)
