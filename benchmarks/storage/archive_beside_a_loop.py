@@ -42,11 +42,10 @@ class Replica:
         self.rows[slot[2] % SHARDS].append(row)
 
     def unarchived(self):
-        rows, self.rows = self.rows, [[] for _ in range(SHARDS)]
-        return list(zip(range(SHARDS), rows, [self.ended] * SHARDS, strict=True))
+        return [(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]
 
     def archived(self, shard, through):
-        pass
+        self.rows[shard] = [row for row in self.rows[shard] if row.index > through]
 
 
 async def measure(archive, jobs_per_s, seconds):
@@ -55,6 +54,7 @@ async def measure(archive, jobs_per_s, seconds):
         for _ in range(2000):
             replica.end_job()
         archive.store(replica.unarchived())
+        replica.rows = [[] for _ in range(SHARDS)]
     sys.setswitchinterval(0.001)
     archiver = Archiver(archive, replica, pump=list, ask_lane=None)
     running, waits = asyncio.create_task(archiver.run()), []

@@ -186,10 +186,16 @@ def refill(folder, jobs_per_s=10):
             started, cpu_s = time.perf_counter(), stage.nodes_cpu_s()
             cluster.start(victim)
             cluster.wait_ready(victim, timeout_s=3000)
+            print(f"ready after {time.perf_counter() - started:.1f} s")
+            read_samples(folder, cluster.url(victim))
+            while b"copying" in fetch(f"{cluster.url(victim)}/v1/cluster")[1]:
+                time.sleep(0.5)
             took_s, cpu_s = time.perf_counter() - started, stage.nodes_cpu_s() - cpu_s
-            print(load.so_far())
+            seen = load.so_far()
+        print(f"largest node: {meter.read(stage).largest_node_mib:.0f} MiB")
+        print(f"meanwhile {seen.busy} busy, {seen.lost} lost; ack {seen.acknowledgement_s}")
         size = sum(path.stat().st_size for path in cluster.folder(victim).rglob("*"))
-        print(f"ready with {size / 1e9:.2f} GB after {took_s:.1f} s, and {cpu_s:.0f} s of CPU")
+        print(f"whole with {size / 1e9:.2f} GB after {took_s:.1f} s, and {cpu_s:.0f} s of CPU")
         read_samples(folder, cluster.url(victim))
 
 

@@ -2,8 +2,10 @@ import asyncio
 import errno
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from support.archive_rows import deletion_row, job_row
 from support.scripted_api import until
 
 from keelhaul.node.disk import archiver, space
@@ -37,7 +39,7 @@ def test_neither_one_large_file_nor_the_logs_rise_and_fall_is_a_trend(monkeypatc
 
 
 async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monkeypatch):
-    monkeypatch.setattr(archiver, "_STORE_EVERY_S", 0.001)
+    monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
     disk = SimpleNamespace(full=True)
 
     def expire(shard, through_s):
@@ -52,6 +54,21 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     await until(lambda: "No space left" in keeper.failure)
     disk.full = False
     await until(lambda: not keeper.failure)
+    running.cancel()
+    await keeper.close()
+
+
+async def test_jobs_wait_for_company_but_a_deletion_is_stored_at_once(monkeypatch):
+    monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
+    monkeypatch.setattr(archiver, "_STORE_EVERY_S", 1000)
+    rows, archive, replica = [job_row(0, 1)], Mock(), Mock(shards=[])
+    replica.unarchived.side_effect = lambda: [(0, list(rows), len(rows))]
+    keeper = archiver.Archiver(archive, replica, pump=list, ask_lane=None)
+    running = asyncio.create_task(keeper.run())
+    await until(lambda: replica.unarchived.call_count > 5)
+    assert archive.store.call_count == 1
+    rows.append(deletion_row(2, "0-1"))
+    await until(lambda: archive.store.call_count > 1)
     running.cancel()
     await keeper.close()
 

@@ -101,9 +101,10 @@ def test_rows_out_of_place_are_refused_whole(archive, rows):
 def test_one_call_expires_a_bounded_number_of_rows(archive):
     count = EXPIRED_A_CALL + 10
     archive.store([(0, [job_row(0, n + 1) for n in range(count)], count)])
-    archive.expire(0, 0)
-    archive.expire(0, 1e9)
+    assert not archive.expire(0, 0)
+    assert archive.expire(0, 1e9)
     assert len(all_rows(archive, 0)) == 10
+    assert not archive.expire(0, 1e9)
 
 
 def test_expiry_keeps_up_however_many_rows_come_between_two_calls(archive):

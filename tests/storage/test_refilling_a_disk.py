@@ -21,13 +21,12 @@ from keelhaul.cli import main
 from keelhaul.node.disk import archiver
 from keelhaul.replication import replica
 
-async def store_page(self, page, store=archiver.Archiver.store_page):
-    await asyncio.sleep(0.3)
-    while self._replica.shards[page.shard].lacks_rows and os.path.exists(os.environ["HOLD"]):
-        await asyncio.sleep(0.05)
-    await store(self, page)
+def store_page(self, page, store=archiver.Archiver.store_page):
+    held = self._replica.shards[page.shard].lacks_rows and os.path.exists(os.environ["HOLD"])
+    asyncio.get_running_loop().call_later(0.3, store_page if held else store, self, page)
 
 archiver.Archiver.store_page, archiver._PAGE_BYTES = store_page, 1
+archiver._STORE_EVERY_S = 0
 replica.Limits = functools.partial(replica.Limits, tail_s=0.1)
 main()
 """
@@ -65,7 +64,7 @@ def test_it_answers_for_every_job_before_it_has_them(tmp_path, monkeypatch):
         other.delete(deleted[0].id)
         cluster.kill("n3")
         shutil.rmtree(cluster.folder("n3"))
-        time.sleep(5)
+        time.sleep(3)
         hold.touch()
         cluster.start("n3")
         cluster.wait_ready()

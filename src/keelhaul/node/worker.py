@@ -174,7 +174,7 @@ class Worker:
             case ReadPage():
                 self._spawn(self._send_page(event))
             case StorePage():
-                self._spawn(self._archiver.store_page(event.page))
+                self._archiver.store_page(event.page)
             case Gained():
                 _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
                 if self._replica.shards[event.shard].ledger.live:

@@ -21,7 +21,10 @@ from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import Damaged, DamagedRow
 
 _log = logging.getLogger(__name__)
-_STORE_EVERY_S = 1.0
+_ROUND_S = 1.0
+# A commit costs as much as 400 rows do, so rows wait for company. The log keeps them meanwhile.
+_STORE_EVERY_S = 4.0
+_STORE_BYTES = 8 << 20
 _PAGE_BYTES = 2 << 20
 
 _T = TypeVar("_T")
@@ -49,6 +52,10 @@ class Archiver:
         self._loop = asyncio.get_running_loop()
         self._to_screen: deque[tuple[bytes, asyncio.Future[bool]]] = deque()
         self._will_screen = False
+        # At most one for each shard.
+        self._pages: list[Page] = []
+        self._paged = asyncio.Event()
+        self._expiring = False
 
     @property
     def failure(self) -> str:
@@ -56,12 +63,23 @@ class Archiver:
 
     async def run(self) -> None:
         """Move ended jobs to the archive and expired ones out of it, until cancelled."""
+        due_at = 0.0
         while True:
-            await asyncio.sleep(_STORE_EVERY_S)
-            if batches := self._replica.unarchived():
-                await self._store(batches)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._paged.wait(), _ROUND_S)
+            self._paged.clear()
+            pages, batches = list(self._pages), self._replica.unarchived()
+            if self._loop.time() < due_at and not (pages or self._expiring or _is_urgent(batches)):
+                continue
+            batches += [(page.shard, page.rows, page.through) for page in pages]
+            if batches and await self._write(self._archive.store, batches):
+                del self._pages[: len(pages)]
+                for shard, _, through in batches:
+                    self._replica.archived(shard, through)
+                self._pump()
             expiries = [(s.number, s.ledger.expired_through_s) for s in self._replica.shards]
             await self._write(self._expire, expiries)
+            due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
 
     async def find(self, slot: bytes) -> Row | None:
         # Most slots are new keys. A busy loop lets a thread run only a few hundred times a
@@ -96,9 +114,9 @@ class Archiver:
             return []
         return [row for row in rows if row.index == wanted.index]
 
-    async def store_page(self, page: Page) -> None:
-        while not await self._store([(page.shard, page.rows, page.through)]):
-            await asyncio.sleep(_STORE_EVERY_S)
+    def store_page(self, page: Page) -> None:
+        self._pages.append(page)
+        self._paged.set()
 
     async def close(self) -> None:
         for thread in self._finder, self._scanner, self._writer:
@@ -142,13 +160,6 @@ class Archiver:
                     return True
         return False
 
-    async def _store(self, batches: list[tuple[int, list[Row], int]]) -> bool:
-        if stored := await self._write(self._archive.store, batches):
-            for shard, _, through in batches:
-                self._replica.archived(shard, through)
-            self._pump()
-        return stored
-
     async def _write(self, call: Callable[[_T], None], argument: _T) -> bool:
         try:
             await self._writer.run(partial(call, argument))
@@ -160,14 +171,20 @@ class Archiver:
         return True
 
     def _expire(self, expiries: list[tuple[int, float]]) -> None:
-        for shard, through_s in expiries:
-            self._archive.expire(shard, through_s)
+        has_more = [self._archive.expire(shard, through_s) for shard, through_s in expiries]
+        self._expiring = any(has_more)
 
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):
             _log.error("the archive failed", extra={"cause": str(error)})
         # One bad row is no reason to give up the rest, which may be a peer's only good copy.
         self.damaged |= isinstance(error, Damaged) and not isinstance(error, DamagedRow)
+
+
+def _is_urgent(batches: list[tuple[int, list[Row], int]]) -> bool:
+    """A deletion has no records, and erases text."""
+    sizes = [len(row.records) for _, rows, _ in batches for row in rows]
+    return not all(sizes) or sum(sizes) > _STORE_BYTES
 
 
 def _tell(asked: list[tuple[bytes, asyncio.Future[bool]]], known: set[bytes]) -> None:

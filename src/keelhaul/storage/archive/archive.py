@@ -72,8 +72,8 @@ class Archive:
             self._commit(batches)
             self._stored_since_expiry.update({shard: len(rows) for shard, rows, _ in batches})
 
-    def expire(self, shard: int, through_s: float) -> None:
-        """Drops a bounded number of the rows that ended by `through_s`.
+    def expire(self, shard: int, through_s: float) -> bool:
+        """Drops a bounded number of the rows that ended by `through_s`. True if it hit the bound.
 
         Their space is freed by the next `store`, or else the next `expire` of this shard, which
         saves a commit for each shard. A crash before then brings them back.
@@ -82,19 +82,21 @@ class Archive:
             first = shard << INDEX_BITS
             expired = self._expired.get(shard, 0)
             is_overdue = expired > self._writer.removed.get(shard, 0)
-            ((last, oldest),) = self._database.query(
+            most = EXPIRED_A_CALL + self._stored_since_expiry.pop(shard, 0)
+            ((last, count),) = self._database.query(
                 catalog.LAST_EXPIRED,
                 first + expired,
                 first + LAST_INDEX,
                 through_s,
-                EXPIRED_A_CALL + self._stored_since_expiry.pop(shard, 0),
+                most,
             )
-            if last is not None and last >= oldest:
+            if count:
                 self._expired[shard] = last - first
             if is_overdue:
                 self._commit(())
             else:
                 self._writer.remove_text()
+            return bool(count == most)
 
     def mend(self, shard: int, row: Row) -> bool:
         """Repairs a `DamagedRow` from a peer's copy. False if this archive never held that."""

@@ -85,13 +85,15 @@ FROM (
 
 NEWEST_FIRST = "SELECT serial, slot, id FROM rows WHERE id > ? AND id <= ? ORDER BY id DESC LIMIT ?"
 
-# The last id, of up to ?4 in (?1, ?2], before the first row that ended after ?3.
+# The last id and the count, of up to ?4 rows in (?1, ?2] before the first that ended after ?3.
 LAST_EXPIRED = """
-SELECT coalesce(
-    (SELECT id - 1 FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?4)
-        WHERE ended_s > ?3 LIMIT 1),
-    (SELECT max(id) FROM (SELECT id FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?4))
-), (SELECT min(id) FROM rows WHERE id > ?1)
+SELECT max(id), count(*) FROM (
+    SELECT id FROM rows WHERE id > ?1 AND id <= coalesce(
+        (SELECT id - 1 FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?4)
+            WHERE ended_s > ?3 LIMIT 1),
+        ?2
+    ) ORDER BY id LIMIT ?4
+)
 """
 
 _EXPIRED = f"""
