@@ -13,21 +13,26 @@ from keelhaul.routing.prices import Prices
 from keelhaul.routing.tenants import Tenants
 from keelhaul.routing.work import Job, Step
 
-# A job is admitted if its queueing and its run time fit this part of its deadline. The run time
-# is padded by this many times the spread of its length.
-PATIENCE = 0.92
-PADDING = 0.8
+# A job is admitted if its queueing and its run time fit its deadline with two margins: a part of
+# the deadline, and a part of the run time for each unit of spread in its length.
+MARGIN = 0.06
+PADDING = 0.45
+# A tenant that is over its part needs this many times both, which leaves room for the others.
+OVER_PART_CAUTION = 2.0
 LEAST_PATIENCE = 0.1
+# A job's turn comes sooner by this part of its run time.
+HEAD_START = 0.7
 # With less than this part of its run time left, a job yields for this many deadlines more.
-HOPELESS = 0.7
+HOPELESS = 0.4
 LATE_DEADLINES = 2.0
+# While others flood, a tenant takes its turn by this part of its deadline, or sooner still if it
+# has under this part of the usual tenant's jobs in flight.
+BYSTANDER_PACE = 0.5
+LIGHT = 0.3
 # The part of a job's spare time that its steps may lose in the queues of single models.
 QUEUE_SHARE = 0.25
 # What any step costs when the queue is as long as the usual deadline.
-FULL_PRICE = 0.05
-LEAST_WEIGHT = 0.1
-# A tenant with under this part of the usual tenant's jobs in flight passes the others' queue.
-LIGHT = 0.3
+FULL_PRICE = 0.04
 
 
 class Pacing(Policy):
@@ -47,16 +52,18 @@ class Pacing(Policy):
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
 
     def note_offer(self, job: Job) -> None:
-        share = self._tenants.offer(job.tenant, job.remaining_tokens)
-        job.weight = max(share, LEAST_WEIGHT)
-        if share == 1 and self._tenants.are_short:
-            job.pace = min(self.cell.backlog.crowding(job.tenant) / LIGHT, 1.0)
+        tenants = self._tenants
+        tenants.count(job.tenant, job.remaining_tokens)
+        job.weight = tenants.weight(job.tenant)
+        if tenants.are_short and not tenants.is_over_part(job.tenant):
+            lightness = self.cell.backlog.crowding(job.tenant) / LIGHT
+            job.pace = min(lightness, max(tenants.least_weight, BYSTANDER_PACE))
 
     def turn(self, now: float, job: Job) -> float:
         run_s = self.cell.backlog.run_s(job)
         if job.due_at - now < HOPELESS * run_s:
             return min(job.due_at + LATE_DEADLINES * job.deadline_s, job.last_chance_at - run_s)
-        return job.task.accepted_at + job.pace * job.deadline_s
+        return job.task.accepted_at + job.pace * job.deadline_s - HEAD_START * run_s
 
     def priority(self, now: float, step: Step) -> float:
         """When the step should start, if the job's spare time is spread over its steps."""
@@ -75,13 +82,15 @@ class Pacing(Policy):
         backlog = self.cell.backlog
         if not backlog.is_crowded:
             return 0.0
-        return backlog.wait_s(*self.cell.lobby.behind(self.turn(now, job)))
+        return backlog.wait_s(*self.cell.lobby.behind(now + job.pace * job.deadline_s))
 
     def patience_s(self, job: Job, service_s: float) -> float:
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
-        service_s *= 1 + PADDING * self.cell.predictor.lengths.spread(job.forecast)
-        return max(PATIENCE * job.deadline_s - service_s, LEAST_PATIENCE * job.deadline_s)
+        caution = OVER_PART_CAUTION if self._tenants.is_over_part(job.tenant) else 1.0
+        spread = self.cell.predictor.lengths.spread(job.forecast)
+        margin_s = caution * (MARGIN * job.deadline_s + PADDING * spread * service_s)
+        return max(job.deadline_s - service_s - margin_s, LEAST_PATIENCE * job.deadline_s)
 
     def price(self, tier: Tier) -> float:
         tiers = [tier for tier in self.cell.tiers if tier.slots]
@@ -96,5 +105,7 @@ class Pacing(Policy):
             if tier.slots
         }
         fill = min(backlog.wait_s() / backlog.deadline_s, 1.0)
-        self.prices.update(elapsed_s, step_s, FULL_PRICE * math.sqrt(fill))
+        self.prices.update(
+            elapsed_s, step_s, FULL_PRICE * math.sqrt(fill) * self._tenants.least_weight
+        )
         self._tenants.update(elapsed_s, backlog.tokens_per_s())

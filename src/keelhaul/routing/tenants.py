@@ -1,48 +1,80 @@
-"""How much work each tenant has lately offered, against its part of the pool.
-
-Tenants have equal parts, and what one leaves unused goes to the others.
-"""
+"""What each tenant has lately offered, against its part of the pool and against its own habit."""
 
 import math
+from dataclasses import dataclass
 
 MEMORY_S = 5.0
 # A small pool sees few offers, so it looks up to ten times further back for this many.
 MEMORY_JOBS = 50
-# Offers pass the pool's rate by this much by chance alone.
-TOLERANCE = 1.1
+HABIT_S = 180.0
+# How far offers may pass the pool's rate, and a tenant its habit, before either counts.
+POOL_TOLERANCE = 1.1
+HABIT_TOLERANCE = 1.3
+LEAST_WEIGHT = 0.1
 MAX_TENANTS = 1000
+
+
+@dataclass(slots=True)
+class _Tenant:
+    tokens: float = 0.0
+    jobs: float = 0.0
+    # Its usual share of the jobs offered.
+    habit: float = 0.0
 
 
 class Tenants:
     def __init__(self) -> None:
-        # These fade together, so that they cover the same stretch of time.
-        self._tokens: dict[str, float] = {}
+        self._tenants: dict[str, _Tenant] = {}
+        # These fade as each tenant's counts do, so that all cover the same stretch of time.
         self._jobs = 0.0
         self._seconds = 0.0
+        self._observed_s = 0.0
+        # The most tokens that a tenant may have: an equal part, and what others leave unused.
         self._part = math.inf
+        self.least_weight = 1.0
 
     @property
     def are_short(self) -> bool:
         """Whether more is being offered than the pool can do."""
         return self._part < math.inf
 
-    def offer(self, tenant: str, tokens: float) -> float:
-        """Count a job, and say what share of its tenant's earlier offers fit the tenant's part."""
-        offered = self._tokens.get(tenant, 0.0)
-        if offered or len(self._tokens) < MAX_TENANTS:
-            self._tokens[tenant] = offered + tokens
+    def count(self, name: str, tokens: float) -> None:
+        tenant = self._tenants.get(name) or _Tenant()
+        if len(self._tenants) < MAX_TENANTS:
+            self._tenants[name] = tenant
+        tenant.tokens += tokens
+        tenant.jobs += 1
         self._jobs += 1
-        return self._part / offered if offered > self._part else 1.0
+
+    def is_over_part(self, name: str) -> bool:
+        return name in self._tenants and self._tenants[name].tokens > self._part
+
+    def weight(self, name: str) -> float:
+        """Below 1 for a tenant that is bursting, so that its jobs together count as usual."""
+        tenant = self._tenants.get(name) or _Tenant()
+        due = max(tenant.habit, 1 / len(self._tenants))
+        allowed = HABIT_TOLERANCE * (self._jobs - tenant.jobs + 1) * due / max(1 - due, 1e-6)
+        # Chance alone moves a count by about its root.
+        jobs = tenant.jobs - 1.5 * math.sqrt(tenant.jobs)
+        return max(allowed / jobs, LEAST_WEIGHT) if jobs > allowed else 1.0
 
     def update(self, elapsed_s: float, tokens_per_s: float) -> None:
         kept = math.exp(-elapsed_s / MEMORY_S * min(max(self._jobs / MEMORY_JOBS, 0.1), 1.0))
-        self._tokens = {name: tokens * kept for name, tokens in self._tokens.items() if tokens > 1}
+        self._observed_s += elapsed_s
+        rate = elapsed_s / min(self._observed_s, HABIT_S)
+        for tenant in self._tenants.values():
+            tenant.habit += rate * (tenant.jobs / self._jobs - tenant.habit)
+            tenant.tokens *= kept
+            tenant.jobs *= kept
+        self._tenants = {name: t for name, t in self._tenants.items() if t.jobs > 0.01}
         self._jobs *= kept
         self._seconds = self._seconds * kept + elapsed_s
-        left = TOLERANCE * tokens_per_s * max(self._seconds, MEMORY_S)
-        for served, tokens in enumerate(sorted(self._tokens.values())):
-            self._part = left / (len(self._tokens) - served)
-            if tokens > self._part:
-                return
-            left -= tokens
-        self._part = math.inf
+        self.least_weight = min(map(self.weight, self._tenants), default=1.0)
+        self._part = self._divide(POOL_TOLERANCE * tokens_per_s * max(self._seconds, MEMORY_S))
+
+    def _divide(self, tokens: float) -> float:
+        for served, asked in enumerate(sorted([t.tokens for t in self._tenants.values()])):
+            if asked > (part := tokens / (len(self._tenants) - served)):
+                return part
+            tokens -= asked
+        return math.inf
