@@ -5,7 +5,6 @@ A request gets exactly its `max_tokens`.
 
 import heapq
 import itertools
-import os
 import re
 import select
 import socket
@@ -39,7 +38,6 @@ def ending():
 
 
 def serve(listeners, tokens_per_chunk):
-    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     chunk, gap_s = content(WORD * tokens_per_chunk), tokens_per_chunk / TOKENS_PER_S
     poller, order, due = select.epoll(), itertools.count(), []
     sockets = {listener.fileno(): listener for listener in listeners}

@@ -5,6 +5,7 @@ python benchmarks/stream_reading/run.py --tokens-per-chunk 16 src ../another-che
 
 import argparse
 import asyncio
+import contextlib
 import multiprocessing
 import os
 import random
@@ -85,6 +86,12 @@ def run_alone(*arguments):
     uvloop.run(measure(*arguments))
 
 
+def run_server(*arguments):
+    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+    with contextlib.suppress(ConnectionError):  # the reader leaves in mid-stream
+        serve(*arguments)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sources", nargs="+", help="folders that hold the keelhaul package")
@@ -98,7 +105,7 @@ def main():
     for source in options.sources * options.rounds:
         listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(SERVERS)]
         urls = [f"http://127.0.0.1:{listener.getsockname()[1]}/v1" for listener in listeners]
-        server = fork.Process(target=serve, args=(listeners, options.tokens_per_chunk))
+        server = fork.Process(target=run_server, args=(listeners, options.tokens_per_chunk))
         reader = fork.Process(target=run_alone, args=(source, urls, options))
         server.start()
         reader.start()

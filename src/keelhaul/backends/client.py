@@ -19,7 +19,7 @@ from keelhaul.routing.interface import Attempt, Completion, Fault
 
 PROBE_TIMEOUT_S = 2.0
 # Streams that fall due within this time are swept together.
-SWEEP_GRAIN_S = 0.025
+SWEEP_GRAIN_S = 0.01
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
