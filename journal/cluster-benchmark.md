@@ -62,6 +62,12 @@ jobs a second there with the first router, and 107 with the new one.
 - **The search for the limit was wrong at first.** It wanted 95% of jobs ended soon after a 10 s trial. The new
   router takes longer over jobs on an idle pool, and only about 90% are at any rate. Acknowledgements now decide.
 - **Twice the servers does not mean a free slot** under a router that fills the better models on purpose. Timing
-  that gap needs the time spent queued, which nothing outside the node sees.
+  that gap needs the time spent queued, which nothing outside the node sees: a step that waits for a large
+  model and then takes an idle small one looks, to the servers, like a slow scheduler. So the routing record
+  says whether a step waited, and that only selects gaps. Subtracting the recorded wait instead would have let
+  a node's own lateness hide inside it. On 3 nodes at a tenth of the load, 58% of gaps counted, with a p99 of
+  28 ms against 3,211 for all.
+- **The generator once gave up on 1,100 jobs early.** It closes its session to a silent node, and aiohttp then
+  cancels whoever awaits a name look-up, which looked like the end of the run. It now counts as a failed request.
 - **Unexplained:** the final acknowledgement p99 of 175 to 224 ms, in all three runs. Runs that ended at 25 s with
   half the jobs in flight gave 55 to 71. A full garbage collection inside the window is a guess.

@@ -7,18 +7,20 @@ prototype spent about 2 ms a step in aiohttp alone with nothing saved. Real serv
 every token, which at 30,000 jobs a minute is about 60,000 chunks a second for each of 12 nodes.
 
 The limits: the end of a stream must be seen within a few milliseconds, since the next step waits
-for it, and token progress within about 200 ms, since reservations and hang detection use it.
+for it, and token progress soon enough for reservations and hang detection. The first round took that to
+mean 200 ms.
 
-## Method
+## First round: method
 
-`python benchmarks/stream_reading/run.py --tokens-per-chunk 16` (and `1`). One process takes one
+`python benchmarks/stream_reading/run.py --tokens-per-chunk 16` (and `1`) at `fcb9424`, which holds all
+these readers. One process takes one
 node's share: about 210 steps a second as Poisson arrivals, 304 tokens each at 100 a second, so about
 630 open streams to 50 servers on loopback. Every answer is compared with what was sent. The figure
 is the process's CPU time for each finished step, the benchmark's own arrival timer included. Readers
 alternate, three rounds. The machine was a shared 32-core VM under Python 3.11, with other work
 running, so differences under about 10% mean nothing.
 
-## Options
+## First round: options
 
 CPU in µs a step, all three runs, and the worst run's p99 delay in seeing the end of a stream.
 
@@ -52,8 +54,8 @@ replication or the API.
   and keep-alive also spares the server an accept and the step a round trip. So the client watches
   each server's streams and batches only where it saves more than 30 reads (`backends/pacing.py`).
   Against a real llama.cpp server it switched after a few 100-token answers.
-- **One sweep over all streams held the loop for 30 ms** (still visible in the bare-socket row). It now
-  goes in slices of about 50 streams.
+- **One sweep over all streams held the loop for 30 ms** (still visible in the bare-socket row). It was
+  cut into slices.
 
 ## Left out
 
@@ -62,6 +64,77 @@ replication or the API.
 - The polled epoll set and the nap each save about 10% at 16 tokens a chunk, and cost 2 ms a step.
   A node also wakes for peers and clients, so a nap has to be judged on the whole node.
 - https is never batched: the sweep reads the socket directly, and each step would pay a handshake.
+
+## Second round: a chunk for every token still filled twelve workers
+
+`bench cluster token-chunks` took 5.0 ms a step against 3.1, far more than the table above explains.
+**The batching had never run there.** The simulated servers closed when asked but did not say so in
+their reply, so the client paid for a new connection and still woke for every token. Each side had
+passed its own tests. The simulator now confirms, as uvicorn and Ollama do, and a test joins the two.
+Since HTTP allows leaving the confirmation out, the client now also watches what a server does: it
+batches for one that was seen to close, and stops asking one that lingered eight times in a row.
+With the first of those fixes, the full-scale run took 4.44 ms against 3.6 for `today` (`ae9e53a`, one
+run each on a quiet machine, where the servers' 14 cores slowed the nodes).
+
+The micro-benchmark now looks more like a worker: 230 requests a second, long-tailed lengths at 70 tokens
+a second, so about 1,000 streams, and a loop that naps 1.2 ms, whose idle cost is subtracted. It takes
+checkouts to compare. The machine's load was 25 to 75, and the same code varied by 30% from minute to
+minute. So versions were also run side by side on one core, where noise hits both alike (at 110 requests
+a second for single tokens). All figures are µs of CPU a request.
+
+| | `fcb9424` | now |
+| --- | --- | --- |
+| 16 tokens a chunk, side by side | 597, 619, 750 | 554, 581, 696 |
+| 1 token, side by side | 1614, 1925, 1949 | 1349, 1643, 1695 |
+| 16 tokens, in turn (`88cc66d`) | 735, 558, 698 | 518, 525, 342 |
+| 1 token, in turn (`88cc66d`) | 1481, 1286, 1336 | 917, 954, 1097 |
+| 100 KB inputs, in turn (`88cc66d`) | 733, 582, 551 | 578, 524, 530 |
+
+Believe the first two rows: **7% and 14% less**. We had hoped for half. What was kept:
+
+- **Sweeps every 0.5 s.** Held-back bytes are dated halfway between two sweeps. On 3 nodes, a frozen server's
+  reservations were gone after 3.0 s at 16 tokens a chunk and 3.2 to 3.3 s at 1, and it was `down` within
+  4.5 s (six trials each). A whole second would leave no slack under the promised 5 s.
+- **Each stream is swept by the clock.** A round used to take up to twenty turns of the loop, so a starved node
+  could take healthy streams for silent ones. Grouping 25 ms of them raised the p99 delay in seeing an end
+  from under 4 ms to 6 at 1 token; 10 ms gives 4.5 for about 2% more CPU.
+- **The longest idle connection is used first.** With the newest first, spares expired and were needed again.
+  A real node now connects for 3% of its requests.
+- **The pace is learned for each model.** For each server, one long answer could switch batching on.
+- **`data:` is replaced by as many spaces**, which takes 141 ns a chunk against 228.
+
+What did not pay:
+
+| tried | result |
+| --- | --- |
+| Always batch, against never, at 16, 8, 4, 2 and 1 tokens a chunk | 1034/743, 876/896, 932/1258, 1480/3093, 1172/4135. The threshold of 30 reads is right. |
+| No sweeps at all (a floor) | 550 and 509 against 599 and 587 |
+| Keep mid-stream reads unparsed until the sweep | 596 and 573 against 599 and 587 |
+| Bare sockets, always batched (a floor) | A tie at 16 tokens. At 1 token 1326 and 1389 against 1655 and 1720: about 7% of a whole step, for a second transport of our own. It is the next thing to take. |
+| Cut the text out of identical envelopes without decoding them | Replacing the 200-byte joint takes 445 ns a chunk, more than msgspec's 265. Slicing takes 205 before any check, and is no use with log-probabilities. |
+| Keep the encoded prompt between attempts | Not built. Building a request takes 3 µs, 13 at step 32 and 66 for 100 KB, in a warm loop. A cache would double each job's memory. |
+
+The profile is flat, and cold caches set the price: a read costs 10 µs, and so does drawing one random
+length in the benchmark itself. At 16 tokens a chunk, 19 reads are a third of a request, sweeps a tenth,
+and the rest is paid once. Big inputs and long jobs are not this client's cost: building a 100 KB request
+was under 5% of a node's samples.
+
+## The code against real servers
+
+Ollama 0.24 was run with a small model. The others were read, in their source and bug reports.
+
+| found | was | now |
+| --- | --- | --- |
+| SGLang refuses with a 503 inside a 200 stream, and TGI with "Model is overloaded" | A broken attempt, which spent a retry | Overloaded, if no token came first |
+| TGI's validation errors also come in the stream | The server was blamed | The request is |
+| TGI words an overflow as `` `inputs` tokens + `max_new_tokens` must be <= `` | Rejected | Retried with less |
+| Ollama cut a prompt of 1,410 tokens to 512 and answered 200; `truncate: false` is ignored | Committed | Refused if the count equals `context_tokens`. `check` asks `/api/ps` for the real context. |
+| Ollama lists `name:latest` | A false warning from `check` | None |
+| A tool call has no content | An empty output was committed | Unusable |
+
+A 400 inside a stream stays a broken attempt, because it is vLLM's default code for any exception there.
+Spotting a cut prompt by its characters for each token would catch later Ollamas too, but would fail every
+job on a server that miscounts.
 
 ## Decisions about meaning
 
