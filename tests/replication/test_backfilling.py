@@ -77,3 +77,15 @@ def test_a_backfill_ends_and_the_node_takes_its_shard_back():
     assert cluster.within(2, lambda: cluster.nodes[0].up and cluster.replica(0).backfilling)
     assert cluster.within(10, lambda: cluster.owner_numbers() == [0, 1, 2])
     assert cluster.nodes[0].disk.archive.rows == cluster.nodes[1].disk.archive.rows
+
+
+def test_a_node_that_falls_far_behind_on_another_shard_keeps_its_own():
+    cluster = with_an_archive(5)
+    cluster.backfill_s = FOR_EVER_S
+    mend = cluster.cut([0], [1, 2])
+    end_jobs(cluster, 20)
+    cluster.wait(1.8)
+    mend()
+    cluster.wait(8)
+    assert cluster.replica(1).backfilling
+    assert cluster.owner_numbers()[1:] == [1, 2, 3, 4]

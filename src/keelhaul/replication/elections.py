@@ -104,7 +104,7 @@ class Elections:
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
-                self._review_owned(shard, placement, voters, heirs, fitness.flaw)
+                self._review_owned(shard, placement, fitness, heirs)
             elif not self.following[number]:
                 if self._seats[number].standing:
                     self._count_votes(now, shard, saved, voters)
@@ -177,14 +177,9 @@ class Elections:
         self._follow(number, shard.term)
 
     def _review_owned(
-        self,
-        shard: Shard,
-        placement: Placement,
-        voters: dict[int, Frame],
-        able: set[int],
-        flaw: str,
+        self, shard: Shard, placement: Placement, fitness: Fitness, able: set[int]
     ) -> None:
-        roster, number = self._roster, shard.number
+        roster, number, voters, flaw = self._roster, shard.number, fitness.voters, fitness.flaw
         seat, ownership = self._seats[number], self.owned[number]
         unconfirmed_s = (roster.waking_s - seat.confirmed_at) / roster.slowness
         if roster.size > 1 and unconfirmed_s > self._limits.isolation_s:
@@ -192,10 +187,11 @@ class Elections:
             return
         if seat.heir is None and (ownership.serving or flaw):
             heirs = {n for n in able if voters[n].standing.last_terms[number] == shard.term}
+            is_awaited = number in voters and voters[number].fit
             seat.heir = (
                 placement.successor(number, heirs or able, heirs or able)
                 if flaw
-                else placement.better_owner(number, roster.me, heirs | {roster.me})
+                else placement.better_owner(number, roster.me, heirs | {roster.me}, is_awaited)
             )
             seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
         heir = seat.heir

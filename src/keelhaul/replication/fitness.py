@@ -14,7 +14,7 @@ class Fitness:
         self.can_commit = False
         self.willing = False
         self.saving = True
-        # Why it is not fit, if it is not.
+        # Why its shards should go elsewhere, if they should.
         self.flaw = ""
         # The peers that are up and in reach, and the rest.
         self.voters: dict[int, Frame] = {}
@@ -26,7 +26,9 @@ class Fitness:
         self._roster = roster
         self._limits = limits
 
-    def update(self, *, up: bool, disk_lags: bool, able: bool, leaving: bool) -> None:
+    def update(
+        self, *, up: bool, disk_lags: bool, able: bool, leaving: bool, backfilling: bool
+    ) -> None:
         roster = self._roster
         self.voters = voters = roster.voters()
         self.misses = [node for node in roster.others if node not in voters]
@@ -47,16 +49,14 @@ class Fitness:
             self._could_commit_at = roster.waking_s
         if sound:
             self._sound_at = roster.waking_s
-        # A disk that is only in doubt gets no more shards, but keeps those that it has.
-        self.can_commit, self.fit = commits and self.saving, sound and self.saving
+        # A disk that is only in doubt, or refilling, gets no more shards but keeps its own.
+        self.can_commit = commits and self.saving
+        self.fit = sound and self.saving and not backfilling
         flaws = (
             (leaving, "this node is stopping"),
             (not self.saving, "this node's disk is slow"),
             (not commits, "no majority with sound disks is in reach"),
-            (
-                not able,
-                "this node reaches no model server, or its disk is full, failing or refilling",
-            ),
+            (not able, "this node reaches no server, or its disk is full, failing or refilling"),
             (half_connected, "this node is apart from a peer that others reach"),
         )
         self.flaw = next((flaw for holds, flaw in flaws if holds), "")
@@ -73,7 +73,7 @@ class Fitness:
         if self._leaving:
             return fit or capable
         settled = {node for node in fit if roster.settled(node)}
-        if self.fit:
+        if not self.flaw:
             # A peer that counts other cells has its own idea of home, and would send them back.
             return {node for node in settled if voters[node].cells == cells}
         # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.

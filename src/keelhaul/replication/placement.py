@@ -26,10 +26,13 @@ class Placement:
         self._move(shard, node)
         return node
 
-    def better_owner(self, shard: int, me: int, fit: Collection[int]) -> int | None:
-        """Where a fit owner should send a shard, if anywhere. `fit` includes the owner."""
+    def better_owner(self, shard: int, me: int, fit: Collection[int], awaited: bool) -> int | None:
+        """Where a fit owner should send a shard, if anywhere. `fit` includes the owner.
+
+        A shard is `awaited` if its home node will soon be among them.
+        """
         node = self._anchor(shard, fit)
-        if node is None and shard < self._cells:
+        if node is None and shard < self._cells and not awaited:
             node = self._relief(me, fit)
         if node is None or node == me:
             return None

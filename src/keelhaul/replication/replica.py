@@ -309,8 +309,13 @@ class Replica:
             self._outbox.standing_changed = True
         fitness, was_fit = self._fitness, self._fitness.fit
         disk_lags = self._writes.stuck or self.congested
-        able = self.able and not self.backfilling
-        fitness.update(up=self.up, disk_lags=disk_lags, able=able, leaving=self.leaving)
+        fitness.update(
+            up=self.up,
+            disk_lags=disk_lags,
+            able=self.able and not any(self.shards[n].lacks_rows for n in self.elections.owned),
+            leaving=self.leaving,
+            backfilling=self.backfilling,
+        )
         self.has_majority = self.up and 1 + len(fitness.voters) >= roster.quorum
         if fitness.fit != was_fit:
             self._outbox.tell_all = True
