@@ -9,7 +9,7 @@ import math
 from collections.abc import Iterable, Mapping
 from random import Random
 
-from keelhaul.jobs.records import Record
+from keelhaul.jobs.records import Accepted, Record
 from keelhaul.jobs.row import Row
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.elections import Elections
@@ -62,6 +62,8 @@ class Replica:
         # For the driver to read.
         self.has_majority = False
         self.congested = False
+        # Whether the next frame carries an acceptance.
+        self.has_new_job = False
         self._writes = Writes(self.shards, roster, outbox, limits)
         self._fitness = Fitness(roster, limits)
         self._random = random
@@ -102,6 +104,7 @@ class Replica:
         if not self.serves(shard):
             raise RuntimeError(f"shard {shard} is not served here")
         self.elections.owned[shard].propose(now, record)
+        self.has_new_job |= isinstance(record, Accepted)
 
     def ask_confirmation(self) -> float:
         """Have every peer echo a stamp above the one returned. See `reading.is_current`."""
@@ -193,7 +196,7 @@ class Replica:
         nodes = roster.others if outbox.tell_all else sorted(outbox.tell)
         if outbox.tell_all:
             self._broadcast_at = now
-        self._wants_reply = outbox.tell_all = False
+        self.has_new_job = self._wants_reply = outbox.tell_all = False
         outbox.tell.clear()
         if roster.size == 1:
             for ownership in owned.values():

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -21,6 +22,9 @@ _encode = msgspec.msgpack.Encoder().encode
 # A cycle costs a frame to and from each peer, so larger clusters take longer ones.
 _CYCLE_S_A_NODE = 0.0006
 _LONGEST_CYCLE_S = 0.008
+# A new job's cycle comes early, since its client is waiting. These are shares of a cycle: the least
+# gap, the least on average, and how far a burst of jobs may get ahead of that average.
+_EARLIEST, _LEAST_MEAN, _BURST = 0.25, 0.7, 3.0
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
@@ -48,7 +52,8 @@ class GroupCommit:
         self._disk = DiskThread("log")
         self._janitor = DiskThread("log-janitor")
         self._cycle_s = min(_CYCLE_S_A_NODE * replica.roster.size, _LONGEST_CYCLE_S)
-        self._cycled_at = 0.0
+        self._cycled_at = self._paced_at = self._early_at = 0.0
+        self._timer_at = math.inf
         self._overdue_at = 0.0
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
@@ -69,15 +74,13 @@ class GroupCommit:
     def schedule(self, now: float) -> None:
         replica = self._replica
         self.show_life(now)
-        if self._timer is None and (
+        due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
+        if due_at < self._timer_at and (
             replica.wants_frame or (replica.wants_write and self._writing_since is None)
         ):
-            wait_s = self._cycled_at + self._cycle_s - now
-            self._timer = (
-                self._loop.call_later(wait_s, self._cycle)
-                if wait_s > 0
-                else self._loop.call_soon(self._cycle)
-            )
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer, self._timer_at = self._loop.call_at(due_at, self._cycle), due_at
 
     def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown = self._wal.segment_bytes - self._compacted_bytes
@@ -98,8 +101,11 @@ class GroupCommit:
     def _cycle(self) -> None:
         if self._closed:
             return
-        self._timer = None
+        self._timer, self._timer_at = None, math.inf
         now = self._cycled_at = self._loop.time()
+        cycle_s = self._cycle_s
+        self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
+        self._early_at = max(now + _EARLIEST * cycle_s, self._paced_at - _BURST * cycle_s)
         if self._writing_since is None and (write := self._replica.take_write()) is not None:
             # The frame follows the fsync, to carry its ack. If that is slow, the next cycle sends.
             self._writing_since = now
