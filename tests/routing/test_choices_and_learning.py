@@ -1,5 +1,7 @@
 import random
 from collections import Counter
+from pathlib import Path
+from zlib import crc32
 
 import pytest
 from support.scripted_pool import ScriptedPool, models
@@ -153,3 +155,46 @@ def test_a_clear_scale_gives_away_its_error_rate(error_rate):
     scores.calibrate([scale])
     assert scores.chance(-scale.margin) == pytest.approx(error_rate, abs=0.05)
     assert scale.odds(0.3) < 0.05 < 20 < scale.odds(0.7)
+
+
+@pytest.mark.parametrize(
+    "right,wrong",
+    [
+        (lambda rng: rng.uniform(0.45, 1), lambda rng: rng.uniform(0, 0.7)),
+        (lambda rng: rng.gauss(0.8, 0.12), lambda rng: rng.gauss(0.5, 0.22)),
+        (lambda rng: rng.gauss(0.65, 0.16) ** 2, lambda rng: rng.gauss(0.35, 0.16) ** 2),
+    ],
+    ids=["flat", "wrong-ones-vary-more", "squared"],
+)
+def test_a_scale_of_another_shape_does_not_mislead(right, wrong):
+    rng, scale = random.Random(1), scores.Scale()
+    for _ in range(3000):
+        scale.add((right if rng.random() > 0.15 else wrong)(rng), 0.85)
+    scores.calibrate([scale])
+    assert 0.1 < scores.chance(-scale.margin) < 0.25
+
+
+def test_a_job_stays_with_the_model_that_suits_it():
+    def suited(model):
+        return lambda task: float(crc32(f"{task.id} {model}".encode()) % 10 < 7)
+
+    pool = GradedPool({model: suited(model) for model in ("small", "large")})
+    for _ in range(150):
+        for _ in range(4):
+            pool.submit(steps=4)
+        pool.run(1)
+    spurned = [t for t in pool.completed[-300:] if suited("small")(t) > suited("large")(t)]
+    last_tries = [task.results[-1].routing[0].model for task in spurned]
+    assert last_tries.count("small") > 0.8 * len(spurned) > 30
+
+
+def test_what_release_0_1_0_learned_is_kept():
+    """It was taught as in the test of words. Never regenerate the file."""
+    pool = ScriptedPool()
+    pool.router.restore(Path(__file__).with_name("learned_format_2.msgpack").read_bytes())
+    large = pool.router.cell.tiers[-1]
+    assert large.speed.samples > 500
+    assert scores.chance(large.scale.margin) == pytest.approx((0.5 + 0.97) / 2, abs=0.08)
+    hard, easy = (first_option(pool, "large", text=text) for text in ("prove it", "greet me"))
+    assert hard.predicted_tokens > 4 * easy.predicted_tokens
+    assert hard.confidence < easy.confidence - 0.15

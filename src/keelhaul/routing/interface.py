@@ -39,7 +39,7 @@ class Attempt:
     model: str
     server: str
     max_tokens: int
-    # The driver writes these three as text arrives, reasoning included; they may be a tick old.
+    # The driver writes these three as text arrives, reasoning included; they may be 0.5 s old.
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None

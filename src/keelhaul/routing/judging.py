@@ -27,7 +27,7 @@ class Judge:
     def weigh(self, now: float, run: Run, completion: Completion, overrun: float) -> Draft:
         """`overrun` is what `Lengths` made of the output."""
         step, tier, score = run.step, run.choice.tier, completion.quality_score
-        (prospect,) = self._quality.prospects(step.job.forecast, step.index, [tier])
+        prospect = run.choice.prospect
         draft = Draft(run, completion, now, prospect)
         if score is None:
             return draft

@@ -93,10 +93,6 @@ class Quality:
             )
         return prospects
 
-    def usual_chances(self, forecast: Forecast, tiers: Sequence[Tier]) -> list[float]:
-        """Each model's chance at a typical step of this job."""
-        return [1 - self.usual_risk(forecast, tier, 1) for tier in tiers]
-
     def usual_risk(self, forecast: Forecast, tier: Tier, steps: int) -> float:
         """The chance that each of so many typical steps goes wrong, if the others do not."""
         weights, traits = self.regression.weights, self.traits

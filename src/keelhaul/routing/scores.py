@@ -25,8 +25,13 @@ SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
 TRUSTED_SCORES = 500
+# It counts for less the further it is from every candidate, beyond what chance would explain.
+MISFIT = 8.0
+CHANCE_MISFIT = 0.65
 # Scores that grade outputs smoothly look like noise and yet tell much, so none is read below this.
 LEAST_SEPARATION = 2.0
+# A grader that is sure of itself is still wrong at times.
+MOST_SEPARATION = 3.2
 MAX_SHARED_SCORES = 64
 USUAL_SEPARATION = 1.8
 SEPARATION_SPREAD = 0.5
@@ -43,8 +48,10 @@ _CUTS = np.array([0.01, 0.03, 0.06, 0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.62, 0.74, 
 _X = np.linspace(-9, 9, 721)
 _NORMAL_CDF = np.array([chance(x) for x in _X])
 # The candidates: a margin is the probit of the share of outputs that are right.
-_MARGINS = np.linspace(-1.4, 2.4, 20)
-_SEPARATIONS = np.geomspace(0.5, 6.0, 12)
+_MARGINS = np.linspace(-1.4, 2.4, 39)
+_SEPARATIONS = np.geomspace(0.8, 6.0, 16)
+# Wrong outputs may vary more than right ones, by the square of this. That is given less credit.
+_WIDTHS, _CREDITS = np.array([1.0, 1.3]), np.array([1.0, 0.3])
 _LEVELS = np.linspace(-1.2, 1.2, 13)
 _RANKS = np.linspace(-3.2, 3.2, 65)
 
@@ -58,13 +65,21 @@ def _bell(x: Floats, spread: float) -> Floats:
     return np.asarray((1 + (x / spread) ** 2 / 8) ** -4.5)
 
 
-def _mixture(x: Floats, right: Floats | float, separation: Floats | float) -> Floats:
-    return np.asarray(right * _cdf(x - separation / 2) + (1 - right) * _cdf(x + separation / 2))
+def _mixture(
+    x: Floats, right: Floats | float, separation: Floats | float, width: Floats | float = 1.0
+) -> Floats:
+    """The share of outputs whose evidence is below `x`, where wrong ones vary by `width`."""
+    if_right, if_wrong = _cdf((x - separation / 2) * width), _cdf((x + separation / 2) / width)
+    return np.asarray(right * if_right + (1 - right) * if_wrong)
 
 
-_RIGHT = np.repeat(_cdf(_MARGINS), len(_SEPARATIONS))[:, None]
-_APART = np.tile(_SEPARATIONS, len(_MARGINS))[:, None]
-_QUANTILES = np.array([np.interp(_cdf(_RANKS), row, _X) for row in _mixture(_X, _RIGHT, _APART)])
+_WIDE, _RIGHT, _APART = (
+    grid.reshape(-1, 1)
+    for grid in np.meshgrid(_WIDTHS, _cdf(_MARGINS), _SEPARATIONS, indexing="ij")
+)
+_QUANTILES = np.array(
+    [np.interp(_cdf(_RANKS), row, _X) for row in _mixture(_X, _RIGHT, _APART, _WIDE)]
+)
 
 
 def _bin_of(score: float) -> int:
@@ -95,7 +110,7 @@ class Scale:
         self._unshared: list[tuple[int, float]] = []
         self._fitted_total = 0.0
         self._odds = [1.0] * BINS
-        self._fit = np.ones((2, len(_MARGINS), len(_SEPARATIONS)))
+        self._fit = np.ones((2 * len(_WIDTHS), len(_MARGINS), len(_SEPARATIONS)))
 
     def add(self, score: float, expected_chance: float) -> None:
         is_settled = self.total >= SETTLED_SCORES
@@ -165,9 +180,11 @@ class Scale:
         for unsquashed in (scores, np.log(scores / (1 - scores))):
             centred = unsquashed - unsquashed @ weights
             slope = (evidence @ (weights * centred))[:, None] / (weights @ centred**2)
-            fitted = _mixture(mean_evidence + slope * centred, _RIGHT, _APART)
-            fits.append(np.log(np.diff(fitted, prepend=0, append=1).clip(1e-9)) @ seen)
-        fit = np.array(fits) / (1 / self.total + 1 / TRUSTED_SCORES)
+            fitted = _mixture(mean_evidence + slope * centred, _RIGHT, _APART, _WIDE)
+            fits.append(np.log(np.diff(fitted, prepend=0, append=1).clip(1e-9) / seen) @ seen)
+        fit = np.array(fits)
+        misfit = max(-fit.max() - CHANCE_MISFIT * len(cuts) / self.total, 0.0)
+        fit /= 1 / self.total + 1 / TRUSTED_SCORES + MISFIT * misfit
         self._fit = np.exp(fit - fit.max()).reshape(self._fit.shape) + 1e-30
 
     def _read_as(self, margin: float, separation: float) -> None:
@@ -191,6 +208,7 @@ def calibrate(scales: Sequence[Scale]) -> None:
     near_separation /= near_separation.sum(axis=0)
     common = _bell(_LEVELS, LEVEL_SPREAD)[:, None]
     common = common * _bell(log_separations - math.log(USUAL_SEPARATION), SEPARATION_SPREAD)
+    common = common * np.tile(_CREDITS, 2)[:, None, None]
     best_mean, parts = 0.0, []
     for scale in scales:
         if scale.is_stale:
@@ -209,4 +227,7 @@ def calibrate(scales: Sequence[Scale]) -> None:
         belief = (scale._fit * (near_margin.T @ (common / support) @ near_separation.T)).sum(axis=0)
         belief /= belief.sum()
         separation = math.exp(belief.sum(axis=0) @ log_separations)
-        scale._read_as(float(belief.sum(axis=1) @ _MARGINS), max(separation, LEAST_SEPARATION))
+        scale._read_as(
+            float(belief.sum(axis=1) @ _MARGINS),
+            min(max(separation, LEAST_SEPARATION), MOST_SEPARATION),
+        )
