@@ -12,6 +12,7 @@ from keelhaul.routing.work import Job
 STEP_MARGIN = 1.3
 DETOUR_MARGIN = 3.0
 LATELY_S = 60.0
+DRAFTS_RATE = 0.005
 # Jobs for each slot. A hand-over alone can bring a cell nearly this many for a few seconds.
 CROWDED = 1.25
 
@@ -23,6 +24,8 @@ class Backlog:
         self.jobs: dict[Task, Job] = {}
         self._tokens = 0.0
         self._steps = 0
+        # The outputs made for each that is committed.
+        self.drafts_per_step = 1.0
         # Each job's tokens over its deadline.
         self._urgency = 0.0
         self._by_tenant: dict[str, int] = {}
@@ -46,6 +49,7 @@ class Backlog:
         self._urgency += (tokens - job.remaining_tokens) / job.deadline_s
         self._steps += len(step_tokens) - len(job.step_tokens)
         job.step_tokens, job.remaining_tokens = step_tokens, tokens
+        job.most_remaining_tokens = max(job.most_remaining_tokens, tokens)
 
     def leave(self, job: Job) -> None:
         del self.jobs[job.task]
@@ -53,6 +57,9 @@ class Backlog:
         self._urgency = self._urgency - job.remaining_tokens / job.deadline_s if self.jobs else 0.0
         self._steps -= len(job.step_tokens)
         self._count(job.tenant, -1)
+
+    def note_commit(self, drafts: int) -> None:
+        self.drafts_per_step += DRAFTS_RATE * (max(drafts, 1) - self.drafts_per_step)
 
     def is_over_share(self, now: float, tenant: str) -> bool:
         # Another tenant has a share even between its jobs.

@@ -215,6 +215,7 @@ class Dispatcher:
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
         job = step.job
+        self._cell.backlog.note_commit(len(step.drafts))
         job.last_server = best.run.host
         self._cell.predictor.judge.commit(step, best)
         self._cell.actions.append(Commit(job.task, record.result(now, step, best)))

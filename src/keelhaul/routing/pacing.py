@@ -15,15 +15,16 @@ from keelhaul.routing.work import Job, Step
 
 # A job is admitted if its queueing and its run time fit its deadline with two margins: a part of
 # the deadline, and a part of the run time for each unit of spread in its length.
-MARGIN = 0.06
-PADDING = 0.45
+MARGIN = 0.04
+PADDING = 0.42
 # A tenant that is over its part needs this many times both, which leaves room for the others.
 OVER_PART_CAUTION = 2.0
 LEAST_PATIENCE = 0.1
-# A job's turn comes sooner by this part of its run time.
+# A job's turn comes sooner by this part of its run time. It keeps that lead as it goes on, or all
+# jobs would take turns and end together.
 HEAD_START = 0.7
 # With less than this part of its run time left, a job yields for this many deadlines more.
-HOPELESS = 0.4
+HOPELESS = 0.55
 LATE_DEADLINES = 2.0
 # While others flood, a tenant takes its turn by this part of its deadline, or sooner still if it
 # has under this part of the usual tenant's jobs in flight.
@@ -31,8 +32,13 @@ BYSTANDER_PACE = 0.5
 LIGHT = 0.3
 # The part of a job's spare time that its steps may lose in the queues of single models.
 QUEUE_SHARE = 0.25
-# What any step costs when the queue is as long as the usual deadline.
-FULL_PRICE = 0.04
+# The work of those who pass is averaged over this long, padded, and taken as at most this share.
+PASSING_S = 10.0
+PASSING_MARGIN = 1.5
+MOST_PASSING = 0.5
+# What any step costs when the queue is half the usual deadline. It rises with the odds of that.
+HALF_FULL_PRICE = 0.08
+MOST_FILL = 0.9
 
 
 class Pacing(Policy):
@@ -46,6 +52,8 @@ class Pacing(Policy):
         # The mean step's predicted length.
         self._step_tokens = 100.0
         self._steps_seen = 0
+        # The tokens a second that are being let past the queue.
+        self._passing = 0.0
 
     def note_step(self, step: Step) -> None:
         self._steps_seen += 1
@@ -58,12 +66,14 @@ class Pacing(Policy):
         if tenants.are_short and not tenants.is_over_part(job.tenant):
             lightness = self.cell.backlog.crowding(job.tenant) / LIGHT
             job.pace = min(lightness, max(tenants.least_weight, BYSTANDER_PACE))
+            self._passing += (1 - job.pace) * job.remaining_tokens / PASSING_S
 
     def turn(self, now: float, job: Job) -> float:
         run_s = self.cell.backlog.run_s(job)
         if job.due_at - now < HOPELESS * run_s:
             return min(job.due_at + LATE_DEADLINES * job.deadline_s, job.last_chance_at - run_s)
-        return job.task.accepted_at + job.pace * job.deadline_s - HEAD_START * run_s
+        lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
+        return job.task.accepted_at + job.pace * job.deadline_s - lead_s
 
     def priority(self, now: float, step: Step) -> float:
         """When the step should start, if the job's spare time is spread over its steps."""
@@ -82,7 +92,9 @@ class Pacing(Policy):
         backlog = self.cell.backlog
         if not backlog.is_crowded:
             return 0.0
-        return backlog.wait_s(*self.cell.lobby.behind(now + job.pace * job.deadline_s))
+        wait_s = backlog.wait_s(*self.cell.lobby.behind(now + job.pace * job.deadline_s))
+        passing = PASSING_MARGIN * job.pace * self._passing / backlog.tokens_per_s()
+        return wait_s * backlog.drafts_per_step / (1 - min(passing, MOST_PASSING))
 
     def patience_s(self, job: Job, service_s: float) -> float:
         if job.task.request.deadline_s is None:
@@ -104,8 +116,9 @@ class Pacing(Policy):
             for tier in self.cell.tiers
             if tier.slots
         }
-        fill = min(backlog.wait_s() / backlog.deadline_s, 1.0)
-        self.prices.update(
-            elapsed_s, step_s, FULL_PRICE * math.sqrt(fill) * self._tenants.least_weight
-        )
+        fill = min(backlog.wait_s() / backlog.deadline_s, MOST_FILL)
+        # In a burst, the jobs that a step holds back are the bursting tenant's.
+        floor = HALF_FULL_PRICE * fill / (1 - fill) * self._tenants.least_weight
+        self.prices.update(elapsed_s, step_s, floor)
+        self._passing *= math.exp(-elapsed_s / PASSING_S)
         self._tenants.update(elapsed_s, backlog.tokens_per_s())

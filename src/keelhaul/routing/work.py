@@ -31,6 +31,7 @@ class Job:
     # The predicted length of each step from the current one on, and their sum.
     step_tokens: list[float]
     remaining_tokens: float = field(init=False)
+    most_remaining_tokens: float = field(init=False)
     tenant: str = field(init=False)
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
@@ -46,7 +47,7 @@ class Job:
     extra_prefill_s: float = 0.0
 
     def __post_init__(self) -> None:
-        self.remaining_tokens = sum(self.step_tokens)
+        self.remaining_tokens = self.most_remaining_tokens = sum(self.step_tokens)
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
         timeout_s = self.task.request.timeout_s or DEFAULT_TIMEOUT_S
