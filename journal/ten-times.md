@@ -73,7 +73,7 @@ Retention was 100 s and runs on through an outage, so those were probably jobs t
 expired before their clients could read them. The run kept nothing that proves this. The same sequence on
 one machine with the default retention (12 nodes of 2 workers; five killed, then two more; 12 s with no
 majority; `--vouch`) lost none of 5,991 jobs. In run 5 retention was raised to an hour before the loss.
-Cutting retention to fit a disk makes "lost" ambiguous just when it matters.
+[Settled later](retention-and-outages.md): they had expired, some of them early. Cutting retention to fit a disk makes "lost" ambiguous just when it matters.
 
 With no majority, the clients' retries alone kept about 5 cores of each survivor busy.
 

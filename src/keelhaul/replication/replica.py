@@ -131,6 +131,8 @@ class Replica:
             if shard.number not in self.elections.owned:
                 shard.adopt(now, message, self._catch_up.covered(shard))
                 self._outbox.tell_after_sync.update(self.roster.others)
+            if shard.lacks_rows:
+                self._catch_up.backfill(shard)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
             self.elections.stand(shard, "its owner handed it over")
