@@ -84,7 +84,9 @@ class GroupCommit:
 
     def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown = self._wal.segment_bytes - self._compacted_bytes
-        least = _SEGMENT_BYTES // 64 if short_of_space else _SEGMENT_BYTES
+        # With few live jobs a checkpoint is cheap, and the log would be most of the disk in use.
+        usual = min(_SEGMENT_BYTES // 16 + 8 * self._compacted_bytes, _SEGMENT_BYTES)
+        least = _SEGMENT_BYTES // 64 if short_of_space else usual
         if not self._compacting and (
             grown > self._stagger * max(least, 3 * self._compacted_bytes)
             or (grown > 0 and now - self._compacted_at > self._stagger * _SEGMENT_S)
