@@ -48,7 +48,7 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
 
     shard = SimpleNamespace(number=0, ledger=SimpleNamespace(expired_through_s=5.0))
     replica = SimpleNamespace(shards=[shard], unarchived=list)
-    archive = SimpleNamespace(expire=expire, close=list)
+    archive = SimpleNamespace(expire=expire, renew_filter=bool, close=list)
     keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: "No space left" in keeper.failure)
@@ -61,7 +61,7 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
 async def test_jobs_wait_for_company_but_a_deletion_is_stored_at_once(monkeypatch):
     monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
     monkeypatch.setattr(archiver, "_STORE_EVERY_S", 1000)
-    rows, archive, replica = [job_row(0, 1)], Mock(), Mock(shards=[])
+    rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool), Mock(shards=[])
     replica.unarchived.side_effect = lambda: [(0, list(rows), len(rows))]
     keeper = archiver.Archiver(archive, replica, pump=list, ask_lane=None)
     running = asyncio.create_task(keeper.run())

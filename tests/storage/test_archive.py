@@ -4,7 +4,7 @@ import threading
 import pytest
 from support.archive_rows import ArchiveModel, all_rows, deletion_row, job_row, slot_of
 
-from keelhaul.storage.archive import Archive, recent_slots, writer
+from keelhaul.storage.archive import Archive, recent_slots, slot_filter, writer
 from keelhaul.storage.archive.archive import EXPIRED_A_CALL, MAX_PAGE_ROWS
 
 
@@ -21,6 +21,14 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 1)
     monkeypatch.setattr(writer, "CYCLE_ROWS", 256)
     monkeypatch.setattr(writer, "FILE_BYTES", 8000)
+
+
+@pytest.fixture
+def small_filter(monkeypatch):
+    """Makes a filter fill up within a few stores, and take several calls to renew."""
+    monkeypatch.setattr(slot_filter, "_LEAST_WORDS", 20)
+    monkeypatch.setattr("keelhaul.storage.archive.archive._CATALOG_BYTES_A_ROW", 2000)
+    monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 2)
 
 
 def everything_in(folder):
@@ -41,7 +49,7 @@ def random_batches(rng, model):
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
+def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, small_filter, seed):
     rng, model, archive = random.Random(seed), ArchiveModel(), Archive(tmp_path)
     for _ in range(60):
         action, shard = rng.random(), rng.randrange(3)
@@ -56,6 +64,8 @@ def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, seed):
         else:
             archive.close()
             archive = Archive(tmp_path)
+        archive.renew_filter()
+        assert all(archive.may_hold(row.slot) for _, row in model.rows)
         assert archive.archived() == model.archived
         assert all_rows(archive, shard, rng.choice([1, 2000, 10**6])) == model.of_shard(shard)
         for key in rng.sample(range(300), 60):
@@ -174,3 +184,16 @@ def test_screening_rules_out_only_slots_that_have_no_row(archive, small_limits):
         archive.store([(0, rows[start : start + 50], start + 50)])
     stored = {row.slot for row in rows}
     assert archive.screen([*stored, b"a" * 16, b"\0" * 16]) == stored
+
+
+def test_the_filter_stays_sharp_and_misses_no_row_as_rows_come_and_go(archive, monkeypatch):
+    monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 4)
+    monkeypatch.setattr(slot_filter, "_LEAST_WORDS", 100)
+    monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 32)
+    rows = [job_row(0, index + 1) for index in range(20_000)]
+    for start in range(0, len(rows), 250):
+        archive.store([(0, rows[start : start + 250], start + 250)])
+        archive.expire(0, (start - 3000) / 10)
+        archive.renew_filter()
+        assert all(archive.may_hold(row.slot) for row in rows[max(0, start - 3000) : start + 250])
+    assert sum(archive.may_hold(slot_of(("new", n))) for n in range(1000)) < 50

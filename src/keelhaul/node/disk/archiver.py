@@ -55,7 +55,7 @@ class Archiver:
         # At most one for each shard.
         self._pages: list[Page] = []
         self._paged = asyncio.Event()
-        self._expiring = False
+        self._is_untidy = False
 
     @property
     def failure(self) -> str:
@@ -69,7 +69,7 @@ class Archiver:
                 await asyncio.wait_for(self._paged.wait(), _ROUND_S)
             self._paged.clear()
             pages, batches = list(self._pages), self._replica.unarchived()
-            if self._loop.time() < due_at and not (pages or self._expiring or _is_urgent(batches)):
+            if self._loop.time() < due_at and not (pages or self._is_untidy or _is_urgent(batches)):
                 continue
             batches += [(page.shard, page.rows, page.through) for page in pages]
             if batches and await self._write(self._archive.store, batches):
@@ -78,12 +78,14 @@ class Archiver:
                     self._replica.archived(shard, through)
                 self._pump()
             expiries = [(s.number, s.ledger.expired_through_s) for s in self._replica.shards]
-            await self._write(self._expire, expiries)
+            await self._write(self._tidy, expiries)
             due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
 
     async def find(self, slot: bytes) -> Row | None:
-        # Most slots are new keys. A busy loop lets a thread run only a few hundred times a
-        # second, so all that come up meanwhile are ruled out in one call.
+        if not self._archive.may_hold(slot):
+            return None
+        # Until the filter is built most are still new keys. A busy loop lets a thread run only a
+        # few hundred times a second, so all that come up meanwhile are ruled out in one call.
         may_exist: asyncio.Future[bool] = self._loop.create_future()
         self._to_screen.append((slot, may_exist))
         if not self._will_screen:
@@ -170,9 +172,12 @@ class Archiver:
         self._failures.pop(call, None)
         return True
 
-    def _expire(self, expiries: list[tuple[int, float]]) -> None:
+    def _tidy(self, expiries: list[tuple[int, float]]) -> None:
         has_more = [self._archive.expire(shard, through_s) for shard, through_s in expiries]
-        self._expiring = any(has_more)
+        # Without a filter, look-ups are slower and meet the error themselves.
+        with suppress(OSError, Damaged):
+            has_more.append(self._archive.renew_filter())
+        self._is_untidy = any(has_more)
 
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):

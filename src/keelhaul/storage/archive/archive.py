@@ -18,6 +18,7 @@ from keelhaul.storage.archive import catalog
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.row_files import Address, read_rows, rewrite_row
+from keelhaul.storage.archive.slot_filter import SlotFilter
 from keelhaul.storage.archive.writer import Writer
 from keelhaul.storage.errors import Damaged
 
@@ -25,6 +26,11 @@ ROWS_FOLDER = "rows"
 MAX_PAGE_ROWS = 2048
 # And as many as were stored since the last call, so that expiry keeps up however slow the calls.
 EXPIRED_A_CALL = 4096
+# A call takes about a tenth of a second, and each read holds the GIL for under a millisecond.
+_FILTERED_A_READ = 8192
+_FILTER_READS_A_CALL = 32
+# A little low, so that a filter is sized on the large side.
+_CATALOG_BYTES_A_ROW = 200
 
 _T = TypeVar("_T")
 
@@ -51,6 +57,9 @@ class Archive:
         # Reads hide rows through these indexes at once. The next commit removes them.
         self._expired = dict(self._writer.removed)
         self._stored_since_expiry = Counter[int]()
+        self._filter: SlotFilter | None = None
+        # Its successor, which has every slot but those in the catalog after this one.
+        self._next_filter: tuple[SlotFilter, bytes] | None = None
 
     @property
     def used_bytes(self) -> int:
@@ -69,6 +78,11 @@ class Archive:
     def store(self, batches: Sequence[tuple[int, Sequence[Row], int]]) -> None:
         """Adds each (shard, rows in order, index through which they are complete), all or none."""
         with self._write_lock:
+            slots = b"".join([row.slot for _, rows, _ in batches for row in rows])
+            if self._filter is not None:
+                self._filter.add(slots)
+            if self._next_filter is not None:
+                self._next_filter[0].add(slots)
             self._commit(batches)
             self._stored_since_expiry.update({shard: len(rows) for shard, rows, _ in batches})
 
@@ -103,6 +117,30 @@ class Archive:
         with self._write_lock:
             found = self._database.query(catalog.ADDRESS, shard << INDEX_BITS | row.index)
             return bool(found) and rewrite_row(self._rows_folder, found[0], row)
+
+    def renew_filter(self) -> bool:
+        """Does a bounded part of the work that keeps `may_hold` sharp. True if more is left."""
+        with self._write_lock:
+            if self._next_filter is None:
+                if self._filter is not None and not self._filter.is_full:
+                    return False
+                fresh = SlotFilter((self._sizes[0] - self._sizes[1]) // _CATALOG_BYTES_A_ROW)
+                fresh.add(b"".join(self._writer.recent))
+                self._next_filter = fresh, b""
+            for _ in range(_FILTER_READS_A_CALL):
+                fresh, after = self._next_filter
+                ((last, slots),) = self._database.query(catalog.NEXT_SLOTS, after, _FILTERED_A_READ)
+                if last is None:
+                    fresh.note_filled()
+                    self._filter, self._next_filter = fresh, None
+                    return False
+                fresh.add(bytes.fromhex(slots))
+                self._next_filter = fresh, last
+            return True
+
+    def may_hold(self, slot: bytes) -> bool:
+        """False only if `find` has no row for it. This never blocks."""
+        return self._filter is None or self._filter.may_hold(slot)
 
     def screen(self, slots: Collection[bytes]) -> set[bytes]:
         """Those that `find` may have a row for. One query rules out all the others."""

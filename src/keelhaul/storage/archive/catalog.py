@@ -71,6 +71,12 @@ SELECT json_group_array(value) FROM json_each(?)
 WHERE EXISTS (SELECT 1 FROM slots WHERE slot = unhex(value))
 """
 
+# The last of the next so many slots, and all of them end to end in hex.
+NEXT_SLOTS = """
+SELECT max(slot), group_concat(hex(slot), '')
+FROM (SELECT slot FROM slots WHERE slot > ? ORDER BY slot LIMIT ?)
+"""
+
 ADDRESS = "SELECT file, start, length, checksum, id FROM rows WHERE id = ?"
 
 # The shard's archived index, and the addresses of up to ?3 of its rows after id ?2.

@@ -6,7 +6,8 @@ written in turn, each to its own narrow range of pages. Every entry is written w
 rows, so a start rebuilds the buckets from that many of the newest rows.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 
 _BUCKETS = 256
 _ROWS_A_TURN = 512
@@ -16,6 +17,9 @@ CYCLE_ROWS = _BUCKETS * _ROWS_A_TURN
 class RecentSlots:
     def __init__(self) -> None:
         self._buckets: list[dict[bytes, int]] = [{} for _ in range(_BUCKETS)]
+
+    def __iter__(self) -> Iterator[bytes]:
+        return chain.from_iterable(self._buckets)
 
     def get(self, slot: bytes) -> int | None:
         return self._buckets[slot[0]].get(slot)
