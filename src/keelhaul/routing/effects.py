@@ -1,11 +1,11 @@
-"""Gaussian beliefs that are updated one observation at a time.
-
-An observation is given by the gradient and curvature of its log-likelihood in the predicted mean.
-"""
+"""Gaussian beliefs that are updated one observation at a time."""
 
 from typing import NamedTuple
 
 import msgspec
+
+# What an observation teaches: the gradient and curvature of its log-likelihood in the prediction.
+Lesson = tuple[float, float]
 
 
 class Effect:
@@ -59,7 +59,7 @@ class Slope(msgspec.Struct, array_like=True):
     value: float
     precision: float
 
-    def learn(self, x: float, lesson: tuple[float, float], limits: Limits) -> None:
+    def learn(self, x: float, lesson: Lesson, limits: Limits) -> None:
         gradient, curvature = lesson
         self.precision = min(self.precision + curvature * x * x, limits.precision)
         value = self.value + gradient * x / self.precision

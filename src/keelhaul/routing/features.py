@@ -23,22 +23,28 @@ class Region:
 
     start: int
     size: int
-    prior_variance: float
+    length_variance: float
+    margin_variance: float
     least_variance: float
 
     def position(self, label: str) -> int:
         return self.start + crc32(_encode(label)) % self.size
 
 
-OVERALL = Region(0, 1, 1.0, 0.004)
-MODELS = Region(1, 1021, 0.05, 0.002)
-KINDS = Region(1022, 1021, 0.3, 0.001)
-DETAILS = Region(2043, 4093, 0.03, 0.001)
-GROUPS = Region(6136, 2039, 0.05, 0.001)
-PAIRS = Region(8175, 2053, 0.01, 0.001)
-WORDS = Region(10228, 16381, 0.003, 0.0003)
-REGIONS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS)
-TABLE_SIZE = WORDS.start + WORDS.size
+OVERALL = Region(0, 1, 1.0, 0.05, 0.004)
+MODELS = Region(1, 1021, 0.05, 0.04, 0.002)
+KINDS = Region(1022, 1021, 0.3, 0.05, 0.001)
+DETAILS = Region(2043, 4093, 0.03, 0.01, 0.001)
+GROUPS = Region(6136, 2039, 0.05, 0.015, 0.001)
+PAIRS = Region(8175, 2053, 0.01, 0.007, 0.001)
+WORDS = Region(10228, 16381, 0.003, 0.002, 0.0003)
+_REGIONS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS)
+_SIZES = [region.size for region in _REGIONS]
+TABLE_SIZE = sum(_SIZES)
+# Each weight's precision at first, and at most.
+LENGTH_PRIOR = np.repeat([1 / region.length_variance for region in _REGIONS], _SIZES)
+MARGIN_PRIOR = np.repeat([1 / region.margin_variance for region in _REGIONS], _SIZES)
+CEILING = np.repeat([1 / region.least_variance for region in _REGIONS], _SIZES)
 
 
 def _encode(text: str) -> bytes:

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.routing import odds
-from keelhaul.routing.effects import Effect, Limits, Slope
+from keelhaul.routing.effects import Effect, Lesson, Limits, Slope
 from keelhaul.routing.forecast import HARM, Forecast
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.odds import Prospect
@@ -33,14 +33,14 @@ class Judge:
             return draft
         prior = prospect.chance if step.best is None else _chance_beside(step.best, draft)
         # A model that is given the hard steps will score low, and its scale must allow for that.
-        learned = self._quality.learned_margin(tier) / prospect.deviation
-        tier.scale.add(score, odds.chance(odds.probit(prior) - learned))
+        tier.scale.add(score, odds.chance(odds.probit(prior) - prospect.learned))
         if not tier.scale.separation:
             return draft
         if step.best is None:
             overrun = min(max(overrun, -MOST_OVERRUN), MOST_OVERRUN)
             lesson = _read(draft, score, prior, self._quality.traits.overrun, overrun, OVERRUN)
             self._quality.learn(step.job.forecast, step.index, tier, lesson)
+            self._quality.learn_spreads(step.job.forecast.ease, tier, lesson)
         else:
             self._weigh_again(draft, score, min(max(overrun, -MOST_EXCESS), MOST_EXCESS), step.best)
         return draft
@@ -71,7 +71,6 @@ class Judge:
         """A label speaks of each step in so far as the others leave the job's fate open."""
         prospects = [self._quality.prospects(forecast, index, [tier])[0] for index, tier in steps]
         survivals = [1 - HARM * (1 - prospect.chance) for prospect in prospects]
-        news = []
         for (index, tier), prospect, survival in zip(steps, prospects, survivals, strict=True):
             others = math.prod(survivals) / survival
             evidence = 1 / (1 - HARM) if correct else (1 - others) / (1 - others * (1 - HARM))
@@ -82,9 +81,6 @@ class Judge:
             lesson = odds.lesson(prospect.chance, evidence, 0.5 + 2 * others)
             lesson = _in_margin(lesson, prospect.chance, prospect)
             self._quality.learn(forecast, index, tier, lesson)
-            news.append((tier, prospect, evidence))
-        # Only now, or the steps would seem to bear each other out.
-        for tier, prospect, evidence in news:
             _absorb(tier, prospect, evidence, forecast.ease)
 
     def _weigh_again(self, draft: Draft, score: float, excess: float, best: Draft) -> None:
@@ -92,7 +88,7 @@ class Judge:
         best.evidence *= math.exp(-traits.excess.value * excess)
         lesson = _read(draft, score, _chance_beside(best, draft), traits.excess, excess, EXCESS)
         if tier is not best.run.choice.tier:
-            self._quality.learn_skill(tier, lesson)
+            self._quality.learn(step.job.forecast, step.index, tier, lesson)
         elif len(step.drafts) == 1:
             luck = odds.surprise(best.prospect, best.evidence) / best.prospect.deviation
             traits.lasting_luck.learn(luck * step.job.forecast.step_variance, lesson, LASTING_LUCK)
@@ -111,7 +107,7 @@ def _chance_beside(best: Draft, other: Draft) -> float:
 
 def _read(
     draft: Draft, score: float, prior: float, slope: Slope, length: float, limits: Limits
-) -> tuple[float, float]:
+) -> Lesson:
     """Set the draft's evidence from its length and score. Returns the lesson for its margin."""
     scale, forecast = draft.run.choice.tier.scale, draft.run.step.job.forecast
     by_length = math.exp(slope.value * length)
@@ -126,9 +122,7 @@ def _read(
     return _in_margin(lesson, prior, draft.prospect)
 
 
-def _in_margin(
-    lesson: tuple[float, float], prior: float, prospect: Prospect
-) -> tuple[float, float]:
+def _in_margin(lesson: Lesson, prior: float, prospect: Prospect) -> Lesson:
     """Turn a lesson for the log-odds into one for the margin."""
     steepness = odds.density(odds.probit(prior)) / (prior * (1 - prior) * prospect.deviation)
     return lesson[0] * steepness, lesson[1] * steepness * steepness

@@ -7,7 +7,7 @@ import msgspec
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.effects import Effect
-from keelhaul.routing.features import Features
+from keelhaul.routing.features import LENGTH_PRIOR, Features
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool import Tier
@@ -31,7 +31,7 @@ class Variances(msgspec.Struct):
 
 class Lengths:
     def __init__(self) -> None:
-        self.regression = Regression()
+        self.regression = Regression(LENGTH_PRIOR)
         self.variances = Variances()
 
     def size(self, features: Features) -> Effect:

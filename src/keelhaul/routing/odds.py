@@ -16,6 +16,8 @@ class Prospect:
 
     margin: float
     chance: float
+    # The part of the margin that was learned from other jobs.
+    learned: float
     # The standard deviation of all that is unknown about it, which is the margin's unit.
     deviation: float
     # The parts of that variance which other models share, and which the same model would repeat.

@@ -11,8 +11,8 @@ from collections.abc import Sequence
 import msgspec
 
 from keelhaul.routing import odds
-from keelhaul.routing.effects import Effect, Limits, Slope
-from keelhaul.routing.features import OVERALL, Features, pair_positions
+from keelhaul.routing.effects import Effect, Lesson, Limits, Slope
+from keelhaul.routing.features import MARGIN_PRIOR, OVERALL, Features, pair_positions
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.odds import Prospect
 from keelhaul.routing.pool import Tier
@@ -45,9 +45,8 @@ class Traits(msgspec.Struct):
     # How much jobs vary, and models on one job, against the steps of a job. Logarithms of variance.
     job_spread: Slope = _slope(math.log(0.4), 3.0)
     knack_spread: Slope = _slope(math.log(0.1), 1.0)
-    # Running means of what a step's labels add to its margin, and of what its job does.
+    # The running mean of what a step's labels add to its margin.
     usual_labels: float = 0.0
-    usual_job: float = 0.0
 
 
 def ordered_margin(rank: int, models: int) -> float:
@@ -56,7 +55,7 @@ def ordered_margin(rank: int, models: int) -> float:
 
 class Quality:
     def __init__(self) -> None:
-        self.regression = Regression()
+        self.regression = Regression(MARGIN_PRIOR)
         self.traits = Traits()
 
     def ease(self, features: Features) -> Effect:
@@ -86,10 +85,18 @@ class Quality:
             shared += step_shared
             total = shared + own + step_own + fresh
             deviation = math.sqrt(total)
-            skill = tier.margin + weights[model] + weights[by_kind] + weights[by_workflow]
-            margin = odds.bounded((base + skill + ease + lucky) / deviation)
+            learned = base + weights[model] + weights[by_kind] + weights[by_workflow]
+            margin = odds.bounded((tier.margin + learned + ease + lucky) / deviation)
+            learned = (learned + forecast.ease.prior_mean) / deviation
             prospects.append(
-                Prospect(margin, odds.chance(margin), deviation, shared / total, 1 - fresh / total)
+                Prospect(
+                    margin,
+                    odds.chance(margin),
+                    learned,
+                    deviation,
+                    shared / total,
+                    1 - fresh / total,
+                )
             )
         return prospects
 
@@ -103,32 +110,17 @@ class Quality:
         # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
         return odds.chance(-margin / math.sqrt(total)) * math.pow(steps, -(shared + own) / total)
 
-    def learned_margin(self, tier: Tier) -> float:
-        """How far the model's usual margin has been found to be above its place in the order."""
-        weights, traits = self.regression.weights, self.traits
-        level = weights[OVERALL.start] + traits.usual_labels + traits.usual_job
-        return level + weights[tier.position]
-
-    def learn(
-        self, forecast: Forecast, index: int, tier: Tier, lesson: tuple[float, float]
-    ) -> None:
-        """From a step's first output: the gradient and curvature in its margin."""
-        traits, ease, labels = self.traits, forecast.ease, forecast.features.steps[index]
+    def learn(self, forecast: Forecast, index: int, tier: Tier, lesson: Lesson) -> None:
+        """Teach the model's weights and the step's what an output showed of its margin."""
+        labels = forecast.features.steps[index]
         pairs = pair_positions(labels[1], forecast.features.workflow, tier.position)
         gradient, curvature = lesson
-        self.regression.observe(
-            (*labels, tier.position, *pairs), gradient / curvature, 1 / curvature
-        )
-        # If what the job's earlier steps showed is borne out, jobs differ more than was thought.
-        traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, JOB_SPREAD)
-        traits.knack_spread.learn(ease.on(tier.position)[0] - ease.mean, lesson, KNACK_SPREAD)
-        job = ease.prior_mean + SIZE_SLOPE * forecast.size.mean
-        traits.usual_job += USUAL_RATE * (job - traits.usual_job)
-        traits.usual_labels += USUAL_RATE * (
-            self.regression.total(labels[1:]) - traits.usual_labels
-        )
+        positions = (*labels, tier.position, *pairs)
+        self.regression.observe(positions, gradient / curvature, 1 / curvature)
+        seen = self.regression.weights[labels[1]] + self.regression.weights[labels[2]]
+        self.traits.usual_labels += USUAL_RATE * (seen - self.traits.usual_labels)
 
-    def learn_skill(self, tier: Tier, lesson: tuple[float, float]) -> None:
-        """From a further output. The strongest model may get hardly any other work."""
-        gradient, curvature = lesson
-        self.regression.observe((tier.position,), gradient / curvature, 1 / curvature)
+    def learn_spreads(self, ease: Effect, tier: Tier, lesson: Lesson) -> None:
+        """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""
+        self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, JOB_SPREAD)
+        self.traits.knack_spread.learn(ease.on(tier.position)[0] - ease.mean, lesson, KNACK_SPREAD)

@@ -10,16 +10,15 @@ import msgspec
 import numpy as np
 
 from keelhaul.routing.effects import Effect
-from keelhaul.routing.features import REGIONS, TABLE_SIZE, Positions
+from keelhaul.routing.features import CEILING, TABLE_SIZE, Positions
 
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
 SHARED_EVIDENCE = 0.05
 # One word or label of a job in this many is taken to tell, with that many times the usual variance.
 SPARSITY = 10.0
+LEVEL_RATE = 0.02
 
-_PRIOR = np.concatenate([np.full(r.size, 1 / r.prior_variance) for r in REGIONS])
-_CEILING = np.concatenate([np.full(r.size, 1 / r.least_variance) for r in REGIONS])
 _EVIDENCE = np.dtype([("position", "<u2"), ("precision", "<f4"), ("pull", "<f4")])
 
 
@@ -28,21 +27,23 @@ class SavedRegression(msgspec.Struct):
 
 
 class Regression:
-    def __init__(self) -> None:
+    def __init__(self, prior: np.ndarray) -> None:
+        self._prior = prior
         self._means = np.zeros(TABLE_SIZE)
-        self._precisions = _PRIOR.copy()
+        self._precisions = self._prior.copy()
         self._sparse_means = np.zeros(TABLE_SIZE)
-        self._sparse_variances = 1 / _PRIOR
+        self._sparse_variances = 1 / self._prior
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
         self._has_news = False
+        self._usual_gradient = 0.0
         # Views give plain floats, which are several times faster than numpy's one at a time.
         self.weights = self._means.data.cast("B").cast("d")
         self._views = [
             array.data.cast("B").cast("d")
             for array in (
                 self._precisions,
-                _CEILING,
+                CEILING,
                 self._unshared_precisions,
                 self._unshared_pulls,
             )
@@ -77,6 +78,9 @@ class Regression:
         curvature = (1 - effect.variance / effect.prior_variance) / effect.prior_variance
         gradient = (effect.mean - effect.prior_mean) / effect.prior_variance
         gradient += curvature * (effect.prior_mean - float(means.sum()))
+        # The level of all jobs is the steps' to learn. Were both to try, they would drift apart.
+        gradient -= self._usual_gradient
+        self._usual_gradient += LEVEL_RATE * gradient
         share = 1 / (1 + curvature * (float(variances.sum()) - variances))
         gained, pulls = curvature * share, (gradient + curvature * means) * share
         self._unshared_precisions[positions] += gained
@@ -111,7 +115,7 @@ class Regression:
         self._add(positions, gained, pulls)
 
     def save(self) -> SavedRegression:
-        gained = self._precisions - _PRIOR
+        gained = self._precisions - self._prior
         packed = _pack(np.flatnonzero(gained), gained, self._means * self._precisions)
         return SavedRegression(packed)
 
@@ -119,10 +123,10 @@ class Regression:
         self.absorb(saved.evidence)
 
     def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
-        before, prior = self._precisions[positions], _PRIOR[positions]
+        before, prior = self._precisions[positions], self._prior[positions]
         after = before + gained
         self._means[positions] = means = (self._means[positions] * before + pulls) / after
-        self._precisions[positions] = after = np.minimum(after, _CEILING[positions])
+        self._precisions[positions] = after = np.minimum(after, CEILING[positions])
         # Most words mean nothing and a few mean much. So each is weighed under both beliefs.
         pulls, evidence = means * after, after - prior
         idle, telling = 1 / (evidence + prior * SPARSITY), 1 / (evidence + prior / SPARSITY)

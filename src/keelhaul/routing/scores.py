@@ -39,7 +39,7 @@ OWN_SEPARATION_SPREAD = 0.2
 LEVEL_SPREAD = 0.4
 OWN_MARGIN_SPREAD = 0.28
 # Scales differ, but a mean score this far below a weaker model's means worse work.
-SCALE_TOLERANCE = 0.3
+SCALE_TOLERANCE = 0.45
 
 # Bins are finest near 0 and 1, where squashed scores crowd.
 _EDGES = np.sin(np.linspace(0, math.pi / 2, BINS + 1)) ** 2
