@@ -16,6 +16,8 @@ from keelhaul.chaos.record import (
     Fault,
     Footprint,
     Grade,
+    Listed,
+    Listing,
     Offer,
     PoolSample,
     Probe,
@@ -45,12 +47,24 @@ def view(*outputs, status=None, error=None, **changes):
         error_code=error,
         has_reason=bool(error),
         checksum=version,
+        created_at=100,
     )
     return replace(shown, **changes)
 
 
 def call(operation, sent, shown=None, *, status=200, node="a", took=0.01, job="j", **more):
     return Call(job, operation, node, sent, sent + took, status, view=shown, **more)
+
+
+def page(sent, *jobs, tenant="acme", status=200, **more):
+    """Each job is a status of job_1, or the creation time of a job from outside the record."""
+    listed = [
+        Listed("job_1", job, "acme", 100)
+        if isinstance(job, str)
+        else Listed(f"job_at_{job}", "completed", "acme", job)
+        for job in jobs
+    ]
+    return Listing(tenant, "c", sent, sent + 0.01, status, listed, **more)
 
 
 def sound():
@@ -159,6 +173,21 @@ BREACHES = [
     ("coherent", [call("read", 105, view("x", "y", version=9))]),
     ("no_false_404", [call("read", 100.02, status=404, node="b")]),
     ("no_false_404", {"audit": call("audit", 1090, status=404)}),
+    ("retention_ends", {"audit": call("audit", 1202, view("x", "y"))}),
+    ("one_job_a_key", [call("submit_again", 150, view(id="job_9"), status=202)]),
+    ("one_job_a_key", [call("submit_again", 150, status=422, code="key_reused")]),
+    ("one_job_a_key", [call("submit_again", 150, **BUSY)]),
+    ("lists_are_whole", [page(120, 110, 90)]),
+    ("lists_are_whole", [page(120, 90)]),
+    ("lists_are_whole", [page(120, 110, is_last=True)]),
+    ("lists_are_whole", [page(120, "completed", 110)]),
+    ("lists_are_whole", [page(120, "completed", "completed")]),
+    ("lists_are_current", [page(120, "in_progress")]),
+    ("lists_are_current", [page(101, "completed")]),
+    ("lists_are_current", [page(120, "completed", tenant="rival")]),
+    ("lists_are_current", [page(120, "completed"), call("delete", 110, status=204)]),
+    ("always_answered", [page(120, status=UNANSWERED)]),
+    ("majority_serves", [page(120, status=503)]),
     ("deletion_holds", [call("delete", 110, status=204)]),
     ("deletion_holds", [call("delete", 110, status=409, code="not_ended")]),
     (
@@ -213,6 +242,13 @@ ALLOWED = {
         Attempt("j", "s1", 98.5, 99, []),
         Fault("kill", 98, 160, stopped=["c"]),
     ],
+    "a job kept a little past its retention": {"audit": call("audit", 1190, view("x", "y"))},
+    "pages before, with and after the job": [
+        page(120, 110, 105),
+        page(121, 102, "completed", 90, below=105),
+        page(122, 80, below=90, is_last=True),
+    ],
+    "a list from before the job": [page(99, 90, is_last=True)],
     "404 after retention": {"audit": call("audit", 1110, status=404)},
     "404 after deletion": {
         "audit": call("audit", 300, status=404),
@@ -262,6 +298,10 @@ def reserved(first, others):
     return [*requests(0), PoolSample("a", 45, 45.1, 200, busy)]
 
 
+def copying(*times):
+    return [ClusterSample("a", at, at + 0.1, {"b": "up"}, ["b"]) for at in times]
+
+
 SICK = Fault("500", 10, 40, faulty_servers=["p0"])
 SLOW_SUBMIT = {"submit": call("submit", 100, view(), status=202, took=1.6)}
 KILL = Fault("kill", 100, 160, stopped=["c"])
@@ -271,6 +311,7 @@ MISSED_TARGETS = [
     (targets.few_extra_misses, {"": KILL}, {"": KILL, "grade": Grade("j", right=False)}),
     (targets.none_failed, [], failing_job("oops", 105)),
     (targets.none_refused, [], other_job(call("submit", 100, job="k", **BUSY))),
+    (targets.served_while_copying, copying(20, 31), copying(20, 22)),
     (targets.no_retry_storm, [STORM], [STORM, *[Attempt("j", "s1", 106, 107, [])] * 10]),
     (targets.healthy_servers_stay_up, [], [PoolSample("a", 110, 111, 200, down=["s1"])]),
     (targets.levels_off, footprints(0), footprints(10)),

@@ -20,6 +20,7 @@ UNANSWERED = 0
 
 Operation = Literal[
     "submit",
+    "submit_again",
     "submit_other_body",
     "read",
     "audit",
@@ -88,6 +89,7 @@ class View(msgspec.Struct, array_like=True, gc=False):
     error_code: str | None
     has_reason: bool
     checksum: int
+    created_at: float = 0
 
     @property
     def ended(self) -> bool:
@@ -110,6 +112,27 @@ class Call(Line):
     last_event_id: int | None = None
     # How the reply departs from the documented shape.
     flaw: str = ""
+
+
+class Listed(msgspec.Struct, gc=False):
+    id: str
+    status: str
+    tenant: str
+    created_at: float
+
+
+class Listing(Line):
+    """One page of a tenant's GET /v1/jobs."""
+
+    tenant: str
+    node: str
+    sent: float
+    answered: float
+    status: int
+    jobs: list[Listed] = []
+    # The creation time of the last job on the page before, if there was one.
+    below: float | None = None
+    is_last: bool = False
 
 
 class Grade(Line):
@@ -151,6 +174,8 @@ class ClusterSample(Line):
     sent: float
     answered: float
     states: dict[str, str]
+    # Nodes that said that they were still copying ended jobs.
+    copying: list[str] = []
 
 
 class Lag(Line):
@@ -228,6 +253,7 @@ Entry = (
     Run
     | Offer
     | Call
+    | Listing
     | Grade
     | Probe
     | PoolSample

@@ -45,7 +45,8 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
         folder=record,
         max_tokens=scenario.max_tokens,
         burst=scenario.burst,
-        burst_at_s=scenario.warm_s,
+        warm_s=scenario.warm_s,
+        ballast_bytes=scenario.ballast_bytes,
     )
     with (
         LocalPool(spec, log=folder / "servers.log") as pool,
@@ -58,6 +59,7 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
             await network.intercept_servers()
         with RiggedCluster(config, network, folder) as cluster:
             stage = Stage(cluster, network, pool.control, writer, random.Random(seed), say)
+            cluster.command = scenario.first_command
             cluster.start()
             await asyncio.to_thread(cluster.wait_ready)
             say(f"{len(stage.nodes)} nodes are ready for {plan.jobs_per_s:.0f} jobs a second")

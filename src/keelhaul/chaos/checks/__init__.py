@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from keelhaul.chaos.checks import pool, reads, steps, submits, timing
+from keelhaul.chaos.checks import lists, pool, reads, steps, submits, timing
 from keelhaul.chaos.checks.history import History, Violation
 
 Check = Callable[[History], Iterator[Violation]]
@@ -26,9 +26,12 @@ PROMISES: tuple[Check, ...] = (
     reads.never_backward,
     reads.coherent,
     reads.no_false_404,
+    reads.retention_ends,
     reads.deletion_holds,
     reads.tenants_apart,
     reads.events_rise,
+    lists.lists_are_whole,
+    lists.lists_are_current,
     timing.always_answered,
     timing.documented_replies,
     timing.time_outs_on_time,

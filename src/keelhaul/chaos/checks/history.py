@@ -20,6 +20,7 @@ from keelhaul.chaos.record import (
     Footprint,
     Grade,
     Lag,
+    Listing,
     Offer,
     PoolSample,
     Probe,
@@ -130,6 +131,7 @@ class History:
         self.probes: list[Probe] = sorted_out[Probe]
         self.samples: list[PoolSample] = sorted_out[PoolSample]
         self.cluster_samples: list[ClusterSample] = sorted_out[ClusterSample]
+        self.listings: list[Listing] = sorted_out[Listing]
         self.footprints: list[Footprint] = sorted_out[Footprint]
         self.servers: dict[str, Server] = {server.url: server for server in sorted_out[Server]}
         self.server_behind = {s.proxy: s.url for s in self.servers.values() if s.proxy}

@@ -8,15 +8,16 @@ from keelhaul.chaos.checks.history import History, Job, Violation, describe
 from keelhaul.chaos.checks.timing import ANSWER_S
 from keelhaul.chaos.record import View
 
-_RANK = {"accepted": 0, "in_progress": 1, "completed": 2, "failed": 2}
+RANK = {"accepted": 0, "in_progress": 1, "completed": 2, "failed": 2}
 DELETION_S = 5.0
+_EXPIRY_SLACK_S = 5.0
 
 
 def never_backward(history: History) -> Iterator[Violation]:
     """A read shows no less than any read, at any node, that finished before it began."""
     for job in history.jobs:
         answered = [call.answered for call, _ in job.sightings]
-        progress = [[v.version, len(v.outputs), _RANK.get(v.status, 0)] for _, v in job.sightings]
+        progress = [[v.version, len(v.outputs), RANK.get(v.status, 0)] for _, v in job.sightings]
         furthest = list(accumulate(progress, lambda a, b: list(map(max, a, b))))
         for (call, _), shown in zip(job.sightings, progress, strict=True):
             before = bisect_left(answered, call.sent)
@@ -63,6 +64,17 @@ def no_false_404(history: History) -> Iterator[Violation]:
                 continue
             if not job.may_be_erased(call.answered, history.run.retention_s):
                 yield job.violation(call.sent, describe(call))
+
+
+def retention_ends(history: History) -> Iterator[Violation]:
+    """With no node at fault, a job goes at most 15% and 2 s, or 92 s, after its retention."""
+    retention_s = history.run.retention_s
+    longest_s = retention_s + min(0.15 * retention_s + 2, 92) + _EXPIRY_SLACK_S
+    for job in history.jobs:
+        if job.ending:
+            ended, last = job.ending[0].answered, max(call.sent for call, _ in job.sightings)
+            if last - ended > longest_s and not history.timeline.any_hindered(ended, last):
+                yield job.violation(last, f"was still served {last - ended:.1f} s after its end")
 
 
 def deletion_holds(history: History) -> Iterator[Violation]:

@@ -76,7 +76,7 @@ def one_job_a_key(history: History) -> Iterator[Violation]:
     owners: dict[str, str] = {}
     for job in history.jobs:
         first = job.acknowledgement
-        for call in job.submits:
+        for call in job.submits + job.made("submit_again"):
             if call.code == "key_reused":
                 yield job.violation(call.sent, f"{describe(call)} for the same body")
         if not first or not first.view:

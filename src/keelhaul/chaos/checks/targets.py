@@ -1,5 +1,6 @@
 """Checks that only some scenarios make: targets, where the others are promises."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from statistics import median
 
@@ -41,6 +42,17 @@ def none_refused(history: History) -> Iterator[Violation]:
     for job in filter(meant_to_finish, history.jobs):
         if cause_of_miss(job) == "refused":
             yield job.violation(job.offer.at, job.submits[-1].code)
+
+
+def served_while_copying(history: History) -> Iterator[Violation]:
+    """Some node was up for 10 s before it had all ended jobs, so that state was put to the test."""
+    times: dict[str, list[float]] = defaultdict(list)
+    for sample in history.cluster_samples:
+        for node in sample.copying:
+            if sample.states[node] == "up":
+                times[node].append(sample.sent)
+    if not any(max(seen) - min(seen) >= 10 for seen in times.values()):
+        yield Violation(history.run.start, "run", "no node was up and copying for 10 s")
 
 
 def no_retry_storm(history: History) -> Iterator[Violation]:

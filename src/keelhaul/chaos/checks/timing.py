@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from keelhaul.chaos.checks.history import History, Violation, describe
+from keelhaul.chaos.record import Call, Listing, PoolSample
 
 ANSWER_S = 10.0
 TIME_OUT_LATE_S = 10.0
@@ -35,11 +36,12 @@ def always_answered(history: History) -> Iterator[Violation]:
                 continue
             if not timeline.stopped(call.node, call.sent, call.answered):
                 yield job.violation(call.sent, f"{describe(call)} {wrong}")
-    for sample in history.samples:
+    others: list[PoolSample | Listing] = [*history.samples, *history.listings]
+    for sample in others:
         took_s = sample.answered - sample.sent
         late = sample.status <= 0 or took_s > ANSWER_S
         if late and not timeline.stopped(sample.node, sample.sent, sample.answered):
-            yield Violation(sample.sent, sample.node, f"no pool reply after {took_s:.1f} s")
+            yield Violation(sample.sent, sample.node, f"no pool or list after {took_s:.1f} s")
 
 
 def documented_replies(history: History) -> Iterator[Violation]:
@@ -73,14 +75,19 @@ def time_outs_on_time(history: History) -> Iterator[Violation]:
 def majority_serves(history: History) -> Iterator[Violation]:
     """While a majority is sound, its nodes serve every request, 10 s after a change at latest."""
     timeline = history.timeline
+
+    def is_excused(call: Call | Listing) -> bool:
+        span = call.sent - SETTLE_S, call.answered
+        unsettled = timeline.changed(*span) or timeline.outage_s(*span) > 0
+        return unsettled or timeline.hindered(call.node, *span)
+
     for job in history.jobs:
         for call in job.calls:
-            if call.code not in ("unavailable", "outcome_unknown"):
-                continue
-            span = call.sent - SETTLE_S, call.answered
-            excused = timeline.changed(*span) or timeline.outage_s(*span) > 0
-            if not excused and not timeline.hindered(call.node, *span):
+            if call.code in ("unavailable", "outcome_unknown") and not is_excused(call):
                 yield job.violation(call.sent, describe(call))
+    for page in history.listings:
+        if page.status > 200 and not is_excused(page):
+            yield Violation(page.sent, page.node, f"a list got {page.status}")
 
 
 def recovers_unaided(history: History) -> Iterator[Violation]:

@@ -4,6 +4,7 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -15,6 +16,8 @@ from keelhaul.chaos.record import (
     UNSENT,
     Call,
     ClusterSample,
+    Listed,
+    Listing,
     Operation,
     PoolSample,
     Probe,
@@ -24,6 +27,7 @@ from keelhaul.chaos.record import (
 # Longer than a node may take, so that a late answer is seen as late.
 _PATIENCE_S = ANSWER_S + 2
 _LONGEST_STREAM_S = 45.0
+_JOBS_A_PAGE = 200
 _NO_REPLY = (aiohttp.ClientError, TimeoutError, OSError)
 
 
@@ -40,6 +44,13 @@ class Request(NamedTuple):
 class Reply(NamedTuple):
     call: Call
     job: Document | None = None
+
+
+class Bookmark(NamedTuple):
+    """Where a walk through a tenant's jobs goes on. The default is its start."""
+
+    cursor: str | None = None
+    created_at: float | None = None
 
 
 class Caller:
@@ -101,6 +112,23 @@ class Caller:
                         break
         yield Reply(end)
 
+    async def list_page(
+        self, node: str, tenant: str, headers: dict[str, str], at: Bookmark
+    ) -> Bookmark:
+        query = {"tenant": tenant, "limit": _JOBS_A_PAGE}
+        query |= {"cursor": at.cursor} if at.cursor else {}
+        sent = time.time()
+        status, body = await self._get(node, f"/v1/jobs?{urlencode(query)}", headers, _PATIENCE_S)
+        listing = Listing(tenant, node, sent, time.time(), status, below=at.created_at)
+        if status == 200:
+            page = msgspec.json.decode(body)
+            listing.jobs = msgspec.convert(page["jobs"], list[Listed])
+            listing.is_last = page["next_cursor"] is None
+            lowest = listing.jobs[-1].created_at if listing.jobs else at.created_at
+            at = Bookmark() if listing.is_last else Bookmark(page["next_cursor"], lowest)
+        self._writer.write(listing)
+        return at
+
     async def probe(self, node: str) -> bool:
         sent = time.time()
         status, _ = await self._get(node, "/readyz", {}, timeout_s=1)
@@ -127,8 +155,10 @@ class Caller:
         sent = time.time()
         status, body = await self._get(node, "/v1/cluster", headers, _PATIENCE_S)
         if status == 200:
-            states = {each["name"]: each["state"] for each in msgspec.json.decode(body)["nodes"]}
-            self._writer.write(ClusterSample(node, sent, time.time(), states))
+            nodes = msgspec.json.decode(body)["nodes"]
+            states = {each["name"]: each["state"] for each in nodes}
+            copying = [each["name"] for each in nodes if "still copying" in str(each.get("detail"))]
+            self._writer.write(ClusterSample(node, sent, time.time(), states, copying))
 
     async def _get(
         self, node: str, path: str, headers: dict[str, str], timeout_s: float

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import math
 import multiprocessing
+import os
 import random
 import time
 from collections import Counter
@@ -17,7 +18,7 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from keelhaul.chaos.clients.caller import Caller, Request
+from keelhaul.chaos.clients.caller import Bookmark, Caller, Request
 from keelhaul.chaos.clients.fleet import Fleet
 from keelhaul.chaos.clients.user import User, is_definite
 from keelhaul.chaos.record import Grade, Lag, Offer, Role, Writer
@@ -29,6 +30,9 @@ from keelhaul.sim.servers.record import digest
 
 _JOBS_PER_S_A_PROCESS = 75
 _SAMPLE_EVERY_S = 0.4
+_REVISITS_PER_S = 40
+_MOST_REMEMBERED = 4000
+_LIST_EVERY_S = 0.25
 _AUDITORS = 16
 _SLOWEST_AUDITS_PER_S = 200
 # Up to half the jobs, and this many a second, have a role other than waiting.
@@ -56,9 +60,11 @@ class Plan:
     folder: Path
     # How long jobs get after the load ends, before their clients cancel them.
     drain_s: float = 60.0
-    # Extra jobs offered within the second that starts this long after the load does.
+    warm_s: float = 0.0
+    # Extra jobs offered within the second after the warm-up.
     burst: int = 0
-    burst_at_s: float = 0.0
+    # Random metadata on the first jobs, which makes a large archive within the warm-up.
+    ballast_bytes: int = 0
     # Cuts off the tail of long steps, for runs that must end soon.
     max_tokens: int | None = None
 
@@ -103,6 +109,8 @@ class _Load:
         # Every tenant counts from 1, so that the same key is in use by several tenants.
         self._keys_used: Counter[str] = Counter()
         self._audits: list[Request] = []
+        # Clients of ended jobs, of all ages.
+        self._remembered: list[User] = []
         self._worst_lag_s = 0.0
 
     async def run(self) -> None:
@@ -111,9 +119,9 @@ class _Load:
         try:
             async with asyncio.TaskGroup() as group:
                 watchers = [fleet.watch_readiness(node) for node in fleet.nodes]
-                watchers.append(self._watch_self())
+                watchers += self._watch_self(), self._revisit(fleet)
                 if self._index == 0:
-                    watchers.append(self._sample_pool(fleet))
+                    watchers += self._sample_pool(fleet), self._walk_lists(fleet)
                 watching = [group.create_task(watcher) for watcher in watchers]
                 await self._offer_jobs(fleet)
                 await fleet.finish_calls()
@@ -133,13 +141,16 @@ class _Load:
         due = start = time.time()
         async with asyncio.TaskGroup() as users:
             while not self._stop.is_set():
-                bursting = 0 <= due - start - plan.burst_at_s < 1
+                bursting = 0 <= due - start - plan.warm_s < 1
                 rate = plan.jobs_per_s + plan.burst * bursting
                 due += self._rng.expovariate(rate / plan.processes)
                 # A job counts from when it was due, so that a slow client hides no delay.
                 if (early_s := due - time.time()) > 0:
                     await asyncio.sleep(early_s)
-                users.create_task(self._use(fleet, *self._next_job(min(due, time.time()))))
+                offer, request = self._next_job(min(due, time.time()))
+                if plan.ballast_bytes and offer.role == "wait" and due - start < plan.warm_s / 3:
+                    request = replace(request, metadata={"": os.urandom(plan.ballast_bytes).hex()})
+                users.create_task(self._use(fleet, offer, request))
             fleet.give_up_at = time.time() + self._plan.drain_s
 
     def _next_job(self, due: float) -> tuple[Offer, JobRequest]:
@@ -176,6 +187,34 @@ class _Load:
             self._writer.write(Grade(offer.marker, grade.right, grade.violation or ""))
         if audit := user.audit_request():
             self._audits.append(audit)
+        if not job or request.metadata:
+            return
+        if len(self._remembered) < _MOST_REMEMBERED:
+            self._remembered.append(user)
+        elif fleet.rng.random() < 0.1:
+            self._remembered[fleet.rng.randrange(_MOST_REMEMBERED)] = user
+
+    async def _revisit(self, fleet: Fleet) -> None:
+        while not self._stop.is_set():
+            await asyncio.sleep(self._plan.processes / _REVISITS_PER_S)
+            if self._remembered:
+                user = fleet.rng.choice(self._remembered)
+                fleet.begin(user.revisit(self._plan.config.cluster.retention_s))
+
+    async def _walk_lists(self, fleet: Fleet) -> None:
+        """Page through each tenant's jobs again and again, with each page from another node."""
+        plan = self._plan
+        bookmarks: dict[str, Bookmark] = {}
+
+        async def turn_page(tenant: str) -> None:
+            token = plan.tenant_tokens.get(tenant, plan.operator_token)
+            headers, at = {"Authorization": f"Bearer {token}"}, bookmarks.get(tenant, Bookmark())
+            node = fleet.rng.choice(fleet.nodes)
+            bookmarks[tenant] = await fleet.caller.list_page(node, tenant, headers, at)
+
+        for tenant in cycle(plan.world.tenants):
+            fleet.begin(turn_page(tenant.name))
+            await asyncio.sleep(_LIST_EVERY_S)
 
     async def _audit(self, fleet: Fleet, audits: Iterator[Request]) -> None:
         for request in audits:

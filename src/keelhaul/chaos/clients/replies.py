@@ -29,6 +29,7 @@ def view_of(job: Document) -> View:
         error_code=error.get("code"),
         has_reason=bool(error.get("code") and error.get("message")),
         checksum=_checksum(job),
+        created_at=job["created_at"],
     )
 
 

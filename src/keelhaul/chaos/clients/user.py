@@ -1,6 +1,7 @@
 """One job's client. Its role says what it does with the job besides waiting for it."""
 
 import asyncio
+import time
 from itertools import cycle
 from typing import Any
 
@@ -16,6 +17,8 @@ from keelhaul.jobs.request import JobRequest
 
 _WAIT_S = 5.0
 _POLL_GAP_S = 0.1
+# No fault holds up a request for this long.
+_HELD_UP_S = 120.0
 
 
 class User:
@@ -61,6 +64,20 @@ class User:
             self._fleet.begin(self._delete())
         return ended.job
 
+    async def revisit(self, retention_s: float) -> None:
+        """Come back to the ended job, at any node, whether that is ready or not."""
+        fleet, offer = self._fleet, self._offer
+        requests = [self._request("read")] * 3
+        # A submit that came after deletion or retention would start the job again.
+        if offer.role == "wait" and int(offer.marker, 16) % 4 == 0:
+            requests.append(self._request("delete", "DELETE"))
+        elif offer.role not in ("keyless", "delete") and (
+            time.time() + _HELD_UP_S < offer.at + retention_s
+        ):
+            requests += [self._submission()._replace(operation="submit_again")] * 2
+            requests.append(self._other_submission())
+        await fleet.caller.send(fleet.rng.choice(fleet.nodes), fleet.rng.choice(requests))
+
     def audit_request(self) -> Request | None:
         """The last read of an accepted job."""
         return self._request("audit") if self._path else None
@@ -97,10 +114,7 @@ class User:
             # The same body once parsed, though not the same bytes.
             request = self._submission(indent=2)
         elif role == "reuse":
-            other = msgspec.structs.replace(self._job, metadata={"other": True})
-            request = self._submission()._replace(
-                operation="submit_other_body", body=msgspec.json.encode(other)
-            )
+            request = self._other_submission()
         elif role == "cancel":
             request = self._request("cancel", "POST", "/cancel")
         elif role == "delete":
@@ -175,6 +189,10 @@ class User:
         headers = {"Idempotency-Key": self._key, "Content-Type": "application/json"}
         body = msgspec.json.format(msgspec.json.encode(self._job), indent=indent)
         return request._replace(path="/v1/jobs", headers=request.headers | headers, body=body)
+
+    def _other_submission(self) -> Request:
+        other = msgspec.json.encode(msgspec.structs.replace(self._job, metadata={"other": True}))
+        return self._submission()._replace(operation="submit_other_body", body=other)
 
     def _request(
         self, operation: Operation, method: str = "GET", suffix: str = "", wait_s: float = 0

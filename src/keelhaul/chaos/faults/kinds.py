@@ -153,6 +153,14 @@ def partial_partition(stage: Stage, nodes: list[str]) -> InForce:
     return _cut(stage, Fault("partial-partition", hindered=nodes), links)
 
 
+def narrow_links(stage: Stage, nodes: list[str], bytes_per_s: float) -> InForce:
+    """Excuses nothing."""
+    caps, rest = stage.network.bytes_per_s, stage.others(nodes)
+    narrowed = dict.fromkeys([*product(nodes, rest), *product(rest, nodes)], bytes_per_s)
+    fault = Fault(f"narrow links to {' '.join(nodes)}")
+    return stage.applying(fault, lambda: caps.update(narrowed), caps.clear)
+
+
 def no_servers(stage: Stage, nodes: list[str]) -> InForce:
     fault = Fault("no-servers", hindered=nodes, faulty_servers=stage.servers)
     return _cut(stage, fault, [(node, SERVERS) for node in nodes])

@@ -35,6 +35,8 @@ class Network:
         self._open: dict[Link, asyncio.Event] = defaultdict(_set_event)
         self._connections: dict[Link, set[asyncio.WriteTransport]] = defaultdict(set)
         self._listeners: list[asyncio.Server] = []
+        # A cap for each connection on these links.
+        self.bytes_per_s: dict[Link, float] = {}
 
     async def intercept_peers(self) -> None:
         nodes, workers = self._config.nodes, self._config.cluster.workers or 1
@@ -131,6 +133,8 @@ class Network:
                     break
                 writer.write(data)
                 await writer.drain()
+                if link in self.bytes_per_s:
+                    await asyncio.sleep(len(data) / self.bytes_per_s[link])
         await self._open[link].wait()
         writer.close()
 

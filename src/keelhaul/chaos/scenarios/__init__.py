@@ -1,6 +1,6 @@
 """Named runs: a size, a script of faults, and what is expected beyond the promises."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -8,6 +8,7 @@ from keelhaul.chaos.checks import Check, balance, targets
 from keelhaul.chaos.faults import kinds, schedule
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.scenarios import scripts
+from keelhaul.local.processes import KEELHAUL
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -27,7 +28,10 @@ class Scenario:
     warm_s: float = 3.0
     # Jobs offered within one second, on top of the load, when the warm-up ends.
     burst: int = 0
+    ballast_bytes: int = 0
     max_tokens: int | None = None
+    # What the nodes run at first, which may be an earlier release.
+    first_command: Sequence[str] = KEELHAUL
 
 
 _full_scale = partial(Scenario, nodes=12, servers=600, speed=1.0)
@@ -58,6 +62,29 @@ SCENARIOS = {
         script=scripts.long_absence,
         expected=(targets.none_failed, targets.none_refused),
         warm_s=30,
+    ),
+    "refill": Scenario(
+        about="Nodes fail while an emptied one is ready but still copies ended jobs",
+        script=scripts.refill,
+        faults=("partition",),
+        expected=(targets.served_while_copying, targets.none_failed),
+        load=0.4,
+        warm_s=60,
+        ballast_bytes=600_000,
+    ),
+    "long-outage": Scenario(
+        about="No majority for twice the retention, by kills and then by power loss",
+        script=scripts.long_outage,
+        expected=(targets.none_failed,),
+        retention_s=15,
+        warm_s=30,
+    ),
+    "flood": Scenario(
+        about="Five times what the pool can run, while a node is killed and another paused",
+        script=scripts.flood,
+        speed=1,
+        load=5,
+        warm_s=15,
     ),
     "abandoned-work": Scenario(
         about="Requests are broken off at every stage for 40 s",

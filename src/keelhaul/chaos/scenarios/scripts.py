@@ -30,6 +30,41 @@ async def long_absence(stage: Stage) -> None:
     await asyncio.sleep(30)
 
 
+async def refill(stage: Stage) -> None:
+    emptied, *rest = stage.rng.sample(stage.nodes, len(stage.nodes))
+    most = stage.largest_minority
+    async with kinds.narrow_links(stage, [emptied], 2e6):
+        for fault, nodes, hold_s in (
+            (kinds.empty_disk, [emptied], 1),
+            (kinds.kill, rest[:most], 12),
+            (kinds.pause, rest[-most:], 12),
+            (kinds.power_loss, [emptied], 1),
+            (kinds.partition, [emptied], 10),
+            (kinds.power_loss, stage.nodes, 1),
+            (kinds.empty_disk, rest[:1], 1),
+        ):
+            async with fault(stage, nodes):
+                await asyncio.sleep(hold_s)
+            await stage.settle()
+            await asyncio.sleep(3)
+    await asyncio.sleep(10)
+
+
+async def long_outage(stage: Stage) -> None:
+    retention_s = stage.cluster.config.cluster.retention_s
+    majority = stage.some_nodes(stage.largest_minority + 1)
+    for fault, nodes in (kinds.kill, majority), (kinds.power_loss, stage.nodes):
+        async with fault(stage, nodes):
+            await asyncio.sleep(2 * retention_s)
+        await stage.settle()
+        await asyncio.sleep(retention_s)
+
+
+async def flood(stage: Stage) -> None:
+    for fault in kinds.kill, kinds.pause:
+        await lose_minority(fault, 12, stage)
+
+
 async def calm(_: Stage) -> None:
     await asyncio.sleep(20)
 
