@@ -52,7 +52,7 @@ replication or the API.
   and only if the reply confirms that the server will close.
 - **A new connection costs about what 20 to 30 reads do.** At 19 chunks a step the two designs tie,
   and keep-alive also spares the server an accept and the step a round trip. So the client watches
-  each server's streams and batches only where it saves more than 30 reads (`backends/pacing.py`).
+  each server's streams and batches only where it saves more than 30 reads (`backends/batching.py`).
   Against a real llama.cpp server it switched after a few 100-token answers.
 - **One sweep over all streams held the loop for 30 ms** (still visible in the bare-socket row). It was
   cut into slices.

@@ -19,9 +19,9 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import client, pacing, stream
+from keelhaul.backends import batching, client, stream
+from keelhaul.backends.batching import Batching
 from keelhaul.backends.connection import Connection
-from keelhaul.backends.pacing import Pacing
 from keelhaul.routing.interface import Fault
 
 CLOSING_HEAD = HEAD.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
@@ -38,7 +38,7 @@ def text(count):
 
 @pytest.fixture
 def batched(monkeypatch):
-    monkeypatch.setattr(pacing, "CONNECTION_COST_READS", -1000)
+    monkeypatch.setattr(batching, "CONNECTION_COST_READS", -1000)
 
 
 @pytest.mark.parametrize(
@@ -46,9 +46,9 @@ def batched(monkeypatch):
     [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 150.0, False)],
 )
 def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
-    learned = Pacing()
+    learned = Batching()
     learned.observe_pace("a", chunks, duration_s)
-    assert [learned.worth_batching(model, "url") for model in "ab"] == [worth, False]
+    assert [learned.pays(model, "url") for model in "ab"] == [worth, False]
 
 
 async def test_the_client_learns_to_batch(harness):
@@ -84,7 +84,7 @@ async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
     monkeypatch.setattr(client, "SWEEP_S", 0.05 if last is HANG else 3600)
     end = asyncio.Event()
     async with ScriptedServer([CLOSING_HEAD, *tokens(1), end, ENDING, last]) as server:
-        attempts = [harness.send(server.url) for _ in range(pacing.LATE_CLOSES_IN_A_ROW)]
+        attempts = [harness.send(server.url) for _ in range(batching.LATE_CLOSES_IN_A_ROW)]
         await until(lambda: all(attempt.streamed_chars for attempt in attempts))
         end.set()
         assert {(await harness.outcome(attempt)).text for attempt in attempts} == {text(1)}
@@ -98,7 +98,7 @@ async def test_a_server_that_does_not_confirm_is_judged_by_what_it_does(
 ):
     reads, receive = [], Connection.data_received
     monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
-    monkeypatch.setattr(pacing, "LATE_CLOSES_IN_A_ROW", 1)
+    monkeypatch.setattr(batching, "LATE_CLOSES_IN_A_ROW", 1)
     monkeypatch.setattr(stream, "CLOSING_S", 0.4)
     async with ScriptedServer([HEAD, *tokens(60), ENDING, last]) as server:
         await harness.run(server.url)
@@ -117,7 +117,7 @@ async def test_a_slow_loop_does_not_stretch_the_sweeps(harness):
         await until(lambda: all(attempt.streamed_chars for attempt in attempts))
         more.set()
         for _ in range(5):
-            time.sleep(pacing.SWEEP_S * 0.6)
+            time.sleep(batching.SWEEP_S * 0.6)
             await asyncio.sleep(0.001)
         assert {attempt.streamed_chars for attempt in attempts} == {3}
 

@@ -8,9 +8,9 @@ from collections.abc import Callable
 
 import msgspec
 
+from keelhaul.backends.batching import SWEEP_S, Batching
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, brief
-from keelhaul.backends.pacing import SWEEP_S, Pacing
 from keelhaul.backends.pool import MAX_ROUTES, Pool, route
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
@@ -39,7 +39,7 @@ class ModelClient:
         self._streams: OrderedDict[Attempt, Stream] = OrderedDict()
         self._scoring: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
-        self._pacing = Pacing()
+        self._batching = Batching()
         self._sweeper: asyncio.TimerHandle | None = None
         self._next_scoring_warning_at = 0.0
 
@@ -48,7 +48,9 @@ class ModelClient:
         return Pool()
 
     def send(self, attempt: Attempt, model: Model) -> None:
-        self._streams[attempt] = Stream(self._pool, self._pacing, attempt, model, self._on_outcome)
+        self._streams[attempt] = Stream(
+            self._pool, self._batching, attempt, model, self._on_outcome
+        )
         if self._sweeper is None:
             self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
 

@@ -3,10 +3,10 @@
 from collections.abc import Callable
 
 from keelhaul.backends.answer import Answer
+from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pacing import CLOSING_S, Pacing
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.config.schema import Model
@@ -24,20 +24,20 @@ class Stream(Exchange):
     def __init__(
         self,
         pool: Pool,
-        pacing: Pacing,
+        batching: Batching,
         attempt: Attempt,
         model: Model,
         on_outcome: Callable[[Attempt, Model, Outcome], None],
     ) -> None:
         self._attempt = attempt
         self._model = model
-        self._pacing = pacing
+        self._batching = batching
         self._answer = Answer(model)
         self._on_outcome = on_outcome
         self._sent_at = self.swept_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
-        worth_batching = pacing.worth_batching(model.name, attempt.server)
-        self._asks_to_close = worth_batching and not chat.origin.secure
+        pays = batching.pays(model.name, attempt.server)
+        self._asks_to_close = pays and not chat.origin.secure
         self._sweeping = False
         request = chat.request(chat_body(attempt, model), closing=self._asks_to_close)
         super().__init__(pool, chat.origin, request)
@@ -103,7 +103,7 @@ class Stream(Exchange):
             super().on_left_open(connection)
 
     def _see_whether_closed(self, connection: Connection) -> None:
-        self._pacing.observe_close(self._attempt.server, prompt=not connection.is_open)
+        self._batching.observe_close(self._attempt.server, prompt=not connection.is_open)
         connection.close()
 
     def _note_progress(self, connection: Connection) -> None:
@@ -116,14 +116,14 @@ class Stream(Exchange):
                 self._request = b""  # it can be megabytes, and will not be sent again
                 connection.eager = False  # only the first token needs an exact time
                 if self._asks_to_close and self.connection is not None:
-                    connection.batch(known_to_close=self._pacing.closed_promptly(attempt.server))
+                    connection.batch(known_to_close=self._batching.closed_promptly(attempt.server))
 
     def _observe_pace(self, connection: Connection) -> None:
         attempt = self._attempt
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
-        self._pacing.observe_pace(self._model.name, self._answer.chunk_count, duration_s)
+        self._batching.observe_pace(self._model.name, self._answer.chunk_count, duration_s)
         if connection.is_batched:
-            self._pacing.observe_close(attempt.server, prompt=not self._sweeping)
+            self._batching.observe_close(attempt.server, prompt=not self._sweeping)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()

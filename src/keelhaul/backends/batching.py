@@ -21,12 +21,12 @@ CLOSING_S = 0.1
 _WEIGHT_OF_NEWEST = 0.05
 
 
-class Pacing:
+class Batching:
     def __init__(self) -> None:
         self._reads_saved_by_model: dict[str, float] = {}
         self._late_closes_by_server: dict[str, int] = {}
 
-    def worth_batching(self, model: str, server: str) -> bool:
+    def pays(self, model: str, server: str) -> bool:
         return (
             self._reads_saved_by_model.get(model, 0.0) > CONNECTION_COST_READS
             and self._late_closes_by_server.get(server, 0) < LATE_CLOSES_IN_A_ROW
