@@ -76,7 +76,7 @@ typedef Node {
     byte commit;                /* as owner */
     byte incarnations[N];       /* the crash vector */
     byte tally[N];              /* 0, or 1 + the position in each node's vote, ack or report */
-    bool confirmed[N]           /* who has acked the read's round, or lives on since its report */
+    bool confirmed[N]           /* who lives on since its report */
 }
 Node node[N];
 
@@ -87,16 +87,17 @@ byte base[TERMS + 1];           /* the winner's position when it won */
 byte newest[TERMS + 1];         /* the last position written in each term; 0 if nobody won it */
 byte committed;                 /* the highest position that any owner has committed */
 byte crashes;
-byte reader = N;                /* the owner that is confirming a read, or N */
-bool read_is_stale;
+
+/* One read, at any node: the term that it trusts, `committed` at its start, and who has echoed it. */
+byte read_term, read_floor, witnesses;
+bool owner_echoed, read_is_stale;
 
 byte a, b;                      /* the choices of one step; 0 between steps */
 hidden byte i, j, count, walk, highest, copies, committed_entry_is_in_every_later_log;
 
 inline forget_replies(n) {
     for (i : 0 .. N - 1) { node[n].tally[i] = 0; node[n].confirmed[i] = false }
-    node[n].commit = 0;
-    if :: reader == n -> reader = N; read_is_stale = false :: else fi
+    node[n].commit = 0
 }
 
 inline sync(n) {
@@ -212,25 +213,29 @@ inline commit_through(n, p) {
     assert_durable()
 }
 
+/* A read is followed only if the first commit of its term would not already cover it. */
 #ifdef READ_BEFORE_NO_OP
 #define may_read(n) true
+#define may_be_stale(t) true
 #else
 #define may_read(n) (node[n].commit > 0)
+#define may_be_stale(t) (no_op(t) < committed)
 #endif
 
-inline finish_read(n) {
+inline echo_read(n) {
+    witnesses = witnesses | 1 << n;
+    if
+    :: node[n].role == OWNER && may_read(n) ->
+        owner_echoed = true;
+        read_is_stale = node[n].commit < read_floor
+    :: else
+    fi;
     count = 0;
-    for (i : 0 .. N - 1) { count = count + node[n].confirmed[i] }
+    for (i : 0 .. N - 1) { count = count + (witnesses >> i & 1) }
 #ifdef NO_READ_ROUND
     count = N;
 #endif
-    if
-    :: count >= QUORUM ->
-        assert(!read_is_stale);
-        reader = N;
-        for (i : 0 .. N - 1) { node[n].confirmed[i] = false }
-    :: else
-    fi
+    if :: owner_echoed && count >= QUORUM -> assert(!read_is_stale) :: else fi
 }
 
 /* ---- Crashes and recovery ---- */
@@ -358,8 +363,10 @@ inline finish_recovery(n) {
 
 #define GET_ACK(x) node[me].role == OWNER && x < N && hears(me, x) && may_ack(x) && \
     ack_counts(me, x) -> \
-    merge_vector(me, x); node[me].tally[x] = 1 + node[x].position; \
-    node[me].confirmed[x] = (reader == me)
+    merge_vector(me, x); node[me].tally[x] = 1 + node[x].position
+
+#define BEGIN_READ(x) READS && me == 0 && !read_term && 0 < x && x <= TERMS && may_be_stale(x) -> \
+    read_term = x; read_floor = committed
 
 #define COMMIT(x) node[me].role == OWNER && term_of(x) == node[me].term && x > node[me].commit -> \
     count_tally(me, x); if :: count >= QUORUM -> commit_through(me, x) :: else fi
@@ -400,12 +407,8 @@ end:
     :: each(GET_ACK)
     :: each(COMMIT)
 
-    :: d_step {
-        READS && node[me].role == OWNER && reader == N && may_read(me) ->
-        reader = me;
-        read_is_stale = node[me].commit < committed
-    }
-    :: d_step { reader == me -> finish_read(me) }
+    :: each(BEGIN_READ)
+    :: d_step { read_term && is_up(me) && node[me].term == read_term -> echo_read(me) }
 
     /* Nodes that never stand are alike, so it is enough to crash the first few of them. */
     :: atomic {
