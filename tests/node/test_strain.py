@@ -55,6 +55,14 @@ def test_catching_up_after_a_take_over_or_a_pause_refuses_nothing_unless_it_goes
         assert worker.run(10 * TICK_S, {"a": 10}, late_s=0.2)[0]["a"] > 0.5
 
 
+def test_steps_that_queue_for_the_worker_are_strain_though_its_timers_are_on_time():
+    strain = Strain(Counter(a=100))
+    for wait_s, is_refused in (0.2, False), (0.8, True):
+        for _ in range(40):
+            strain.observe(TICK_S, 0.0, wait_s)
+        assert (strain.refusal("a") is not None) == is_refused
+
+
 def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_tenants():
     worker, offers = Worker(), {"flood": 25, "calm": 1}
     worker.run(20, offers)

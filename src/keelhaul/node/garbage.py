@@ -14,6 +14,8 @@ import time
 _QUICK_S = 0.1
 # Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
 _MOST_SHARE = 0.02
+# While jobs pile up, a longer gap means a longer look, and so a longer gap again.
+_LONGEST_GAP_S = 0.3
 # A range, so that nodes which start together do not pause together.
 _FULL_SCAN_S = (300, 600)
 _GROWTH_KIB = 256 << 10
@@ -29,7 +31,8 @@ async def collect_garbage() -> None:
         while time.monotonic() < due_at and _peak_kib() < most_kib:
             began_at = time.thread_time()
             gc.collect(0)
-            await asyncio.sleep(max(_QUICK_S, (time.thread_time() - began_at) / _MOST_SHARE))
+            gap_s = (time.thread_time() - began_at) / _MOST_SHARE
+            await asyncio.sleep(min(max(gap_s, _QUICK_S), _LONGEST_GAP_S))
         gc.collect()
 
 

@@ -197,7 +197,7 @@ class Worker:
         replica, route_at, due_at = self._replica, 0.0, self._now()
         while True:
             now = self._now()
-            self._strain.observe(limits.TICK_S, now - due_at)
+            self._strain.observe(limits.TICK_S, now - due_at, self._host.models.behind_s(now))
             replica.able = not (self._keeper.trouble or self._host.holding.blind(now))
             replica.cells = self._host.holding.deal.cells
             replica.tick(now)

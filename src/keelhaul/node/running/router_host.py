@@ -40,7 +40,7 @@ class RouterHost:
         self._router = router = cast(Router, self._guard)
         self.cell = Cell(replica, router, tally)
         self.holding = Holding(self._now(), router, len(replica.shards), lane, lanes)
-        self._models = ModelCalls(router, self.holding, tally, spawn, pump)
+        self.models = ModelCalls(router, self.holding, tally, spawn, pump)
         self._replica = replica
         self._keeper = keeper
         self._tally = tally
@@ -50,7 +50,7 @@ class RouterHost:
 
     def configure(self, config: Config) -> None:
         self._config = config
-        self._models.configure(config)
+        self.models.configure(config)
         self.holding.configure(config.models)
         self._deal(self.cell.shards)
 
@@ -68,7 +68,7 @@ class RouterHost:
 
     def send_requests(self, now: float) -> None:
         for request in self.cell.take_requests(now):
-            self._models.perform(request)
+            self.models.perform(request)
 
     def hear(self, node: int, gossip: Gossip) -> None:
         if self.holding.hear(self._now(), node, gossip):
@@ -77,7 +77,7 @@ class RouterHost:
     async def gossip(self, tell_lane: Callable[[Gossip], None]) -> None:
         while True:
             now = self._now()
-            self._models.probe_sentinels(now)
+            self.models.probe_sentinels(now)
             steps = sum(self._tally.steps_committed.values())
             gossip = self.holding.gossip(now, self._keeper.trouble, steps)
             self._deal(self.cell.shards)
@@ -94,7 +94,7 @@ class RouterHost:
             await self._save_learning()
 
     async def close(self) -> None:
-        await self._models.client.aclose()
+        await self.models.client.aclose()
         await self._save_learning()
 
     def _deal(self, shards: set[int]) -> None:
@@ -107,7 +107,7 @@ class RouterHost:
             await self._keeper.save_learned(learned)
 
     async def _replace_router(self, culprit: Task | None) -> None:
-        self._models.client.close_all()
+        self.models.close_all()
         # The pause keeps a fault that recurs from flooding the servers with restarted steps.
         await asyncio.sleep(_ROUTER_PAUSE_S)
         self._guard.replace()

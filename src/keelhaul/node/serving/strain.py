@@ -1,6 +1,6 @@
 """Sheds work when this process, rather than the pool, is what cannot keep up.
 
-The sign is lateness of its timers that adds up, which a passing burst or one pause does not give.
+The sign is lateness, of its timers or its steps, that adds up. A burst or one pause does not.
 Second drafts go first. Then jobs in flight are limited, since a job costs CPU as long as it runs.
 """
 
@@ -13,6 +13,8 @@ from keelhaul.routing.interface import Refusal
 # A request takes 10 to 20 times a timer's lateness, and clients begin to repeat it at a second or
 # two. Aiming lower costs jobs, because a loop that is never late batches nothing.
 _AIM_S = 0.03
+# A queue of steps counts as the lateness that would hold a step up for as long.
+_TURNS_A_STEP = 10
 _LEAST_LATE_S, _MOST_LATE_S = 0.001, 0.2
 # Lateness past the aim, summed over ticks.
 _DEBT_TO_ECONOMIZE_S = 0.1
@@ -48,16 +50,17 @@ class Strain:
         if not self.is_felt:
             self._excused_s = _EXCUSED_S
 
-    def observe(self, tick_s: float, late_s: float) -> None:
+    def observe(self, tick_s: float, late_s: float, steps_wait_s: float = 0.0) -> None:
         """Call from a timer that should run every `tick_s`, with how late it ran."""
-        self._excused_s -= tick_s + late_s
+        elapsed_s = tick_s + min(late_s, _MOST_LATE_S)
+        self._excused_s -= elapsed_s
         if late_s > _PAUSE_S:
             self.expect_a_rush()
-        late_s = min(max(late_s, _LEAST_LATE_S), _MOST_LATE_S)
+        late_s = min(max(late_s, steps_wait_s / _TURNS_A_STEP, _LEAST_LATE_S), _MOST_LATE_S)
         self._late_s += _SMOOTHING * (late_s - self._late_s)
         self._debt_s = min(max(self._debt_s + late_s - _AIM_S, 0.0), _DEBT_TO_REFUSE_S)
         if self._allowance < math.inf:
-            self._steer(tick_s + late_s)
+            self._steer(elapsed_s)
         elif self._debt_s == _DEBT_TO_REFUSE_S and self._excused_s <= 0 and self._jobs:
             self._allowance = max(self._jobs.values())
 
