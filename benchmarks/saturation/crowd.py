@@ -52,7 +52,9 @@ async def crowd(stage: Stage, clients: int) -> None:
         print(f"{(served - before) / STEP_S:5.0f} requests a second to servers", end="")
         for code, times in sorted(took_s.items()):
             rate = len(times) / STEP_S
-            print(f"; {code} {rate:.0f}, p50 {np.median(times):.2f} s, max {max(times):.2f}", end="")
+            print(
+                f"; {code} {rate:.0f}, p50 {np.median(times):.2f} s, max {max(times):.2f}", end=""
+            )
         print()
         took_s.clear()
     print(sum(task.done() for task in tasks), "clients lost their connection")
