@@ -2,6 +2,8 @@ import random
 from collections import Counter
 from statistics import mean
 
+import pytest
+
 from keelhaul.jobs.problem import busy
 from keelhaul.node.serving.strain import Strain
 from keelhaul.node.serving.throttle import Throttle
@@ -41,18 +43,30 @@ def test_a_full_load_a_short_spell_or_a_long_pause_refuses_nothing():
         assert not worker.strain.is_felt
 
 
-def test_catching_up_after_a_take_over_or_a_pause_refuses_nothing_unless_it_goes_on():
-    for is_pause in False, True:
-        worker = Worker()
-        worker.run(10, {"a": 2})
-        if is_pause:
-            worker.strain.observe(TICK_S, 15.0)
-        else:
-            worker.strain.expect_a_rush()
-        # Ten turns of a quarter of a second.
-        assert worker.run(10 * TICK_S, {"a": 10}, late_s=0.2)[0] == {"a": 0}
+@pytest.mark.parametrize("is_pause", [False, True])
+def test_a_rush_refuses_nothing_of_a_steady_load_but_is_no_excuse_for_a_flood(is_pause):
+    worker = Worker()
+    worker.run(30, {"a": 2})
+    if is_pause:
+        worker.strain.observe(TICK_S, 15.0)
+    else:
         worker.strain.expect_a_rush()
-        assert worker.run(10 * TICK_S, {"a": 10}, late_s=0.2)[0]["a"] > 0.5
+    # Ten turns of a quarter of a second, which bring the submissions that were held up.
+    assert worker.run(10 * TICK_S, {"a": 8}, late_s=0.2)[0] == {"a": 0}
+    for _ in range(40):
+        worker.strain.expect_a_rush()
+        refused, counts = worker.run(5 * TICK_S, {"a": 50}, late_s=0.2)
+    assert refused["a"] > 0.9
+    assert max(counts) < 400
+
+
+def test_a_second_take_over_during_the_first_refuses_nothing():
+    worker = Worker()
+    worker.run(30, {"a": 2})
+    for _ in range(2):
+        worker.strain.expect_a_rush(inherited_jobs=400)
+        worker.jobs["a"] += 400
+        assert worker.run(5 * TICK_S, {"a": 8}, late_s=0.2)[0] == {"a": 0}
 
 
 def test_steps_that_queue_for_the_worker_are_strain_though_its_timers_are_on_time():

@@ -24,7 +24,7 @@ from keelhaul.node.running.router_host import RouterHost
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.strain import Strain
 from keelhaul.replication import limits
-from keelhaul.replication.messages import Message
+from keelhaul.replication.messages import Message, Page, Transfer
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.routing import interface as routing
 from keelhaul.telemetry.tally import Tally
@@ -177,12 +177,14 @@ class Worker:
                 self._archiver.store_page(event.page)
             case Gained():
                 _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
-                if self._replica.shards[event.shard].ledger.live:
-                    self._strain.expect_a_rush()
+                if live := self._replica.shards[event.shard].ledger.live:
+                    self._strain.expect_a_rush(len(live))
             case Lost():
                 _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
 
     def _send(self, node: int, message: Message) -> None:
+        if isinstance(message, Transfer | Page):
+            self._strain.expect_a_rush()
         if node in self.peers.mesh.outgoing:
             self.peers.mesh.send([node], _encode(message))
         else:

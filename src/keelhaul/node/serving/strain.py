@@ -16,20 +16,22 @@ _AIM_S = 0.03
 # A queue of steps counts as the lateness that would hold a step up for as long.
 _TURNS_A_STEP = 10
 _LEAST_LATE_S, _MOST_LATE_S = 0.001, 0.2
-# Lateness past the aim, summed over ticks.
-_DEBT_TO_ECONOMIZE_S = 0.1
-_DEBT_TO_REFUSE_S = 0.4
-# Catching up after a pause or a take-over says nothing about the load.
-_PAUSE_S = 1.0
-_EXCUSED_S = 3.0
 _SMOOTHING = 0.3
-# The allowance changes each second by this power of the aim over the lateness.
+
+# The limit begins once lateness past the first has added up, over ticks, to the second.
+_TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
+# It begins above the jobs in flight, which stops a flood at once and spares a steady load a while.
+_HEADROOM = 1.25
+# It changes each second by this power of the aim over the lateness.
 _GAIN = 0.3
 # Jobs take a while to drain, and cutting far below them would leave the worker idle later.
 _DEEPEST_CUT = 0.8
 _LEAST_ALLOWANCE = 0.05
 # So few jobs are not what makes a worker late.
 _FEW_JOBS = 8
+
+_PAUSE_S = 1.0
+_RUSH_S = 3.0
 
 
 class Strain:
@@ -40,29 +42,32 @@ class Strain:
         self._allowance = math.inf
         self._late_s = 0.0
         self._debt_s = 0.0
-        self._excused_s = 0.0
+        self._rush_s = 0.0
 
     @property
     def is_felt(self) -> bool:
-        return self._debt_s > _DEBT_TO_ECONOMIZE_S or self._allowance < math.inf
+        return self._late_s > _AIM_S or self._is_refusing
 
-    def expect_a_rush(self) -> None:
-        if not self.is_felt:
-            self._excused_s = _EXCUSED_S
+    def expect_a_rush(self, inherited_jobs: int = 0) -> None:
+        """Work is coming that says nothing about the load, such as a take-over or a catch-up."""
+        if not self._is_refusing:
+            self._rush_s = _RUSH_S
+            self._allowance += inherited_jobs
 
     def observe(self, tick_s: float, late_s: float, steps_wait_s: float = 0.0) -> None:
         """Call from a timer that should run every `tick_s`, with how late it ran."""
         elapsed_s = tick_s + min(late_s, _MOST_LATE_S)
-        self._excused_s -= elapsed_s
+        self._rush_s -= elapsed_s
         if late_s > _PAUSE_S:
             self.expect_a_rush()
         late_s = min(max(late_s, steps_wait_s / _TURNS_A_STEP, _LEAST_LATE_S), _MOST_LATE_S)
         self._late_s += _SMOOTHING * (late_s - self._late_s)
-        self._debt_s = min(max(self._debt_s + late_s - _AIM_S, 0.0), _DEBT_TO_REFUSE_S)
-        if self._allowance < math.inf:
+        self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
+        if self._allowance == math.inf:
+            if self._debt_s == _MOST_DEBT_S and self._jobs:
+                self._allowance = _HEADROOM * self._most_jobs()
+        elif self._rush_s <= 0:
             self._steer(elapsed_s)
-        elif self._debt_s == _DEBT_TO_REFUSE_S and self._excused_s <= 0 and self._jobs:
-            self._allowance = max(self._jobs.values())
 
     def refusal(self, tenant: str) -> Refusal | None:
         jobs = self._jobs
@@ -70,10 +75,17 @@ class Strain:
             return None
         return Refusal("The scheduler has all the jobs it can run.", 2.0, over_share=len(jobs) > 1)
 
+    @property
+    def _is_refusing(self) -> bool:
+        """Or nearly: the busiest tenant's jobs come and go around the limit."""
+        return self._allowance < math.inf and self._allowance < 1.1 * self._most_jobs() + 1
+
+    def _most_jobs(self) -> int:
+        return max(self._jobs.values(), default=0)
+
     def _steer(self, elapsed_s: float) -> None:
-        jobs = self._jobs
         allowance = self._allowance * (_AIM_S / self._late_s) ** (_GAIN * elapsed_s)
-        if allowance > 2 * max(jobs.values(), default=0) + _FEW_JOBS:
+        if allowance > 2 * self._most_jobs() + _FEW_JOBS:
             allowance = math.inf
-        usual_jobs = jobs.total() / max(len(jobs), 1)
+        usual_jobs = self._jobs.total() / max(len(self._jobs), 1)
         self._allowance = max(allowance, _DEEPEST_CUT * (usual_jobs - 1), _LEAST_ALLOWANCE)
