@@ -241,3 +241,16 @@ def test_very_slow_servers_are_not_condemned():
         assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
     assert not pool.refusals
     assert len(pool.sent) < 26
+
+
+def test_a_step_that_shuns_the_only_free_server_keeps_no_other_from_it():
+    pool = ScriptedPool(models(2, 1, ("only",)))
+    pool.run(20, 0.5)
+    pool.length = lambda attempt: 3000 if attempt.task.request.input == "long" else 50
+    pool.fault = lambda attempt: Fault.BROKEN if attempt.task.request.input == "poison" else None
+    pool.run(5)
+    pool.submit(text="long")
+    pool.submit(text="poison")
+    healthy = pool.submit()
+    pool.run(2)
+    assert healthy in pool.completed

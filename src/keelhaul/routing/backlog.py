@@ -72,6 +72,11 @@ class Backlog:
         return min(count * (len(self.jobs) + 1) / (self._squared_counts + 1), 1.0)
 
     @property
+    def dominance(self) -> float:
+        """The share of the jobs in flight that the average job's tenant has."""
+        return (self._squared_counts + 1) / (len(self.jobs) ** 2 + 1)
+
+    @property
     def deadline_s(self) -> float:
         """The usual deadline of the work in flight, in which the tight ones count for most."""
         return self._tokens / self._urgency if self._urgency > 0 else math.inf

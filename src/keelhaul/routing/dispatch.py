@@ -55,7 +55,8 @@ class Dispatcher:
         lobby = self._cell.lobby
         if self._policy.reconsiders and (lobby.places or self._is_full()):
             step.ticket = Ticket(step)
-            lobby.join(step, self._policy.turn(now, step.job))
+            step.priority = self._policy.priority(now, step)
+            lobby.join(step, step.priority)
             self._call_from_lobby(now)
         else:
             self.route(now, step)
@@ -139,7 +140,8 @@ class Dispatcher:
 
     def _is_full(self) -> bool:
         tiers = [tier for tier in self._cell.tiers if tier.slots]
-        return bool(tiers) and all(tier.waiting or not tier.open for tier in tiers)
+        # A step may decline a free slot, and `fill` lets others pass a few such steps.
+        return bool(tiers) and all(not t.open or len(t.waiting) >= QUEUE_LOOKAHEAD for t in tiers)
 
     def _call_from_lobby(self, now: float) -> None:
         lobby = self._cell.lobby

@@ -20,21 +20,19 @@ PADDING = 0.42
 # A tenant that is over its part needs this many times both, which leaves room for the others.
 OVER_PART_CAUTION = 2.0
 LEAST_PATIENCE = 0.1
-# A job's turn comes sooner by this part of its run time. It keeps that lead as it goes on, or all
+# A job takes its turn by this part of its deadline, so that a lenient one keeps more in hand.
+TURN = 0.9
+# It comes sooner by this part of its run time. It keeps that lead as it goes on, or all
 # jobs would take turns and end together.
 HEAD_START = 0.7
 # With less than this part of its run time left, a job yields for this many deadlines more.
 HOPELESS = 0.55
 LATE_DEADLINES = 2.0
-# While others flood, a tenant takes its turn by this part of its deadline, or sooner still if it
-# has under this part of the usual tenant's jobs in flight.
-BYSTANDER_PACE = 0.5
-LIGHT = 0.3
-# The part of a job's spare time that its steps may lose in the queues of single models.
-QUEUE_SHARE = 0.25
-# The work of those who pass is averaged over this long, padded, and taken as at most this share.
+# A tenant takes its turn sooner if it has under this part of the jobs in flight of one that fills
+# the pool alone. The more evenly the pool is shared, the lighter a tenant must be.
+LIGHT = 0.45
+# The work of those who pass in this way is averaged over this long, and is at most this share.
 PASSING_S = 10.0
-PASSING_MARGIN = 1.5
 MOST_PASSING = 0.5
 # What any step costs when the queue is half the usual deadline. It rises with the odds of that.
 HALF_FULL_PRICE = 0.08
@@ -60,40 +58,27 @@ class Pacing(Policy):
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
 
     def note_offer(self, job: Job) -> None:
-        tenants = self._tenants
+        tenants, backlog = self._tenants, self.cell.backlog
         tenants.count(job.tenant, job.remaining_tokens)
         job.weight = tenants.weight(job.tenant)
-        if tenants.are_short and not tenants.is_over_part(job.tenant):
-            lightness = self.cell.backlog.crowding(job.tenant) / LIGHT
-            job.pace = min(lightness, max(tenants.least_weight, BYSTANDER_PACE))
+        if not tenants.is_over_part(job.tenant):
+            job.pace = min(backlog.crowding(job.tenant) / (LIGHT * backlog.dominance), 1.0)
             self._passing += (1 - job.pace) * job.remaining_tokens / PASSING_S
 
-    def turn(self, now: float, job: Job) -> float:
+    def priority(self, now: float, step: Step) -> float:
+        job = step.job
         run_s = self.cell.backlog.run_s(job)
         if job.due_at - now < HOPELESS * run_s:
             return min(job.due_at + LATE_DEADLINES * job.deadline_s, job.last_chance_at - run_s)
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
-        return job.task.accepted_at + job.pace * job.deadline_s - lead_s
-
-    def priority(self, now: float, step: Step) -> float:
-        """When the step should start, if the job's spare time is spread over its steps."""
-        job = step.job
-        slack_s = job.due_at - step.ready_at
-        quickest_s = job.remaining_tokens * min([tier.speed.token_s for tier in self.cell.tiers])
-        if slack_s < 0.6 * quickest_s:
-            # It cannot be saved, so it yields, but not for ever.
-            delay_s = job.deadline_s / 2
-        else:
-            delay_s = QUEUE_SHARE * max(slack_s - 1.5 * quickest_s, 0.0) / len(job.step_tokens)
-        # A tenant with few jobs in flight passes the queue that the others have made.
-        return step.ready_at + self.cell.backlog.crowding(job.tenant) * delay_s
+        return job.task.accepted_at + TURN * job.pace * job.deadline_s - lead_s
 
     def queueing_s(self, now: float, job: Job) -> float:
         backlog = self.cell.backlog
         if not backlog.is_crowded:
             return 0.0
-        wait_s = backlog.wait_s(*self.cell.lobby.behind(now + job.pace * job.deadline_s))
-        passing = PASSING_MARGIN * job.pace * self._passing / backlog.tokens_per_s()
+        wait_s = backlog.wait_s(*self.cell.lobby.behind(now + TURN * job.pace * job.deadline_s))
+        passing = job.pace * self._passing / backlog.tokens_per_s()
         return wait_s * backlog.drafts_per_step / (1 - min(passing, MOST_PASSING))
 
     def patience_s(self, job: Job, service_s: float) -> float:

@@ -29,10 +29,6 @@ class Policy(ABC):
         """The step's place in a queue: the lowest goes first."""
         return step.job.due_at
 
-    def turn(self, now: float, job: Job) -> float:
-        """The place of the job's next step in the lobby: the lowest goes first."""
-        return job.due_at
-
     def is_content(self, step: Step) -> bool:
         """A quick way to say that `try_again` need not be asked."""
         return False

@@ -75,6 +75,6 @@ class Prices:
         rows = []
         for tier in tiers:
             width = WIDTH * tier.slots + ROOT_WIDTH * math.sqrt(tier.slots)
-            backlog = tier.running + len(tier.waiting) + 0.5 - tier.slots
+            backlog = tier.running + len(tier.waiting) + 0.25 - tier.slots
             rows.append((tier, self._market(tier), backlog / width - TARGET))
         return rows

@@ -33,11 +33,6 @@ class Tenants:
         self._part = math.inf
         self.least_weight = 1.0
 
-    @property
-    def are_short(self) -> bool:
-        """Whether more is being offered than the pool can do."""
-        return self._part < math.inf
-
     def count(self, name: str, tokens: float) -> None:
         tenant = self._tenants.get(name) or _Tenant()
         if len(self._tenants) < MAX_TENANTS:
