@@ -34,9 +34,10 @@ class Fitness:
         self.misses = [node for node in roster.others if node not in voters]
         if not self._outreached():
             self._well_connected_at = roster.waking_s
-        # Others may notice the same fault a silence later, and then show whose it is.
-        patience_s = max(self._limits.settle_s, 2 * self._limits.silence_s)
-        patience_s *= max((roster.peers[node].slowness for node in self.misses), default=1)
+        limits = self._limits
+        slowness = max((roster.peers[node].slowness for node in self.misses), default=1)
+        # Others may wait out the longest silence before they miss the same peer.
+        patience_s = max(limits.settle_s * slowness, limits.most_slowness * limits.silence_s)
         half_connected = roster.waking_s - self._well_connected_at > patience_s
         if disk_lags:
             self._disk_lagged_at = roster.waking_s
