@@ -1,7 +1,6 @@
 """One process of a load run: `python -m keelhaul.sim.load.worker FOLDER INDEX`."""
 
 import asyncio
-import gc
 import sys
 import time
 from contextlib import suppress
@@ -10,6 +9,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from keelhaul.node.garbage import collect_garbage
 from keelhaul.sim.load.customer import Customer
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import Nodes
@@ -26,8 +26,7 @@ async def generate(folder: Path, process: int) -> None:
     plan = msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=LoadPlan)
     ledger, nodes = Ledger(folder, process), Nodes(plan)
     # With thousands of jobs in flight, the usual collections would show up as the nodes' latency.
-    gc.freeze()
-    gc.set_threshold(20_000, 1_000, 1_000)
+    collector = asyncio.create_task(collect_garbage())
     flusher = asyncio.create_task(_keep_flushing(ledger))
     while not (folder / START_FILE).exists():
         await asyncio.sleep(0.01)
@@ -51,6 +50,7 @@ async def generate(folder: Path, process: int) -> None:
         for event in (Event.OFFERED, Event.UNANSWERED):
             ledger.add(event, due_s, plan.duration_s + plan.drain_s - due_s)
     flusher.cancel()
+    collector.cancel()
     ledger.close()
     await nodes.close()
 
