@@ -3,7 +3,8 @@ from collections import Counter
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Task
 
 
 def took_s(pool, task):
@@ -98,3 +99,55 @@ def test_a_job_that_can_wait_is_taken_while_hurried_ones_are_refused():
         pool.run(1, 30, deadline_s=3)
         assert pool.submit(steps=3, deadline_s=3600) is not None
     assert len(pool.refusals) > 500
+
+
+def test_a_surge_that_fits_its_deadlines_is_absorbed_and_delays_no_hurried_job():
+    pool = ScriptedPool()
+    pool.run(30, 5)
+    # Three times what the pool can do.
+    pool.run(20, 40, deadline_s=120)
+    hurried = []
+    for _ in range(20):
+        hurried.append(pool.submit(steps=2, deadline_s=6))
+        pool.run(1)
+    assert sum(load.waiting for load in pool.router.model_loads(pool.now)) > 100
+    pool.run(60)
+    assert not pool.refusals
+    assert pool.is_idle()
+    assert max(took_s(pool, task) for task in hurried) < 4
+
+
+def test_as_the_queue_grows_long_jobs_are_refused_before_short_ones():
+    pool = ScriptedPool()
+    pool.run(30, 5)
+    pool.run(40, 30, deadline_s=30)
+    pool.run(1)
+    assert pool.submit(steps=8, deadline_s=30) is None
+    assert pool.submit(steps=1, deadline_s=30) is not None
+
+
+@pytest.mark.parametrize("timeout_s", [60, 900])
+def test_a_job_that_is_already_late_yields_but_ends_before_its_timeout(timeout_s):
+    pool = ScriptedPool()
+    pool.run(30, 40, deadline_s=10)
+    request = JobRequest("Late.", (StepRequest("Do it."),) * 8, deadline_s=20, timeout_s=timeout_s)
+    late = Task("job_late", request, pool.now - 25)
+    pool.router.advance(pool.now, late)
+    pool.run(5, 40, deadline_s=10)
+    assert not late.results
+    pool.run(60, 40, deadline_s=10)
+    assert took_s(pool, late) < min(timeout_s, 70)
+
+
+def test_a_cell_that_inherits_more_jobs_than_slots_refuses_no_new_one():
+    pool = ScriptedPool(models(5, 10))
+    pool.run(30, 5, steps=4)
+    pool.run(10)
+    request = JobRequest("Inherited.", (StepRequest("Do it."),) * 4, deadline_s=30)
+    for number in range(105):
+        pool.router.advance(pool.now, Task(f"job_old_{number}", request, pool.now - 5))
+    pool.perform()
+    # Their run time alone fills the deadline, so they can bear no queue.
+    for _ in range(15):
+        pool.submit(steps=4, deadline_s=5)
+    assert not pool.refusals

@@ -15,7 +15,7 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
     over_share = backlog.is_over_share(now, job.tenant)
     if len(backlog.jobs) >= MAX_JOBS:
         return Refusal("Too many jobs are in flight.", 5.0, over_share)
-    if not any(tier.slots for tier in cell.tiers):
+    if not backlog.slots:
         # Servers that are not there may be starting. Those that refuse work have asked for less,
         # but without a step to try them on they could never show that they are well.
         are_absent = all(server.down_at is not None for server in cell.servers.values())

@@ -82,12 +82,16 @@ class Backlog:
         return self._tokens / self._urgency if self._urgency > 0 else math.inf
 
     @property
+    def slots(self) -> int:
+        return sum([tier.slots for tier in self._tiers])
+
+    @property
     def is_crowded(self) -> bool:
-        return len(self.jobs) >= CROWDED * sum([tier.slots for tier in self._tiers])
+        return len(self.jobs) >= CROWDED * self.slots
 
     def run_s(self, job: Job) -> float:
         """The time that the rest of the job takes on the pool's usual mix of models."""
-        slots = sum([tier.slots for tier in self._tiers])
+        slots = self.slots
         return job.remaining_tokens * slots / self.tokens_per_s() if slots else 0.0
 
     def token_s(self, tier: Tier) -> float:
@@ -99,10 +103,10 @@ class Backlog:
 
     def wait_s(self, passed_jobs: int = 0, passed_tokens: float = 0.0) -> float:
         """How long a new job that may use any model would queue in all, over its steps."""
-        tiers = [tier for tier in self._tiers if tier.slots]
-        jobs, slots = len(self.jobs) - passed_jobs, sum([tier.slots for tier in tiers])
+        jobs, slots = len(self.jobs) - passed_jobs, self.slots
         if jobs < slots or not slots:
             return 0.0
+        tiers = [tier for tier in self._tiers if tier.slots]
         job_steps = self._steps / len(self.jobs)
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
         steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in tiers])
@@ -115,7 +119,7 @@ class Backlog:
 
     def shortest_queue_s(self, tiers: Sequence[Tier]) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""
-        slots = sum([tier.slots for tier in self._tiers])
+        slots = self.slots
         coming = len(self.jobs) - sum([tier.running + len(tier.waiting) for tier in self._tiers])
         waits = [
             ((tier.running + len(tier.waiting) + 1) / tier.slots + max(coming, 0) / slots - 1)

@@ -37,6 +37,7 @@ MOST_PASSING = 0.5
 # What any step costs when the queue is half the usual deadline. It rises with the odds of that.
 HALF_FULL_PRICE = 0.08
 MOST_FILL = 0.9
+TENANTS_S = 0.45
 
 
 class Pacing(Policy):
@@ -46,11 +47,11 @@ class Pacing(Policy):
         super().__init__(cell)
         self.prices = Prices()
         self._tenants = Tenants()
-        self._ticked_at = -math.inf
+        self._ticked_at = self._counted_at = -math.inf
         # The mean step's predicted length.
         self._step_tokens = 100.0
         self._steps_seen = 0
-        # The tokens a second that are being let past the queue.
+        # The slots taken up by work that is let past the queue.
         self._passing = 0.0
 
     def note_step(self, step: Step) -> None:
@@ -63,7 +64,7 @@ class Pacing(Policy):
         job.weight = tenants.weight(job.tenant)
         if not tenants.is_over_part(job.tenant):
             job.pace = min(backlog.crowding(job.tenant) / (LIGHT * backlog.dominance), 1.0)
-            self._passing += (1 - job.pace) * job.remaining_tokens / PASSING_S
+            self._passing += (1 - job.pace) * backlog.run_s(job) / PASSING_S
 
     def priority(self, now: float, step: Step) -> float:
         job = step.job
@@ -78,7 +79,7 @@ class Pacing(Policy):
         if not backlog.is_crowded:
             return 0.0
         wait_s = backlog.wait_s(*self.cell.lobby.behind(now + TURN * job.pace * job.deadline_s))
-        passing = job.pace * self._passing / backlog.tokens_per_s()
+        passing = job.pace * self._passing / backlog.slots
         return wait_s * backlog.drafts_per_step / (1 - min(passing, MOST_PASSING))
 
     def patience_s(self, job: Job, service_s: float) -> float:
@@ -105,5 +106,7 @@ class Pacing(Policy):
         # In a burst, the jobs that a step holds back are the bursting tenant's.
         floor = HALF_FULL_PRICE * fill / (1 - fill) * self._tenants.least_weight
         self.prices.update(elapsed_s, step_s, floor)
-        self._passing *= math.exp(-elapsed_s / PASSING_S)
-        self._tenants.update(elapsed_s, backlog.tokens_per_s())
+        if now - self._counted_at >= TENANTS_S:
+            elapsed_s, self._counted_at = min(now - self._counted_at, 1.0), now
+            self._passing *= math.exp(-elapsed_s / PASSING_S)
+            self._tenants.update(elapsed_s, backlog.tokens_per_s())

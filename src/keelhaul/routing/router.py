@@ -148,7 +148,7 @@ class CellRouter:
 
     def model_loads(self, now: float) -> list[ModelLoad]:
         # Steps that wait for any model are counted against each in proportion to its slots.
-        lobby = len(self.cell.lobby.places) / max(sum(tier.slots for tier in self.cell.tiers), 1)
+        lobby = len(self.cell.lobby.places) / max(self.cell.backlog.slots, 1)
         return [
             ModelLoad(
                 tier.name,
