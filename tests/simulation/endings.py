@@ -36,7 +36,8 @@ def nobody_is_unseated(cluster):
         # A tiny backlog is a fault too, for which a node rightly hands its shards over.
         replica = process.replica
         replica.limits = replace(replica.limits, backlog_bytes=Limits().backlog_bytes)
-    _await(cluster, "every node recovers", lambda: all(node.up for node in cluster.nodes))
+    # So is an archive that the storm left unfilled.
+    _await(cluster, "every node recovers and every archive fills", lambda: _all_whole(cluster))
     _await(cluster, "shards return home", lambda: _all_home(cluster))
     cluster.timeline.run(cluster.setup.limits.isolation_s)
     _await(cluster, "shards return home", lambda: _all_home(cluster))
