@@ -143,9 +143,9 @@ def test_a_cell_that_inherits_more_jobs_than_slots_refuses_no_new_one():
     pool = ScriptedPool(models(5, 10))
     pool.run(30, 5, steps=4)
     pool.run(10)
-    request = JobRequest("Inherited.", (StepRequest("Do it."),) * 4, deadline_s=30)
+    request = JobRequest("Inherited.", (StepRequest("Do it."),) * 4, deadline_s=9)
     for number in range(105):
-        pool.router.advance(pool.now, Task(f"job_old_{number}", request, pool.now - 5))
+        pool.router.advance(pool.now, Task(f"job_old_{number}", request, pool.now - 4.5))
     pool.perform()
     # Their run time alone fills the deadline, so they can bear no queue.
     for _ in range(15):
