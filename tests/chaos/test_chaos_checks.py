@@ -173,6 +173,14 @@ BREACHES = [
     ("coherent", [call("read", 105, view("x", "y", version=9))]),
     ("no_false_404", [call("read", 100.02, status=404, node="b")]),
     ("no_false_404", {"audit": call("audit", 1090, status=404)}),
+    (
+        "no_false_404",
+        {
+            "end": None,
+            "audit": call("audit", 1110, status=404),
+            "": Fault("kill", 102, 160, isolated=NODES),
+        },
+    ),
     ("retention_ends", {"audit": call("audit", 1202, view("x", "y"))}),
     ("one_job_a_key", [call("submit_again", 150, view(id="job_9"), status=202)]),
     ("one_job_a_key", [call("submit_again", 150, status=422, code="key_reused")]),

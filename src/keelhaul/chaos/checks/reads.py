@@ -1,10 +1,11 @@
 """Promises about what reads and event streams show."""
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
 
-from keelhaul.chaos.checks.history import History, Job, Violation, describe
+from keelhaul.chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe
 from keelhaul.chaos.checks.timing import ANSWER_S
 from keelhaul.chaos.record import View
 
@@ -64,6 +65,18 @@ def no_false_404(history: History) -> Iterator[Violation]:
                 continue
             if not job.may_be_erased(call.answered, history.run.retention_s):
                 yield job.violation(call.sent, describe(call))
+            elif call.answered < _held_open_until(job, history) + history.run.retention_s:
+                yield job.violation(call.sent, f"{describe(call)}, too soon after an outage")
+
+
+def _held_open_until(job: Job, history: History) -> float:
+    """A job whose last output came while there was no majority ended after that outage."""
+    ends = [a.end for a in job.attempts if a.output and a.step == job.offer.steps - 1]
+    if not ends or job.made("delete") or job.offer.role in ("cancel", "time_out"):
+        return -math.inf
+    faults = history.timeline.throughout(min(ends) - CLOCK_SKEW_S, min(ends))
+    outages = (f for f in faults if len(f.isolated) == len(history.run.nodes))
+    return max((fault.end - fault.slack_s for fault in outages), default=-math.inf)
 
 
 def retention_ends(history: History) -> Iterator[Violation]:
