@@ -46,6 +46,7 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
         max_tokens=scenario.max_tokens,
         burst=scenario.burst,
         warm_s=scenario.warm_s,
+        drain_s=scenario.drain_s,
         ballast_bytes=scenario.ballast_bytes,
     )
     with (

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from keelhaul.chaos.checks import Check, balance, targets
+from keelhaul.chaos.clients.process import Plan
 from keelhaul.chaos.faults import kinds, schedule
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.scenarios import scripts
@@ -26,6 +27,7 @@ class Scenario:
     load: float = 0.7
     retention_s: float = 86_400
     warm_s: float = 3.0
+    drain_s: float = Plan.drain_s
     # Jobs offered within one second, on top of the load, when the warm-up ends.
     burst: int = 0
     ballast_bytes: int = 0
@@ -85,6 +87,8 @@ SCENARIOS = {
         speed=1,
         load=5,
         warm_s=15,
+        # Jobs with distant deadlines are admitted to a queue that is minutes long.
+        drain_s=300,
     ),
     "abandoned-work": Scenario(
         about="Requests are broken off at every stage for 40 s",
