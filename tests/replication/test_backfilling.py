@@ -1,12 +1,14 @@
 """A node takes the log first and the ended jobs afterwards, if enough others have those."""
 
 from copy import copy
+from unittest.mock import Mock
 
 import pytest
 from simulation.script import Script
 
 from keelhaul.jobs.records import Accepted, Failed
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.page_size import PageSize
 
 FOR_EVER_S = 1000.0
 
@@ -68,6 +70,35 @@ def test_a_gap_that_comes_back_with_an_old_disk_must_be_covered_again():
     cluster.start(cluster.nodes[0])
     cluster.wait(3)
     assert "ended jobs" in cluster.replica(0).recovery.waiting_for
+
+
+@pytest.mark.parametrize("vouched", [False, True])
+def test_only_vouching_gives_up_jobs_that_were_lost_with_every_whole_archive(vouched):
+    cluster = with_an_archive(3)
+    assert refill_slowly(cluster, 0)
+    cluster.backfill_s = 0.0
+    for node in cluster.pick(1, 2):
+        cluster.empty_disk(node)
+    # Past the limits, so what the simulator checks no longer holds.
+    cluster.checks = Mock()
+    cluster.restart(0, vouched=vouched)
+    cluster.start(cluster.nodes[1], vouched=True)
+    cluster.start(cluster.nodes[2], vouched=True)
+    assert not cluster.within(15, lambda: cluster.nodes[0].up)
+    assert cluster.within(10, lambda: all(node.up for node in cluster.nodes)) == vouched
+
+
+@pytest.mark.parametrize("shards", [3, 12])
+@pytest.mark.parametrize("delay_s", [0.001, 0.2])
+@pytest.mark.parametrize("bytes_per_s", [2e6, 2e7])
+def test_pages_use_a_slow_link_without_holding_frames_up(shards, delay_s, bytes_per_s):
+    page, queued_s = PageSize(shards), []
+    for _ in range(200):
+        queued_s.append(page.bytes * shards / bytes_per_s)
+        for _ in range(shards):
+            page.observe(delay_s + queued_s[-1])
+    assert max(queued_s) < 0.2
+    assert max(queued_s[100:]) > 0.05
 
 
 def test_a_backfill_ends_and_the_node_takes_its_shard_back():

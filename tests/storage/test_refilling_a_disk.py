@@ -19,13 +19,13 @@ NODE = """
 import asyncio, functools, os
 from keelhaul.cli import main
 from keelhaul.node.disk import archiver
-from keelhaul.replication import replica
+from keelhaul.replication import page_size, replica
 
 def store_page(self, page, store=archiver.Archiver.store_page):
     held = self._replica.shards[page.shard].lacks_rows and os.path.exists(os.environ["HOLD"])
     asyncio.get_running_loop().call_later(0.3, store_page if held else store, self, page)
 
-archiver.Archiver.store_page, archiver._PAGE_BYTES = store_page, 1
+archiver.Archiver.store_page, page_size.PageSize.bytes = store_page, 1
 archiver._STORE_EVERY_S = 0
 replica.Limits = functools.partial(replica.Limits, tail_s=0.1)
 main()

@@ -192,7 +192,8 @@ class Worker:
             asyncio.get_running_loop().call_soon(self._disconnected, node)
 
     async def _send_page(self, wanted: ReadPage) -> None:
-        if (page := await self._archiver.read_page(wanted.shard, wanted.after)) is not None:
+        page = await self._archiver.read_page(wanted.shard, wanted.after, wanted.max_bytes)
+        if page is not None:
             self._send(wanted.node, page)
 
     async def _tick(self) -> None:

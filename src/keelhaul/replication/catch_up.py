@@ -10,6 +10,7 @@ import math
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import Fetch, FetchPage, Page
 from keelhaul.replication.outbox import Outbox, ReadPage, SendTo, StorePage
+from keelhaul.replication.page_size import PageSize
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
@@ -21,11 +22,12 @@ class CatchUp:
         self._limits = limits
         # More than any minority, and more than one.
         self._enough_copies = max(2, math.ceil(roster.size / 2))
-        # By shard and kind of request: the peer that was asked, and when to give up on it.
+        # By shard and kind of request: the peer that was asked, and when.
         self._asked: dict[tuple[int, type], tuple[int, float]] = {}
         # By shard: the page on its way to the archive, as its source and last index.
         self._storing: dict[int, tuple[int, int]] = {}
         self._turn = 0
+        self._page = PageSize(roster.size)
 
     def covered(self, shard: Shard) -> int:
         """The index through which the shard's ended jobs are safe without this node's log."""
@@ -33,23 +35,32 @@ class CatchUp:
         enough = len(claims) >= self._enough_copies
         return max(shard.archived, claims[-self._enough_copies] if enough else 0)
 
+    def holders(self, shard: Shard) -> list[int]:
+        """The peers in reach whose archives go further than this node's."""
+        archives = self._roster.archives(shard.number)
+        return [node for node, archived in archives.items() if archived > shard.archived]
+
     def pull(self, shard: Shard, source: int) -> None:
         """Ask `source` for its log, unless an answer is already on its way."""
         is_paging_first = shard.number in self._storing and not shard.lacks_rows
         if not is_paging_first and not self._awaits(shard, Fetch):
-            fetch = Fetch(shard.number, shard.commit, shard.archived, self.covered(shard))
-            self._ask(source, fetch)
+            covered, size = self.covered(shard), self._page.bytes
+            self._ask(source, Fetch(shard.number, shard.commit, shard.archived, covered, size))
 
     def backfill(self, shard: Shard, source: int | None = None) -> None:
         """Ask for the archive's next page, from `source` or else from each peer in turn."""
         if shard.number in self._storing or self._awaits(shard, FetchPage):
             return
-        archives = self._roster.archives(shard.number)
-        if holders := [node for node, archived in archives.items() if archived > shard.archived]:
+        if holders := self.holders(shard):
             if source is None or source not in holders:
                 self._turn += 1
                 source = holders[self._turn % len(holders)]
-            self._ask(source, FetchPage(shard.number, shard.archived))
+            self._ask(source, FetchPage(shard.number, shard.archived, self._page.bytes))
+
+    def give_up(self, shard: Shard) -> None:
+        """Go on without the ended jobs that this node lacks."""
+        nothing = Page(shard.number, shard.archived, shard.ledger.rows_after, [])
+        self.paged(shard, self._roster.me, nothing)
 
     def serve(self, shard: Shard, node: int, fetch: Fetch | FetchPage) -> None:
         if isinstance(fetch, Fetch) and fetch.commit >= shard.log.base_index:
@@ -57,7 +68,8 @@ class CatchUp:
         elif isinstance(fetch, Fetch) and fetch.covered >= shard.ledger.rows_after:
             transfer = shard.checkpoint(fetch.archived)
         else:
-            self._outbox.events.append(ReadPage(node, shard.number, fetch.archived))
+            read = ReadPage(node, shard.number, fetch.archived, fetch.page_bytes)
+            self._outbox.events.append(read)
             return
         self._outbox.events.append(SendTo(node, transfer))
 
@@ -65,7 +77,11 @@ class CatchUp:
         self._asked.pop((shard.number, Fetch), None)
 
     def paged(self, shard: Shard, node: int, page: Page) -> None:
-        self._forget(node, shard.number)
+        for kind in FetchPage, Fetch:
+            asked, asked_at = self._asked.get((shard.number, kind), (None, 0.0))
+            if asked == node:
+                del self._asked[shard.number, kind]
+                self._page.observe(self._roster.waking_s - asked_at)
         if page.through <= page.after:
             # It has the log that is wanted, but is itself still copying the archive.
             self.backfill(shard)
@@ -81,21 +97,14 @@ class CatchUp:
                 (self.backfill if shard.lacks_rows else self.pull)(shard, source)
 
     def disconnected(self, node: int) -> None:
-        self._forget(node)
+        self._asked = {key: asked for key, asked in self._asked.items() if asked[0] != node}
 
     def _awaits(self, shard: Shard, kind: type) -> bool:
-        node, deadline = self._asked.get((shard.number, kind), (None, -math.inf))
-        return self._roster.waking_s < deadline and node in self._roster.in_reach()
+        roster = self._roster
+        node, asked_at = self._asked.get((shard.number, kind), (None, -math.inf))
+        return roster.waking_s < asked_at + self._limits.fetch_s and node in roster.in_reach()
 
     def _ask(self, source: int, fetch: Fetch | FetchPage) -> None:
         if source in self._roster.in_reach():
-            deadline = self._roster.waking_s + self._limits.fetch_s
-            self._asked[fetch.shard, type(fetch)] = source, deadline
+            self._asked[fetch.shard, type(fetch)] = source, self._roster.waking_s
             self._outbox.events.append(SendTo(source, fetch))
-
-    def _forget(self, node: int, number: int | None = None) -> None:
-        self._asked = {
-            key: asked
-            for key, asked in self._asked.items()
-            if asked[0] != node or number not in (None, key[0])
-        }

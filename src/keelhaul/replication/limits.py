@@ -28,6 +28,8 @@ class Limits:
     # How long a recovering node listens for more reports than the least that it needs.
     recovery_grace_s: float = 1.0
     fetch_s: float = 5.0
+    # How long a vouched node waits for a peer that has the ended jobs that it lacks.
+    give_up_s: float = 20.0
     # Committed entries kept in memory, for peers that fall a little behind.
     tail_s: float = 8.0
     tail_bytes: int = 8 << 20

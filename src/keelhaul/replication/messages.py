@@ -75,11 +75,13 @@ class Fetch(msgspec.Struct, frozen=True, array_like=True, tag=2):
     archived: int
     # The sender can do without the rows through here for now.
     covered: int
+    page_bytes: int
 
 
 class FetchPage(msgspec.Struct, frozen=True, array_like=True, tag=7):
     shard: int
     archived: int
+    page_bytes: int
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True, tag=3):

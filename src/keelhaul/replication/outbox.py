@@ -48,6 +48,7 @@ class ReadPage:
     node: int
     shard: int
     after: int
+    max_bytes: int
 
 
 @dataclass(slots=True)

@@ -26,6 +26,7 @@ class Recovery:
         # By reporter: the stamp of this node's newest frame when the report arrived.
         self._arrived_after: dict[int, float] = {}
         self._enough_since = math.inf
+        self._copied_at = -math.inf
         self.waiting_for = "the first word from other nodes"
 
     def forget(self, node: int) -> None:
@@ -55,7 +56,7 @@ class Recovery:
         if behind:
             self.waiting_for = f"{behind} of {len(shards)} shards to be copied from other nodes"
             return False
-        if any(catch_up.covered(shard) < shard.ledger.rows_after for shard in shards):
+        if self._lacks_ended_jobs(shards, catch_up):
             self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
             return False
         # A recovering reporter may itself be on an old disk, so others are worth a short wait.
@@ -65,6 +66,18 @@ class Recovery:
             or reachable == roster.size - 1
             or roster.waking_s - self._enough_since >= self._limits.recovery_grace_s
         )
+
+    def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
+        """A vouched node gives up those that nobody in a majority has, as only lost disks did."""
+        short = [shard for shard in shards if catch_up.covered(shard) < shard.ledger.rows_after]
+        waking_s = self._roster.waking_s
+        if any(map(catch_up.holders, short)):
+            self._copied_at = waking_s
+        waited_s = waking_s - max(self._copied_at, self._enough_since)
+        if self.vouched and waited_s > self._limits.give_up_s:
+            for shard in short:
+                catch_up.give_up(shard)
+        return bool(short)
 
     def _reports_overlap(self) -> bool:
         """Whether enough reporters are known to have held this start's number at one moment.

@@ -25,7 +25,6 @@ _ROUND_S = 1.0
 # A commit costs as much as 400 rows do, so rows wait for company. The log keeps them meanwhile.
 _STORE_EVERY_S = 4.0
 _STORE_BYTES = 8 << 20
-_PAGE_BYTES = 2 << 20
 
 _T = TypeVar("_T")
 
@@ -99,8 +98,8 @@ class Archiver:
         read = partial(self._archive.summaries, *msgspec.structs.astuple(page))
         return await self._read(self._scanner, read)
 
-    async def read_page(self, shard: int, after: int) -> Page | None:
-        read = partial(self._archive.page, shard, after, _PAGE_BYTES)
+    async def read_page(self, shard: int, after: int, max_bytes: int) -> Page | None:
+        read = partial(self._archive.page, shard, after, max_bytes)
         try:
             rows, through = await self._read(self._scanner, read)
         except Problem:
