@@ -39,6 +39,19 @@ One run with 50,000 long polls on 5 nodes, over 2,500 jobs cancelled at 250 a se
 answered, p50 20 ms and p99 32 ms after the cancel was sent. A node grew from 75 to 202 MiB, which is
 13 KiB a waiter.
 
+## Hops that stayed, and one that went
+
+At today's load on twelve nodes, an acknowledgement took 16 ms inside the node at the median: 12 for the
+commit, 2 to look for the key in the archive, and about 1 to forward it to the owner. A job costs about
+17 ms of CPU over its steps, and the API's part is about 6% of a worker.
+
+- **Owning a job where it arrives** would save that one millisecond, and only without a key, since a key
+  must lead every node to one shard. Clients that all call one node would fill one cell. Not built.
+- **A finished job** already needs no confirmation, and a long poll waits before it confirms.
+- **Events** each made a confirmation, though a stream's first read already puts it past every earlier
+  read. Later events now come straight from a fresh replica.
+- **Confirmations** no longer call the owner: see [saturation](saturation.md).
+
 ## A full API says `unavailable`, not `busy`
 
 `busy` promises that no job with the request's key is committed. The HTTP layer cannot know that when

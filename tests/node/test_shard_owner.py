@@ -20,6 +20,7 @@ from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.outbox import Gained
 from keelhaul.replication.replay import founding_batch
 from keelhaul.replication.replica import Replica
+from keelhaul.routing.interface import Refusal
 from keelhaul.telemetry.tally import Tally
 
 
@@ -31,7 +32,8 @@ class Alone:
         replica.start()
         self.router = Mock(**{"admit.return_value": None})
         self.cell, self.jobs = Cell(replica, self.router, Tally()), LocalJobs(replica, None)
-        self.confirmations = Confirmations(replica, lambda: None, self.pump)
+        self.trouble = None
+        self.confirmations = Confirmations(replica, lambda: self.trouble, self.pump)
         strain = Strain(self.cell.jobs)
         self.owner = owner.Owner(
             replica, self.cell, self.jobs, self.confirmations, strain, str, self.pump
@@ -46,10 +48,10 @@ class Alone:
             self.jobs.handle(event)
         self.confirmations.review()
 
-    async def accept(self, text, tenant="tenant"):
+    async def accept(self, text, tenant="tenant", may_exist=False):
         slot, body = random_slot(), pack_request(JobRequest(text, (StepRequest(),)))
         record = Accepted(slot, new_job_id(slot), tenant, 0.0, body)
-        return 0, slot, await self.owner.serve(Accept(0, record, may_exist=False))
+        return 0, slot, await self.owner.serve(Accept(0, record, may_exist))
 
 
 @pytest.fixture
@@ -85,6 +87,14 @@ async def test_one_tenant_cannot_take_all_the_room_for_text(alone, monkeypatch, 
     assert alone.cell.jobs["first"] >= 35
     assert alone.cell.jobs["second"] >= 5
     await alone.accept(text, "third")
+
+
+async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone):
+    alone.router.admit.return_value = Refusal("Full.", 1.0)
+    alone.trouble = "No majority."
+    with pytest.raises(Problem) as refusal:
+        await alone.accept("Why?", may_exist=True)
+    assert refusal.value.code == owner.NOT_OWNER
 
 
 async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):

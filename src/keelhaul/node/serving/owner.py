@@ -161,7 +161,11 @@ class Owner:
             raise Problem(503, code, "The shard has moved.")
 
     async def _confirm(self, shard: int, term: int) -> None:
-        await self._confirmations.catch_up(shard)
+        try:
+            await self._confirmations.catch_up(shard)
+        except Problem as problem:
+            # The caller's node may well reach a majority, and so the next owner.
+            raise Problem(503, NOT_OWNER, problem.detail) from None
         self._check(shard, term, NOT_OWNER)
 
     def _check(self, shard: int, term: int, code: str) -> None:
