@@ -58,7 +58,7 @@ cores and to 8.
 A leaving owner could finish its streams and pass the outputs on. The new owner would have to wait for
 them or run them twice, and both would hold the same slots meanwhile. A hand-over instead closes the
 requests, which wastes on average half a step for each job of that shard. A crash costs the same, so
-there is one path and it is exercised often.
+there is one path and it is exercised often. What a move costs is measured in [fail-over](fail-over.md).
 
 ## Reads come from the local replica
 

@@ -50,8 +50,8 @@ lost both. There were 47 take-overs in 45 s, each of which restarts the cell's r
 stopped by itself. That cost most of the run's busy replies, and its slowest acknowledgement.
 
 `addfc27` resumes taken-over jobs in slices and sends heartbeats inside long turns. Run 5 had it, and
-still moved shards 29 times under overload, in one burst. Backing off before a shard returns to a node
-that keeps losing it is untried.
+still moved shards 29 times under overload, in one burst. What was done about it since is in
+[fail-over](fail-over.md).
 
 ## The crash
 
