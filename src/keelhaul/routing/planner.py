@@ -12,7 +12,7 @@ from keelhaul.routing.work import Choice, Step
 MAX_DRAFTS = 5
 LEAST_DOUBT = 0.02
 # What any further request must gain, for the work that it causes outside the model server.
-LEAST_GAIN = 0.003
+LEAST_GAIN = 0.005
 # A second output also tells more about the first, which the arithmetic leaves out.
 SECOND_OPINION = 1.2
 # The most that the option of a second attempt is ever worth, as a share of the first one's risk.

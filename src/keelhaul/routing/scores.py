@@ -51,7 +51,7 @@ _NORMAL_CDF = np.array([chance(x) for x in _X])
 _MARGINS = np.linspace(-1.4, 2.4, 39)
 _SEPARATIONS = np.geomspace(0.8, 6.0, 16)
 # Wrong outputs may vary more than right ones, by the square of this. That is given less credit.
-_WIDTHS, _CREDITS = np.array([1.0, 1.3]), np.array([1.0, 0.3])
+_WIDTHS, _CREDITS = np.array([1.0, 1.3]), np.array([1.0, 0.1])
 _LEVELS = np.linspace(-1.2, 1.2, 13)
 _RANKS = np.linspace(-3.2, 3.2, 65)
 
