@@ -61,6 +61,8 @@ class Slope(msgspec.Struct, array_like=True):
 
     def learn(self, x: float, lesson: Lesson, limits: Limits) -> None:
         gradient, curvature = lesson
-        self.precision = min(self.precision + curvature * x * x, limits.precision)
+        least, most, most_precision = limits
+        if self.precision < most_precision:
+            self.precision += curvature * x * x
         value = self.value + gradient * x / self.precision
-        self.value = min(max(value, limits.least), limits.most)
+        self.value = least if value < least else most if value > most else value

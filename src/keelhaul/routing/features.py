@@ -1,6 +1,7 @@
 """Turns labels and text into positions in a fixed table of weights, the same in every process."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from zlib import crc32
 
 import numpy as np
@@ -12,6 +13,7 @@ Positions = NDArray[np.intp]
 
 HEAD_CHARS = 1200
 TAIL_CHARS = 400
+INSTRUCTION_CHARS = 200
 _WORD_BYTES = bytes(
     byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)
 ).lower()
@@ -74,16 +76,18 @@ def read_features(request: JobRequest) -> Features:
     positions.add(GROUPS.position(f"size {size}"))
     positions.add(GROUPS.position(f"deadline {int((request.deadline_s or 0) ** 2).bit_length()}"))
     steps = [
-        (
-            OVERALL.start,
-            KINDS.position(step.kind),
-            DETAILS.position(f"{request.workflow} {step.kind} {step.instruction[:200]}"),
-        )
+        _step_positions(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
         for step in request.steps
     ]
-    return Features(np.array(sorted(positions), np.intp), workflow, steps)
+    return Features(np.fromiter(positions, np.intp, len(positions)), workflow, steps)
 
 
+@lru_cache(maxsize=1024)
+def _step_positions(workflow: str | None, kind: str, instruction: str) -> tuple[int, int, int]:
+    return OVERALL.start, KINDS.position(kind), DETAILS.position(f"{workflow} {kind} {instruction}")
+
+
+@lru_cache(maxsize=4096)
 def pair_positions(kind: int, workflow: int, model: int) -> tuple[int, int]:
     """How one model differs on this kind of step, and on this workflow."""
     salt = 7919 * model

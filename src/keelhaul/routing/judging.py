@@ -56,7 +56,7 @@ class Judge:
         gain = (1 - best.prospect.chance) * if_wrong * draft.evidence
         if gain > best.prospect.chance * (1 - if_right) * best.evidence:
             best, draft = draft, best
-        forecast.luck = self._quality.luck(forecast)
+        forecast.luck = forecast.luck or self._quality.luck(forecast)
         _absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease, forecast.luck)
         (best.prospect,) = self._quality.prospects(forecast, step.index, [best.run.choice.tier])
         step.best = best

@@ -53,6 +53,8 @@ class Lengths:
         self, forecast: Forecast, steps: Sequence[StepRequest], first: int
     ) -> list[float]:
         """The mean length, on a typical model, of each step from `first` on."""
+        if first == len(steps):
+            return []
         weights = self.regression.weights
         log_mean = GUESSED_LOG_TOKENS + forecast.size.mean + self.spread(forecast) ** 2 / 2
         return [

@@ -1,7 +1,7 @@
 """The arithmetic of chances. A margin is the probit of the chance that an attempt is right."""
 
 from dataclasses import dataclass
-from math import erfc, exp, log, pi, sqrt
+from math import copysign, erfc, exp, log, pi, sqrt
 from statistics import NormalDist
 
 MOST_MARGIN = 3.2
@@ -20,7 +20,9 @@ class Prospect:
     learned: float
     # The standard deviation of all that is unknown about it, which is the margin's unit.
     deviation: float
-    # The parts of that variance which other models share, and which the same model would repeat.
+    # The parts of that variance that the job's later steps have too, that other models share at
+    # this step, and that the same model would repeat.
+    persistent: float
     shared: float
     lasting: float
 
@@ -34,11 +36,11 @@ def chance(margin: float) -> float:
 
 
 def probit(chance: float) -> float:
-    return _NORMAL.inv_cdf(min(max(chance, 1e-4), 1 - 1e-4))
+    return _NORMAL.inv_cdf(1e-6 + chance * (1 - 2e-6))
 
 
 def bounded(margin: float) -> float:
-    return MOST_MARGIN if margin > MOST_MARGIN else max(margin, -MOST_MARGIN)
+    return margin if -MOST_MARGIN < margin < MOST_MARGIN else copysign(MOST_MARGIN, margin)
 
 
 def density(margin: float) -> float:

@@ -1,6 +1,6 @@
 """What a job is worth from its current step on: its chance of ending right and on time.
 
-The later steps are planned as if they all ran on one model, whichever serves the job best.
+The later steps are taken to be as hard as this one, and to run on whichever one model serves best.
 """
 
 import math
@@ -46,7 +46,7 @@ class Outlook:
         self.if_wrong, self.stake = job.forecast.stakes(step.index)
         self.later_s = 0.0
         if later:
-            self._plan(step, later, choices, predictor)
+            self._plan(step, later, choices)
 
     def if_right(self, seconds: float) -> float:
         """The worth of a right answer, if this step is predicted to take this many seconds."""
@@ -65,29 +65,30 @@ class Outlook:
         lost = self.if_right(seconds) - self.if_right(seconds + delay_s)
         return self.right(confidence) * lost / delay_s + self.time_cost
 
-    def _plan(
-        self, step: Step, later: int, choices: Sequence[Choice], predictor: Predictor
-    ) -> None:
-        job, forecast = step.job, step.job.forecast
+    def _plan(self, step: Step, later: int, choices: Sequence[Choice]) -> None:
+        job = step.job
         tokens = max(job.remaining_tokens - step.tokens, 0.0) / later
         plans, fastest_s = [], math.inf
         for choice in choices:
             tier = choice.tier
-            wrong = predictor.quality.usual_risk(forecast, tier, later)
-            wrong *= UNMENDED if tier.scale.separation else 1.0
-            mending = REPAIR * (1 - wrong)
-            keeping = 1 - HARM * wrong - mending
-            kept = keeping**later
             seconds = tier.speed.seconds(step.prompt_chars, tokens * choice.stretch) + job.extra_s
             cost = later * seconds * (choice.price + self.time_cost)
             seconds = later * (seconds + tier.wait_s())
-            fastest_s = min(fastest_s, seconds)
-            plans.append((mending * (1 - kept) / (1 - keeping), kept, seconds, cost, choice))
+            if seconds < fastest_s:
+                fastest_s = seconds
+            plans.append((choice, seconds, cost))
         best, most = (0.0, 1.0, 0.0), -math.inf
-        for mended, kept, seconds, cost, choice in plans:
+        for choice, seconds, cost in plans:
+            # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
+            wrong = (1 - choice.prospect.chance) * math.pow(later, -choice.prospect.persistent)
+            wrong *= UNMENDED if choice.tier.scale.separation else 1.0
+            mending = REPAIR * (1 - wrong)
+            keeping = 1 - HARM * wrong - mending
+            kept = keeping**later
+            mended = mending * (1 - kept) / (1 - keeping)
             seconds = fastest_s + COMMITMENT * (seconds - fastest_s)
             if_right = self.if_right(seconds + COMMITMENT * choice.seconds)
-            worth = (mended + kept * forecast.sound) * if_right - COMMITMENT * cost
+            worth = (mended + kept * job.forecast.sound) * if_right - COMMITMENT * cost
             if worth > most:
                 best, most = (mended, kept, seconds), worth
         mended, kept, self.later_s = best

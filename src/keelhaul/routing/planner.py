@@ -10,13 +10,13 @@ from keelhaul.routing.pacing import Pacing
 from keelhaul.routing.work import Choice, Step
 
 MAX_DRAFTS = 5
-LEAST_DOUBT = 0.02
+LEAST_DOUBT = 0.04
 # What any further request must gain, for the work that it causes outside the model server.
-LEAST_GAIN = 0.005
+LEAST_GAIN = 0.004
 # A second output also tells more about the first, which the arithmetic leaves out.
 SECOND_OPINION = 1.2
-# The most that the option of a second attempt is ever worth, as a share of the first one's risk.
-MOST_MENDED = 0.85
+# The option of a second attempt is seldom worth more than this share of the first one's risk.
+MOST_MENDED = 0.7
 EXPLORATION = 0.003
 EARLY_EXPLORATION = 0.1
 EARLY_SAMPLES = 25
@@ -34,21 +34,29 @@ class Planner(Pacing):
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         self.note_step(step)
-        self._best_doubt += 0.02 * (1 - max([c.confidence for c in choices]) - self._best_doubt)
+        self._best_doubt += 0.02 * (
+            1 - max([c.prospect.chance for c in choices]) - self._best_doubt
+        )
         outlook = self._look(now, step, choices)
         if explored := self._explore(choices):
             step.reason = "explore" if step.reason == "first" else step.reason
             return explored
+        hopes = []
+        for choice in choices:
+            chance = choice.prospect.chance
+            if_right = outlook.if_right(choice.seconds + choice.wait_s)
+            worth = outlook.right(chance) * if_right - choice.cost
+            hope = worth + MOST_MENDED * outlook.stake * if_right * (1 - chance)
+            hopes.append((hope, choice.tier.rank, worth, if_right, choice))
         best, most = choices[0], -math.inf
-        for choice in reversed(choices):
-            if_right, harmless_doubt = outlook.if_right(choice.seconds + choice.wait_s), 0.0
-            worth = outlook.right(choice.confidence) * if_right - choice.cost
-            at_risk = outlook.stake * if_right * (1 - choice.confidence)
-            if choice.tier.scale.separation and worth + MOST_MENDED * at_risk > most:
+        for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
+            if hope <= most:
+                break
+            gain = harmless_doubt = 0.0
+            if choice.tier.scale.separation:
                 gain, harmless_doubt = _second_chance(choice, choices, outlook, if_right)
-                worth += gain
-            if worth > most:
-                best, most, step.harmless_doubt = choice, worth, harmless_doubt
+            if worth + gain > most:
+                best, most, step.harmless_doubt = choice, worth + gain, harmless_doubt
         seconds = best.seconds + best.wait_s
         step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - outlook.later_s)
         if not step.options:
@@ -137,5 +145,5 @@ def _second_chance(
             looking = odds.worth_of_looking(
                 (gain - cost) * doubt, cost * (1 - doubt), first.tier.scale.separation
             )
-            most = max(most, looking)
+            most = looking if looking > most else most
     return most, harmless_doubt / SECOND_OPINION

@@ -12,20 +12,19 @@ import msgspec
 
 from keelhaul.routing import odds
 from keelhaul.routing.effects import Effect, Lesson, Limits, Slope
-from keelhaul.routing.features import MARGIN_PRIOR, OVERALL, Features, pair_positions
+from keelhaul.routing.features import MARGIN_PRIOR, Features, pair_positions
 from keelhaul.routing.forecast import Forecast
 from keelhaul.routing.odds import Prospect
 from keelhaul.routing.pool import Tier
 from keelhaul.routing.regression import Regression
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
-WEAKEST_MARGIN = 0.7
-MARGIN_RANGE = 1.15
+WEAKEST_MARGIN = 0.55
+MARGIN_RANGE = 1.3
 # The part of a step's luck that all models share. Scores cannot tell it from a model's skill.
 SHARED_LUCK = 0.5
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
 SIZE_SLOPE = -0.18
-USUAL_RATE = 0.003
 JOB_SPREAD = Limits(math.log(0.3), math.log(9), 300.0)
 KNACK_SPREAD = Limits(math.log(0.02), math.log(9), 300.0)
 
@@ -45,8 +44,6 @@ class Traits(msgspec.Struct):
     # How much jobs vary, and models on one job, against the steps of a job. Logarithms of variance.
     job_spread: Slope = _slope(math.log(0.4), 3.0)
     knack_spread: Slope = _slope(math.log(0.1), 1.0)
-    # The running mean of what a step's labels add to its margin.
-    usual_labels: float = 0.0
 
 
 def ordered_margin(rank: int, models: int) -> float:
@@ -64,51 +61,40 @@ class Quality:
         return Effect(self.regression.job_mean(features.job), job / total, knack / total)
 
     def luck(self, forecast: Forecast) -> Effect:
-        """Of the current step, as far as another attempt would share it."""
-        variance, own = forecast.step_variance, self.traits.lasting_luck.value - SHARED_LUCK
-        shared = SHARED_LUCK + min(own, 0.0)
-        return forecast.luck or Effect(0.0, variance * shared, variance * max(own, 0.0))
+        """Of a new step, as far as another attempt would share it."""
+        variance, lasting = forecast.step_variance, self.traits.lasting_luck.value
+        shared = min(SHARED_LUCK, lasting)
+        return Effect(0.0, variance * shared, variance * (lasting - shared))
 
     def prospects(self, forecast: Forecast, index: int, tiers: Sequence[Tier]) -> list[Prospect]:
         weights, workflow = self.regression.weights, forecast.features.workflow
         overall, kind, detail = forecast.features.steps[index]
         base = weights[overall] + weights[kind] + weights[detail]
         base += SIZE_SLOPE * (forecast.size.mean + forecast.bulks[index])
-        luck = self.luck(forecast)
+        ease, luck = forecast.ease, forecast.luck or self.luck(forecast)
         fresh = forecast.step_variance - luck.prior_variance - luck.own_variance
         prospects = []
         for tier in tiers:
             model = tier.position
             by_kind, by_workflow = pair_positions(kind, workflow, model)
-            ease, shared, own = forecast.ease.on(model)
-            lucky, step_shared, step_own = luck.on(model)
-            shared += step_shared
-            total = shared + own + step_own + fresh
-            deviation = math.sqrt(total)
             learned = base + weights[model] + weights[by_kind] + weights[by_workflow]
-            margin = odds.bounded((tier.margin + learned + ease + lucky) / deviation)
-            learned = (learned + forecast.ease.prior_mean) / deviation
+            job_mean, job_shared, job_own = ease.on(model)
+            step_mean, step_shared, step_own = luck.on(model)
+            total = job_shared + job_own + step_shared + step_own + fresh
+            deviation = math.sqrt(total)
+            margin = odds.bounded((tier.margin + learned + job_mean + step_mean) / deviation)
             prospects.append(
                 Prospect(
                     margin,
                     odds.chance(margin),
-                    learned,
+                    (learned + ease.prior_mean) / deviation,
                     deviation,
-                    shared / total,
+                    (job_shared + job_own) / total,
+                    (job_shared + step_shared) / total,
                     1 - fresh / total,
                 )
             )
         return prospects
-
-    def usual_risk(self, forecast: Forecast, tier: Tier, steps: int) -> float:
-        """The chance that each of so many typical steps goes wrong, if the others do not."""
-        weights, traits = self.regression.weights, self.traits
-        ease, shared, own = forecast.ease.on(tier.position)
-        ease += traits.usual_labels + SIZE_SLOPE * forecast.size.mean
-        margin = tier.margin + weights[tier.position] + weights[OVERALL.start] + ease
-        total = shared + own + forecast.step_variance
-        # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
-        return odds.chance(-margin / math.sqrt(total)) * math.pow(steps, -(shared + own) / total)
 
     def learn(self, forecast: Forecast, index: int, tier: Tier, lesson: Lesson) -> None:
         """Teach the model's weights and the step's what an output showed of its margin."""
@@ -117,8 +103,6 @@ class Quality:
         gradient, curvature = lesson
         positions = (*labels, tier.position, *pairs)
         self.regression.observe(positions, gradient / curvature, 1 / curvature)
-        seen = self.regression.weights[labels[1]] + self.regression.weights[labels[2]]
-        self.traits.usual_labels += USUAL_RATE * (seen - self.traits.usual_labels)
 
     def learn_spreads(self, ease: Effect, tier: Tier, lesson: Lesson) -> None:
         """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""

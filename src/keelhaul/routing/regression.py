@@ -59,14 +59,17 @@ class Regression:
         """Move the weights toward one step's value. Returns the residual's expected variance."""
         weights = self.weights
         precisions, ceilings, unshared_precisions, unshared_pulls = self._views
-        spread = noise + sum([1 / precisions[at] for at in positions])
+        spread = noise
         for at in positions:
-            variance = 1 / precisions[at]
-            gained = 1 / (spread - variance)
+            spread += 1 / precisions[at]
+        for at in positions:
+            precision, weight = precisions[at], weights[at]
+            gained = 1 / (spread - 1 / precision)
             unshared_precisions[at] += gained
-            unshared_pulls[at] += gained * (weights[at] + residual)
-            weights[at] += residual * variance / spread
-            precisions[at] = min(precisions[at] + gained, ceilings[at])
+            unshared_pulls[at] += gained * (weight + residual)
+            weights[at] = weight + residual / (precision * spread)
+            if precision < ceilings[at]:
+                precisions[at] = precision + gained
         self._has_news = True
         return spread
 

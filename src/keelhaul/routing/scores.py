@@ -8,6 +8,7 @@ the scores' histogram, as far as it tells, and otherwise from the configured ord
 
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Annotated
 
 import msgspec
@@ -82,6 +83,7 @@ _QUANTILES = np.array(
 )
 
 
+@lru_cache(maxsize=4)  # each score is counted, read and shared in turn
 def _bin_of(score: float) -> int:
     return min(int(math.asin(math.sqrt(min(max(score, 0.0), 1.0))) * 2 / math.pi * BINS), BINS - 1)
 
