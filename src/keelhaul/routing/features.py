@@ -34,7 +34,7 @@ class Region:
 
 
 OVERALL = Region(0, 1, 1.0, 0.05, 0.004)
-MODELS = Region(1, 1021, 0.05, 0.04, 0.002)
+MODELS = Region(1, 1021, 0.05, 0.1, 0.002)
 KINDS = Region(1022, 1021, 0.3, 0.05, 0.001)
 DETAILS = Region(2043, 4093, 0.03, 0.01, 0.001)
 GROUPS = Region(6136, 2039, 0.05, 0.015, 0.001)
