@@ -86,3 +86,20 @@ def test_imports_run_one_way():
         graph.setdefault(module[0], set()).update(own_parts(names) - {module[0]})
     order = list(graphlib.TopologicalSorter(graph).static_order())
     assert order.index("jobs") < order.index("api") < order.index("cli")
+
+
+@pytest.mark.parametrize(
+    ("package", "layers"),
+    [
+        ("routing", ["estimates", "pool", "learning", "cell", "mechanics", "router"]),
+        ("node", ["disk", "running", "serving", "job_path", "worker", "process"]),
+    ],
+)
+def test_imports_run_one_way_inside_the_large_packages(package, layers):
+    graph = {}
+    for module, names in IMPORTS.items():
+        if module[0] == package:
+            inside = {n.split(".")[2] for n in names if n.startswith(f"keelhaul.{package}.")}
+            graph.setdefault(module[1], set()).update(inside - {module[1]})
+    order = graphlib.TopologicalSorter(graph).static_order()
+    assert [part for part in order if part in layers] == layers

@@ -10,12 +10,14 @@ import argparse
 import ast
 import importlib
 import multiprocessing
+import pkgutil
 from dataclasses import replace
 from itertools import product
 from statistics import mean
 
 from extra_worlds import GROUNDS
 
+from keelhaul import routing
 from keelhaul.bench.routing.arrivals import schedule
 from keelhaul.bench.routing.cases import CASES
 from keelhaul.bench.routing.engine import Engine
@@ -23,6 +25,10 @@ from keelhaul.bench.routing.summary import run_and_summarise
 from keelhaul.routing import create_router
 
 JOBS_PER_S = 15
+MODULES = {
+    module.name.rpartition(".")[2]: module.name
+    for module in pkgutil.walk_packages(routing.__path__, "keelhaul.routing.")
+}
 
 
 def size_pool(ground):
@@ -47,7 +53,7 @@ def miss_rate(variant, world, case_name, seed):
     for setting in variant.split(",") if variant != "none" else ():
         path, value = setting.split("=")
         module_name, name = path.split(".")
-        module = importlib.import_module(f"keelhaul.routing.{module_name}")
+        module = importlib.import_module(MODULES[module_name])
         getattr(module, name)
         setattr(module, name, ast.literal_eval(value))
     ground, case = GROUNDS[world], CASES[case_name]

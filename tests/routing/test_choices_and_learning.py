@@ -6,7 +6,7 @@ from zlib import crc32
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.routing import scores
+from keelhaul.routing.estimates import scores
 from keelhaul.routing.interface import Task
 
 

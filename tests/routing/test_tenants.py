@@ -1,6 +1,6 @@
 import pytest
 
-from keelhaul.routing.tenants import MAX_TENANTS, Tenants
+from keelhaul.routing.planning.tenants import MAX_TENANTS, Tenants
 
 CAPACITY = 100
 

@@ -8,7 +8,7 @@ from keelhaul.routing.interface import Router
 
 def create_router(seed: int) -> Router:
     # Imported here so that a module that needs only the interface does not load numpy.
-    from keelhaul.routing.planner import Planner
+    from keelhaul.routing.planning.planner import Planner
     from keelhaul.routing.router import CellRouter
 
     return CellRouter(seed, Planner)

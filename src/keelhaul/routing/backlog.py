@@ -4,9 +4,9 @@ import math
 from collections.abc import Sequence
 
 from keelhaul.routing.interface import Task
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.predictor import Predictor
-from keelhaul.routing.work import Job
+from keelhaul.routing.learning.predictor import Predictor
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Job
 
 # Steps that wait may be this much longer than those that were measured.
 STEP_MARGIN = 1.3

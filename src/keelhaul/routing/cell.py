@@ -7,11 +7,11 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Action
-from keelhaul.routing.line import Line
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.predictor import Predictor
-from keelhaul.routing.quality import ordered_margin
-from keelhaul.routing.server import Server
+from keelhaul.routing.learning.predictor import Predictor
+from keelhaul.routing.learning.quality import ordered_margin
+from keelhaul.routing.pool.line import Line
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.tier import Tier
 
 FIRST_PROBES_S = 2.0
 

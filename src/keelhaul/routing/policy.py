@@ -4,8 +4,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.work import Choice, Draft, Job, Step
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Choice, Draft, Job, Step
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0

@@ -4,9 +4,7 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.routing import admission, attempts, fitting, record, timing
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.dispatch import Dispatcher
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -17,10 +15,13 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
+from keelhaul.routing.learning import timing
+from keelhaul.routing.mechanics import admission, attempts, fitting, record
+from keelhaul.routing.mechanics.dispatch import Dispatcher
+from keelhaul.routing.mechanics.retries import Retries
+from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.retries import Retries
-from keelhaul.routing.watch import Watch
-from keelhaul.routing.work import SILENCE_S, Job, Run, Step
+from keelhaul.routing.pool.work import SILENCE_S, Job, Run, Step
 
 
 class CellRouter:

@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 
 from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival
-from keelhaul.routing import odds
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.estimates import odds
 from keelhaul.routing.interface import TICK_S, Refusal, Task
+from keelhaul.routing.pool.work import Choice, Draft, Job, Step
 from keelhaul.routing.router import CellRouter
-from keelhaul.routing.work import Choice, Draft, Job, Step
 from keelhaul.sim.world import CHARS_PER_TOKEN, Kind, truth
 from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS
 

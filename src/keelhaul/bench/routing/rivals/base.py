@@ -8,7 +8,7 @@ from keelhaul.bench.routing.engine import Engine
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.work import Choice, Job
+from keelhaul.routing.pool.work import Choice, Job
 
 Settings = dict[str, float]
 

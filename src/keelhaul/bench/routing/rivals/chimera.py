@@ -5,8 +5,8 @@ from typing import ClassVar
 
 from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.work import Choice, Step
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Choice, Step
 
 _SLACKS = (0, 0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 16, 32, 1e6)
 _MARGINS = (0, 0.02, 0.05, 0.1, 0.2, 0.3)

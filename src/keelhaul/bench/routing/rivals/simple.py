@@ -9,7 +9,7 @@ from zlib import crc32
 
 from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, Settings, occupancy
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.work import Choice, Draft, Step
+from keelhaul.routing.pool.work import Choice, Draft, Step
 
 _FILLS = (0, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5, 2.0)
 

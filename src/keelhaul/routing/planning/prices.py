@@ -9,7 +9,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from keelhaul.routing.pool import Tier
+from keelhaul.routing.pool.tier import Tier
 
 # These are prices of one typical step.
 LEAST_PRICE = 0.001

@@ -7,11 +7,11 @@ behind the work that is due sooner. As the queue grows, the longest jobs are the
 import math
 
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.planning.prices import Prices
+from keelhaul.routing.planning.tenants import Tenants
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.prices import Prices
-from keelhaul.routing.tenants import Tenants
-from keelhaul.routing.work import Job, Step
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Job, Step
 
 # A job is admitted if its queueing and its run time fit its deadline with two margins: a part of
 # the deadline, and a part of the run time for each unit of spread in its length.

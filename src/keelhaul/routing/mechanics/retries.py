@@ -1,10 +1,10 @@
 """What a failed attempt means for its server and for its step."""
 
-from keelhaul.routing import fitting, record
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Fault, SpendRetry
-from keelhaul.routing.work import SILENCE_S, Run
+from keelhaul.routing.mechanics import fitting, record
+from keelhaul.routing.mechanics.dispatch import TOO_LONG, Dispatcher
+from keelhaul.routing.pool.work import SILENCE_S, Run
 
 MAX_FAILURES = 8
 FIRST_BACKOFF_S = 0.1

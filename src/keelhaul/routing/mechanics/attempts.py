@@ -2,11 +2,11 @@
 
 import math
 
-from keelhaul.routing import record
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Close, Send
-from keelhaul.routing.server import Server
-from keelhaul.routing.work import SILENCE_S, Choice, Run, Step
+from keelhaul.routing.mechanics import record
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import SILENCE_S, Choice, Run, Step
 
 # The time that a server is given to notice a closed connection, before its slot is used again.
 CLOSING_S = 0.05

@@ -3,11 +3,11 @@
 import math
 from collections.abc import Sequence
 
-from keelhaul.routing import odds
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.outlook import Outlook
-from keelhaul.routing.pacing import Pacing
-from keelhaul.routing.work import Choice, Step
+from keelhaul.routing.estimates import odds
+from keelhaul.routing.planning.outlook import Outlook
+from keelhaul.routing.planning.pacing import Pacing
+from keelhaul.routing.pool.work import Choice, Step
 
 MAX_DRAFTS = 5
 LEAST_DOUBT = 0.04

@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from keelhaul.routing.effects import Effect
-from keelhaul.routing.features import Features
+from keelhaul.routing.estimates.effects import Effect
+from keelhaul.routing.estimates.features import Features
 
 # The chance that a wrong step spoils a sound job, and that a right one mends a spoiled job.
 HARM = 0.75

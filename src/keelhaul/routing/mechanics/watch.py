@@ -2,13 +2,13 @@
 
 import math
 
-from keelhaul.routing import attempts
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.dispatch import Dispatcher
 from keelhaul.routing.interface import Fault, Probe
-from keelhaul.routing.retries import Retries
-from keelhaul.routing.server import Server
-from keelhaul.routing.work import SILENCE_S, Run
+from keelhaul.routing.mechanics import attempts
+from keelhaul.routing.mechanics.dispatch import Dispatcher
+from keelhaul.routing.mechanics.retries import Retries
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import SILENCE_S, Run
 
 TICKS_PER_ROUND = 4
 # Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.

@@ -10,13 +10,13 @@ from collections.abc import Sequence
 
 import msgspec
 
-from keelhaul.routing import odds
-from keelhaul.routing.effects import Effect, Lesson, Limits, Slope
-from keelhaul.routing.features import MARGIN_PRIOR, Features, pair_positions
-from keelhaul.routing.forecast import Forecast
-from keelhaul.routing.odds import Prospect
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.regression import Regression
+from keelhaul.routing.estimates import odds
+from keelhaul.routing.estimates.effects import Effect, Lesson, Limits, Slope
+from keelhaul.routing.estimates.features import MARGIN_PRIOR, Features, pair_positions
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.odds import Prospect
+from keelhaul.routing.estimates.regression import Regression
+from keelhaul.routing.pool.tier import Tier
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
 WEAKEST_MARGIN = 0.55

@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING
 
-from keelhaul.routing.work import SILENCE_S, Run
+from keelhaul.routing.pool.work import SILENCE_S, Run
 
 if TYPE_CHECKING:
-    from keelhaul.routing.pool import Tier
+    from keelhaul.routing.pool.tier import Tier
 
 # Failures in a row, of different jobs, that take a server out of service.
 STRIKES = 3

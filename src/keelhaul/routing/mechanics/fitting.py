@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.work import Run, Step
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Run, Step
 
 TEMPLATE_TOKENS = 32
 FIRST_CORRECTION = 0.1

@@ -6,9 +6,9 @@ The later steps are taken to be as hard as this one, and to run on whichever one
 import math
 from collections.abc import Sequence
 
-from keelhaul.routing.forecast import HARM, REPAIR
-from keelhaul.routing.predictor import Predictor
-from keelhaul.routing.work import Choice, Step
+from keelhaul.routing.estimates.forecast import HARM, REPAIR
+from keelhaul.routing.learning.predictor import Predictor
+from keelhaul.routing.pool.work import Choice, Step
 
 # What a right answer is worth when it is late, and what using up a whole deadline costs anyway.
 LATE_WORTH = 0.05

@@ -3,8 +3,8 @@
 import math
 
 from keelhaul.routing.interface import Completion
-from keelhaul.routing.server import MOST_SLOWNESS
-from keelhaul.routing.work import Run
+from keelhaul.routing.pool.server import MOST_SLOWNESS
+from keelhaul.routing.pool.work import Run
 
 SLOWNESS_RATE = 0.15
 # A request that takes this many times the usual suggests that its job's others will be slow too.

@@ -4,18 +4,18 @@ from collections.abc import Sequence
 
 import msgspec
 
-from keelhaul.routing import scores
-from keelhaul.routing.features import read_features
-from keelhaul.routing.forecast import Forecast
+from keelhaul.routing.estimates import scores
+from keelhaul.routing.estimates.features import read_features
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.odds import chance
+from keelhaul.routing.estimates.regression import SavedRegression
+from keelhaul.routing.estimates.speed import Speed
 from keelhaul.routing.interface import Completion, Task
-from keelhaul.routing.judging import Judge
-from keelhaul.routing.lengths import Lengths, Variances
-from keelhaul.routing.odds import chance
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.quality import Quality, Traits
-from keelhaul.routing.regression import SavedRegression
-from keelhaul.routing.speed import Speed
-from keelhaul.routing.work import Draft, Run
+from keelhaul.routing.learning.judging import Judge
+from keelhaul.routing.learning.lengths import Lengths, Variances
+from keelhaul.routing.learning.quality import Quality, Traits
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Draft, Run
 
 FORMAT = 3
 

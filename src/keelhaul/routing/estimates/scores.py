@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from keelhaul.routing.odds import chance, probit
+from keelhaul.routing.estimates.odds import chance, probit
 
 Floats = NDArray[np.float64]
 

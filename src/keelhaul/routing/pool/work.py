@@ -8,13 +8,13 @@ from typing import TYPE_CHECKING
 
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
 from keelhaul.jobs.result import Decision, Option
-from keelhaul.routing.forecast import Forecast
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.odds import Prospect, judged
 from keelhaul.routing.interface import Attempt, Completion, Task
-from keelhaul.routing.odds import Prospect, judged
 
 if TYPE_CHECKING:
-    from keelhaul.routing.pool import Tier
-    from keelhaul.routing.server import Server
+    from keelhaul.routing.pool.server import Server
+    from keelhaul.routing.pool.tier import Tier
 
 # Timing out is worse than being late, so a job aims to end by this part of its time-out.
 TIMEOUT_MARGIN = 0.8

@@ -6,13 +6,13 @@ from collections.abc import Sequence
 import msgspec
 
 from keelhaul.jobs.request import StepRequest
-from keelhaul.routing.effects import Effect
-from keelhaul.routing.features import LENGTH_PRIOR, Features
-from keelhaul.routing.forecast import Forecast
+from keelhaul.routing.estimates.effects import Effect
+from keelhaul.routing.estimates.features import LENGTH_PRIOR, Features
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.regression import Regression
 from keelhaul.routing.interface import Completion
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.regression import Regression
-from keelhaul.routing.work import DEFAULT_MAX_TOKENS, Draft
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, Draft
 
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
-from keelhaul.routing.effects import Effect
-from keelhaul.routing.features import CEILING, TABLE_SIZE, Positions
+from keelhaul.routing.estimates.effects import Effect
+from keelhaul.routing.estimates.features import CEILING, TABLE_SIZE, Positions
 
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.

@@ -1,10 +1,10 @@
 """Refuses the jobs that would queue too long. A tenant with few jobs in flight queues less."""
 
-from keelhaul.routing import fitting
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Refusal
+from keelhaul.routing.mechanics import fitting
 from keelhaul.routing.policy import LEAST_CROWDING, Policy
-from keelhaul.routing.work import Job
+from keelhaul.routing.pool.work import Job
 
 MAX_JOBS = 50_000
 MAX_JOBS_WITHOUT_SERVERS = 256

@@ -4,12 +4,12 @@ import math
 from random import Random
 
 from keelhaul.config.schema import Model
-from keelhaul.routing.features import MODELS
-from keelhaul.routing.line import Line
-from keelhaul.routing.scores import Scale
-from keelhaul.routing.server import Server
-from keelhaul.routing.speed import Speed
-from keelhaul.routing.work import SILENCE_S, Choice, Step
+from keelhaul.routing.estimates.features import MODELS
+from keelhaul.routing.estimates.scores import Scale
+from keelhaul.routing.estimates.speed import Speed
+from keelhaul.routing.pool.line import Line
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import SILENCE_S, Choice, Step
 
 SERVERS_COMPARED = 8
 # A server this close to its model's usual speed counts as equal, so that equals share the work.

@@ -4,13 +4,13 @@ import heapq
 import itertools
 import math
 
-from keelhaul.routing import attempts, fitting, record
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Commit, Fail
+from keelhaul.routing.mechanics import attempts, fitting, record
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.server import Server
-from keelhaul.routing.work import Choice, Draft, Job, Step, Ticket
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Choice, Draft, Job, Step, Ticket
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8

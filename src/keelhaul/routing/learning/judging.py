@@ -2,14 +2,14 @@
 
 import math
 
-from keelhaul.routing import odds
-from keelhaul.routing.effects import Effect, Lesson, Limits, Slope
-from keelhaul.routing.forecast import HARM, Forecast
+from keelhaul.routing.estimates import odds
+from keelhaul.routing.estimates.effects import Effect, Lesson, Limits, Slope
+from keelhaul.routing.estimates.forecast import HARM, Forecast
+from keelhaul.routing.estimates.odds import Prospect
 from keelhaul.routing.interface import Completion
-from keelhaul.routing.odds import Prospect
-from keelhaul.routing.pool import Tier
-from keelhaul.routing.quality import Quality
-from keelhaul.routing.work import Draft, Run, Step
+from keelhaul.routing.learning.quality import Quality
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Draft, Run, Step
 
 OVERRUN = Limits(-0.6, 0.6, 3000.0)
 EXCESS = Limits(-5.0, 5.0, 10.0)

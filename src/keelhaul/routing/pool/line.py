@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 
-from keelhaul.routing.work import Step
+from keelhaul.routing.pool.work import Step
 
 SAMPLED_STEPS = 500
 

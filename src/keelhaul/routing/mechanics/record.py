@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from keelhaul.jobs.result import Decision, Option, StepResult
-from keelhaul.routing.work import Choice, Draft, Run, Step
+from keelhaul.routing.pool.work import Choice, Draft, Run, Step
 
 RECORDED_SETBACKS = 8
 

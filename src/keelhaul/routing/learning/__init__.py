@@ -1,0 +1,1 @@
+"""What outputs teach about lengths, quality and speed."""

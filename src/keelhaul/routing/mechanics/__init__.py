@@ -1,0 +1,1 @@
+"""What any router must do, whatever its policy: admit, send, watch and retry."""

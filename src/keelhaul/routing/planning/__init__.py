@@ -1,0 +1,1 @@
+"""Our policy: which model a step gets, who waits, and at what price."""
