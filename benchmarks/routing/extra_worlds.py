@@ -56,7 +56,74 @@ def graded(rng, tier, right, chance):
     return 1 / (1 + math.exp(-(0.8, 0, -0.6)[tier] - 0.7 * (merit + rng.gauss(0, 0.8))))
 
 
+def noisy(rng, tier, right, chance):
+    return (0.5, 0.38, 0.3)[tier] + 0.3 * right + rng.gauss(0, 0.2)
+
+
+def flip(rng, tier, right, chance):
+    """A grader that is sure of itself, and wrong 12% of the time."""
+    return (0.85, 0.75, 0.7)[tier] - 0.5 * (right == (rng.random() < 0.12)) + rng.gauss(0, 0.04)
+
+
+def unif(rng, tier, right, chance):
+    return (rng.uniform(0.45, 1) if right else rng.uniform(0, 0.7)) * (1, 0.9, 0.8)[tier]
+
+
+def wide(rng, tier, right, chance):
+    return (0.1, 0, -0.08)[tier] + (rng.gauss(0.85, 0.12) if right else rng.gauss(0.55, 0.22))
+
+
+def rubric(rng, tier, right, chance):
+    return round(4 * ((0.6, 0.45, 0.4)[tier] + 0.35 * right + rng.gauss(0, 0.18))) / 4
+
+
+def warp(rng, tier, right, chance):
+    return min(1, max(0, 0.35 + 0.3 * right + rng.gauss(0, 0.16))) ** (0.4, 1, 2)[tier]
+
+
+def vague(rng, tier, right, chance):
+    return (0.55, 0.45, 0.4)[tier] + 0.2 * right + rng.gauss(0, 0.17)
+
+
+def blend(rng, tier, right, chance):
+    return (0.2, 0.1, 0.05)[tier] + 0.35 * chance + 0.3 * right + rng.gauss(0, 0.14)
+
+
+_SHAPES = tuple(
+    Rescored(
+        score.__name__,
+        score,
+        ((1.4, 2.0, 2.6), (1.0, 1.8, 2.6))[index % 2],
+        kinds=STRICT,
+        shared_luck=0.3,
+        fresh_luck=(0, 0.4, 0.7)[index % 3],
+        wrong_stretch=1,
+        size_follows_difficulty=0.1,
+    )
+    for index, score in enumerate((flip, unif, wide, rubric, warp, vague, blend))
+)
 _EXTRA = (
+    # A model always gives the same output for a step.
+    Rescored(
+        "fixed",
+        noisy,
+        (1.3, 2.0, 2.8),
+        kinds=STRICT,
+        shared_luck=0.5,
+        fresh_luck=0,
+        wrong_stretch=1,
+        size_follows_difficulty=0.1,
+    ),
+    # A right step usually mends the job, so the last steps matter most.
+    Rescored(
+        "last",
+        clipped,
+        (0.6, 1.3, 2.0),
+        kinds=tuple(replace(kind, harm=1.0, repair=0.7) for kind in QUILLMARK.kinds),
+        shared_luck=0.3,
+        fresh_luck=0.3,
+        wrong_stretch=1,
+    ),
     Rescored(
         "clip",
         clipped,
@@ -100,4 +167,4 @@ _EXTRA = (
         wrong_stretch=1,
     ),
 )
-GROUNDS = {ground.world.name: ground for ground in (*map(Ground, TUNING), *_EXTRA)}
+GROUNDS = {ground.world.name: ground for ground in (*map(Ground, TUNING), *_EXTRA, *_SHAPES)}
