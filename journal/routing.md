@@ -23,9 +23,11 @@ step. Six cells from cold missed 10.6%, and one cell of their joint size 11.1%.
 
 [Reading scores](reading-scores.md) and [overload](overload.md) have their own entries.
 
+The next sections describe release 0.1.0. [The second design](#the-second-design) follows them.
+
 ## How it was measured
 
-`benchmarks/routing/ablate.py`: one cell of about 15 jobs a second, cold a minute before it is measured.
+`benchmarks/routing/ablate.py` at `fcb9424`: one cell of about 15 jobs a second, cold a minute before it is measured.
 Its five extra worlds break the router's assumptions on purpose. One run's noise is about 0.5 points, so
 a difference under 0.2 in a mean means nothing. The tables were made with a rougher form of that script,
 which also replayed GSM8K and could replace a method. Some early runs included the MMLU-Pro replay,
@@ -86,7 +88,7 @@ None of these was committed.
 
 Wrong guesses: that text would matter most (the job's own earlier steps do), and that more learning
 always helps. On the same jobs an early draft did half a point worse after 400 s than after 60 s. The
-strong model's errors seem to be overestimated as its scores pile up, and that is not solved.
+strong model's errors seem to be overestimated as its scores pile up. See the second design.
 
 ## What outside tests found
 
@@ -105,3 +107,99 @@ About 450 µs of router time a committed step in `quillmark` (1.33 requests a st
 scores, on a machine with every core busy. The aim was 150. The profile is flat: about a thousand calls
 a step, none over 4% of the time. An idle tick with its probes takes 17 µs for 51 servers and 54 µs for
 600, a refusal 31 µs, and a 4 MiB input 0.8 ms.
+
+## The second design
+
+Release 0.1.0 missed 0.77 times as many jobs as the best rival, and most of its misses in steady load
+were wrong answers. All worlds named here were tuned on.
+
+Two measures were used. **Runs** are those of `ablate.py`: 70% load, cold 40 s before 110 s are
+measured. The tables came from a rougher form of it, which gave MMLU-Pro its recorded arrivals and
+counted expected success where there are no scores. One world's noise is about 0.5 points, more in the
+replays, and a mean's about 0.15. **The model** was a throwaway C++ copy of the policy with no queues,
+true score scales and prices that settle at capacity. It ran 40,000 jobs in each of 17 worlds in two
+seconds, where runs took forty, and chose the structure. It is not kept.
+
+### Where the room was
+
+| The release, given | Mean of 17 runs | Most gained |
+| --- | --- | --- |
+| nothing | 18.2 | |
+| each score's true meaning | 18.3 | 3.1 in `chance` |
+| the true likeness of attempts | 18.2 | 1.8 in `latent` |
+| each step's true harm and repair | 18.1 | 3.8 in `last`, 2.0 in `harbor`; 3.6 lost in GSM8K |
+| each job's true difficulty | 16.7 | 4.0 in `ladder` |
+
+Truth that made things worse showed that the arithmetic was at fault: it took a job's steps as
+independent. In the model, nearly exact beliefs (every combination of right and wrong drafts, full
+covariances) and true parameters missed 15.1%. Of some twenty planning constants, none could be moved
+for a gain of over 0.1. So beliefs were rebuilt and planning was cut down. The model of the cheap form that was built
+missed 15.5%. What is left is mostly what no router can know, and half the best rival's misses is out
+of reach in most worlds.
+
+### What was built
+
+A job's length and ease each have a shared part and a part for each model, updated exactly at constant
+cost (`effects.py`). How much they vary is learned. A step's best draft is weighed exactly, and each
+loser becomes news of the step. The later steps are planned once for each decision.
+
+Runs at `24eb995`, one seed:
+
+| | mean of 14 | quillmark | pair | ladder | harbor | orchard | foundry | MMLU-Pro | clip | wide | unif | requests a step |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the release | 21.8 | 12.5 | 9.3 | 15.8 | 11.6 | 11.5 | 15.1 | 38.7 | 10.9 | 25.2 | 48.8 | 1.28 |
+| **this design** | 18.3 | 10.7 | 8.7 | 15.1 | 10.3 | 10.1 | 16.1 | 33.6 | 8.4 | 17.8 | 25.2 | 1.32 |
+| without a part for each model | 18.8 | 11.1 | 8.8 | 14.9 | 10.3 | 10.9 | 15.6 | 39.5 | 8.7 | 17.6 | 25.5 | 1.31 |
+| without length as evidence | 18.7 | 10.8 | 9.2 | 15.9 | 10.1 | 11.4 | 16.1 | 34.1 | 8.8 | 18.1 | 25.6 | 1.32 |
+| without a job's shared score noise | 18.7 | 11.2 | 8.8 | 15.6 | 10.5 | 11.0 | 15.9 | 33.3 | 8.6 | 18.3 | 25.4 | 1.33 |
+| without the sparse prior on words | 18.5 | 11.0 | 9.0 | 15.4 | 10.5 | 10.2 | 15.7 | 33.3 | 8.8 | 18.2 | 25.4 | 1.31 |
+| without longer steps doing more harm | 18.5 | 11.0 | 9.1 | 14.9 | 10.4 | 9.8 | 16.2 | 33.3 | 8.5 | 17.8 | 25.6 | 1.32 |
+
+The other four are `beta`, `latent`, `fixed` and `vague`. The mean gains 3.4 points, of which `unif`
+and `wide` give 2.2: see [reading scores](reading-scores.md). `foundry` lost a point. The changes to
+[overload](overload.md) and the first fix below lie between the first two rows too. In seven more
+worlds the mean fell from 19.1% to 16.4%: `mute` 15.2 to 14.1, `lantern` 14.1 to 13.7, `last` 13.5 to
+11.0, GSM8K 19.1 to 15.9, `chance` 32.7 to 30.0, `swap` 11.5 to 11.3 and `warp` 27.8 to 18.4.
+
+The last two parts are near the noise here. The sparse prior stays because it learns faster: after
+1,000 to 3,000 jobs it explains 52% of difficulty in `foundry` against 38%, and is no worse on
+MMLU-Pro. Harm by length stays for pools without scores: 14.1% against 14.6% in `mute`.
+
+### Three faults in learning
+
+- The learned spread between jobs swung between 0.02 and 2.2, where the truth was 0.6. It integrated an
+  error measured hundreds of jobs earlier. The fix alone was worth about half a point.
+- Steps and jobs both learned the overall level, from slightly different evidence, and pulled it apart
+  without end: the overall weight rose by 1.3 in 400 s while the words' fell. That may be why more
+  learning had seemed to hurt. Jobs now teach only differences, and it holds for 1,200 s.
+- A draft of this design corrected each scale for the steps that its model was given, using a running
+  mean of that level. At a cold start the mean lagged, and on one seed `orchard`'s best model was
+  condemned for good: 19.6% missed, against 11.0%. The short runs never showed it; the benchmark did.
+
+### What failed
+
+Figures are changes in the model's mean miss rate, unless they say runs. None of these is in the code.
+
+| Tried | Result |
+| --- | --- |
+| Two drafts at once when time is short | −0.5 at 30% load for 0.17 more requests a step; +0.2 at 70%. Free and foreseen, only −0.8. |
+| A better plan for the later steps | Planning for each candidate, or with each step's own harm: 0.0. So no dynamic programme was built. |
+| A prior that later steps repair, or that the last matters most | Repair of 0.15 for 0.06: −0.8 in `harbor`, −1.3 in `last`, +0.5 where every step counts, +0.1 in all. |
+| Valuing what a cheap first step reveals about the job | 0.0 to +0.1 |
+| Believing as if the earlier steps were right, since only then does the rest matter | −0.1, nearly all in the replays; the same in runs. It would bias learning. |
+| Learning how much noise a job's scores share | 0.0 against a constant |
+| Learning the luck that different models share | In a run of `fixed` it fell to 0.1, where the truth is 0.6: it cannot be told from the second model's skill. Fixed at 0.5. |
+| Learning how much harder long jobs are | 0.0 in runs, and it took over what words should learn. Fixed. |
+| Learning the spreads of ease by expectation-maximisation | +2 in GSM8K. Whether earlier steps predict later ones is the safer test. |
+| Never retrying the same model where it repeats itself | −0.1 in runs of seven such worlds, even when told which they are |
+
+Not built: learning from labels which steps matter. Knowing that is worth 2 to 4 points where revision
+mends mistakes, but 2% labels give about 25 wrong jobs in 400 s, and a misjudged error rate would look
+the same. Nor is there a hedge against a scoreless model that gets worse.
+
+### Cost
+
+A further request must gain 0.004 of a job. At 0.003, 0.006 and 0.01, seven worlds missed 11.5, 11.6
+and 11.7% with 1.36, 1.32 and 1.28 requests a step. Run side by side on one core, the router took 4 to 8%
+more time a step than the release, measured just before the last constants were set. The aim of 300 µs
+was not reached on a busy machine, where both took 430 to 550 with scores. The profile is still flat.
