@@ -52,7 +52,7 @@ def test_an_owner_that_only_stuck_disks_keep_in_office_hands_over():
     cluster.cut([0], [2, 4])
     cluster.nodes[3].disk_failures = 1
     cluster.propose(0)
-    assert cluster.within(4, lambda: cluster.owner_numbers()[0] in (1, 2, 4))
+    assert cluster.within(2.5, lambda: cluster.owner_numbers()[0] in (1, 2, 4))
     cluster.commit(0)
 
 

@@ -28,6 +28,12 @@ def minority_stays_faulty(cluster):
     healthy = [node for node in cluster.nodes if node not in faulty]
     _await(cluster, "a healthy majority recovers", lambda: all(node.up for node in healthy))
     _await_commits(cluster, "a healthy majority commits")
+    stuck = [node.process for node in faulty if node.disk_failures]
+    _await(
+        cluster,
+        "a node whose disk is stuck holds no shard",
+        lambda: not any(process.writing and process.replica.elections.owned for process in stuck),
+    )
 
 
 def nobody_is_unseated(cluster):
