@@ -8,9 +8,10 @@ import sys
 
 from keelhaul.cli.chaos import command
 from keelhaul.local import cluster
+from keelhaul.local.processes import Child
 
 if __name__ == "__main__":
     cores = sys.argv.pop(1)
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(map(int, cores.split(","))))
-    cluster.KEELHAUL = ("taskset", "-c", cores, *cluster.KEELHAUL)
+    cluster.Child = lambda argv, **options: Child(["taskset", "-c", cores, *argv], **options)
     command()
