@@ -32,7 +32,7 @@ earliest possible end came from the model servers' records, not from the nodes.
 | --- | --- | --- | --- |
 | `fcb9424` | 3,600 | 1,208, 0 | 206, 0 |
 | `fcb9424` | 20 | 4, 1,176 | 221, **13** |
-| with the fix | 20 | @A@ | @B@ |
+| with the fix | 20 | 11, 1,201 | 202, 0 |
 
 The 13 passed our first check, because their last step had been answered over 20 s before the 404. But
 it was answered *during* the outage. An owner goes on proposing for 1.2 s after its majority has gone.
@@ -40,7 +40,7 @@ Those records commit when the majority is back, with the stamp of their proposal
 from the stamp. So a job that clients had only ever seen running ended and expired in the same moment.
 How many of the 19,108 were of this kind cannot be told from what was kept.
 
-The simulator had missed it in over 7,000 schedules because its check, too, took the stamp for the end.
+The simulator had missed it in all its schedules because its check, too, took the stamp for the end.
 It now takes the commit, and catches the old behaviour within 50 seeds. `tests/storage/test_long_outage.py`
 is the real sequence on four nodes, and fails on `fcb9424`.
 
@@ -74,4 +74,10 @@ stayed. That needs rounds of 25 s at the soak's rate, but only 8 s on a single n
 grows by the rows stored since the last round. Archiving has no cap and pushes back on new jobs, and the
 log is cut by size and by age, so neither can lag without bound.
 
-@C@
+To look for any other, three nodes shared one core with two spinning processes for four minutes, at 200
+offers a second and 15 s of retention. They accepted 49 to 146 a second. A shard's oldest row was 22 to 23 s
+older than its newest at every reading from 30 s on, and the archive stayed between 9 and 22 MB.
+
+The log did not: it rose to 50 MB and fell to 1 every two minutes. That is bounded, but it was most of the
+disk, and a median over a few such teeth moves with their phase. It is now cut after 4 MiB plus eight times
+its last checkpoint, if that is sooner. The soak itself was not rerun for this entry.

@@ -75,6 +75,55 @@ SQLite. With expiry running too, a row cost 51 µs and 9.0 KB in one run on the 
 - SQLite reports a read that fails with EIO as corruption, and does not keep the errno. So an
   unreadable catalog is treated as a damaged one.
 
+## Five million jobs in real nodes
+
+`benchmarks/storage/many_retained.py`: 3 nodes of 2 workers on 2 cores. The API would have taken over an
+hour, so copies of one real 0.8 KB job were stored under new ids through the archive's own code while the
+nodes were stopped. Memory is the largest node's, after a start and 30 s at 40 jobs a second.
+
+| code | MiB at 100,000 | at 5 million | ready after a kill, s | old read p50, worst, ms |
+| --- | --- | --- | --- | --- |
+| `fcb9424` | 185 | 220 | 4.0, 3.4, 3.9 | 3.1, 6.3 |
+| reloading only unwritten keys | 179 | 183 | 3.4, 3.3, 4.1 | 3.1, 7.8 |
+| and with the key filter, `37e7e43` | 187 | 212 | 2.3, 3.0, 4.1 | 2.0, 20.3 |
+
+A start used to sort and keep the newest 131,072 keys, half of which were already in the index. The filter
+itself is 12 MiB of the last row's growth; we did not trace the rest. A node that copied all 5 million in one
+life had 246 MiB, and one that copied 500,000 had 248, so that is the pages' buffers and not the count. One
+archive filled in one process stayed at 64 to 71 MiB from 250,000 rows to 2.5 million.
+
+## What archiving takes from the loop
+
+We suspected long holds of the GIL. `benchmarks/storage/archive_beside_a_loop.py` runs the real archiver
+beside a spinning loop, at 250 jobs a second, which is one of two workers at today's load. Three alternating runs:
+
+| a commit every | CPU a job, µs | share of a core | longest wait of the loop, ms |
+| --- | --- | --- | --- |
+| 1 s | 65, 59, 55 | 1.4 to 1.6% | 1.8, 2.7, 4.3 |
+| **4 s** | 38, 40, 39 | 0.9 to 1.0% | 1.7, 2.1, 1.8 |
+
+So the guess was wrong: the holds were short already, and the difference in them is within this machine's
+noise. The cost was the commit, about 9 ms whatever it holds, against about 23 µs a row. Rows stay in memory
+for 8 s anyway, so they now wait 4 s, unless one is a deletion or they come to 8 MiB. Over 12 nodes that is
+0.09 ms a step, from 0.14. A worker's work on its own loop to make each row is not in these figures.
+
+## New keys
+
+What did lengthen acknowledgements was the look-up of each new key on a thread: 2 ms at the median and
+16 to 26 at p99 at today's load, and two thirds of a busy reply on a saturated worker.
+
+| option | finding |
+| --- | --- |
+| Fewer turns of the loop: 2 rather than 5 or more | Kept as the fallback, but p99 was still 26 ms. The thread needs the GIL several times. |
+| Query SQLite on the loop | Not tried: a cold page or a stalled disk would stop heartbeats. |
+| A filter of fixed size | Not tried: 32 MiB a worker even in an empty cluster. |
+| **A Bloom filter sized from the catalog** | 2 µs, and 0.05 to 0.7% of new keys go on to the thread. |
+
+It takes about 2.3 bytes a job, so memory is not quite flat, and stops at 32 MiB a worker, or 14 million
+jobs. Past that more keys fall through: by calculation about 1% at 21 million and 7% at 43. It is never saved.
+The archive's thread fills it in slices after a start and whenever it is full, which also drops expired
+keys: 0.6 s of CPU over 10 s for 2.5 million.
+
 ## The log
 
 `benchmarks/storage/append_options.py`: 12 processes, each appending 10 KB every 5 ms to one ext4 disk
