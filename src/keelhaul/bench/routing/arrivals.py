@@ -27,9 +27,9 @@ class Arrival:
     task: Task
     # Seconds from the start of the measured period.
     at_s: float
+    prompt_chars: int
+    lives: int
     cell: int = 0
-    prompt_chars: int = 0
-    sound: bool = True
     # The tiers tried at the current step, and what each finished attempt's text stands for.
     tried: list[int] = field(default_factory=list)
     drafts: dict[str, Outcome] = field(default_factory=dict)
@@ -58,5 +58,5 @@ def schedule(ground: Ground, case: Case, capacity_per_s: float, seed: int) -> li
             stretch = case.stretch if at_s >= case.stretch_from_s else 1.0
             job = jobs.next_job(tenant=tenant, stretch=stretch)
             task = Task(f"job_{len(arrivals)}", job.request, accepted_at=at_s + case.lead_in_s)
-            arrivals.append(Arrival(job, task, at_s, prompt_chars=len(job.request.input)))
+            arrivals.append(Arrival(job, task, at_s, len(job.request.input), ground.world.lives))
     return arrivals

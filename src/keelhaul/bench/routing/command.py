@@ -15,6 +15,7 @@ from rich.progress import MofNCompleteColumn, Progress, SpinnerColumn, TimeElaps
 
 from keelhaul.bench.routing import report, stored, tables, tuning
 from keelhaul.bench.routing.cases import CASES, STANDARD
+from keelhaul.bench.routing.replay import LengthReplay, OutcomeReplay
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.runner import Runner, open_runner
 from keelhaul.bench.routing.targets import targets
@@ -74,6 +75,7 @@ def _shared_options(command: Callable[..., None]) -> Callable[..., None]:
             help="Where capacities, settings and misses are stored. Overrides the packaged ones.",
         ),
         click.option("--arrivals", type=_FILE, help="Replay this CSV's arrival_s column."),
+        click.option("--lengths", type=_FILE, help="Add a world that replays this CSV's steps."),
         click.option("--outcomes", type=_FILE, help="Add a world that replays these JSON Lines."),
         click.option("--worlds", type=_WORLDS, help="Names, tuning, held-out or all [quillmark]."),
     ):
@@ -97,14 +99,15 @@ def _prepare(
     runner: Runner,
     worlds: list[str] | None,
     outcomes: Path | None,
+    lengths: Path | None,
     arrivals: Path | None,
     folder: Path,
 ) -> dict[Place, stored.Stored]:
-    if arrivals and not outcomes:
-        raise click.UsageError("--arrivals needs --outcomes.")
-    places: list[Place] = [*(worlds or ([] if outcomes else ["quillmark"]))]
-    if outcomes:
-        places.append((outcomes, arrivals))
+    recordings = (OutcomeReplay, outcomes), (LengthReplay, lengths)
+    replays: list[Place] = [(replay, path, arrivals) for replay, path in recordings if path]
+    if arrivals and not replays:
+        raise click.UsageError("--arrivals needs --outcomes or --lengths.")
+    places = [*(worlds or ()), *replays] or ["quillmark"]
     try:
         kept = {place: stored.load(folder, ground_of(place).world.name) for place in places}
     except ValueError as error:
@@ -142,6 +145,7 @@ def _prepare(
 def routing(
     worlds: list[str] | None,
     outcomes: Path | None,
+    lengths: Path | None,
     arrivals: Path | None,
     tuned: Path,
     processes: int,
@@ -162,7 +166,7 @@ def routing(
         raise click.UsageError("--store keeps only runs of one cell at the usual scale.")
     reports = [_read_report(path) for path in earlier]
     with _working(processes) as (runner, expect):
-        kept = _prepare(runner, worlds, outcomes, arrivals, tuned)
+        kept = _prepare(runner, worlds, outcomes, lengths, arrivals, tuned)
         trials = report.plan(kept, cases, routers, range(1, seeds + 1), cells=cells, scale=scale)
         expect(len(trials))
         results = report.measure(runner, trials, kept)
@@ -197,6 +201,7 @@ def _read_report(path: Path) -> report.Report:
 def tune(
     worlds: list[str] | None,
     outcomes: Path | None,
+    lengths: Path | None,
     arrivals: Path | None,
     tuned: Path,
     processes: int,
@@ -205,7 +210,7 @@ def tune(
 ) -> None:
     """Tune the rival routers for their lowest miss rates. Running it again tunes further."""
     with _working(processes) as (runner, _):
-        kept = _prepare(runner, worlds, outcomes, arrivals, tuned)
+        kept = _prepare(runner, worlds, outcomes, lengths, arrivals, tuned)
 
         def tune_world(place: Place) -> None:
             name = ground_of(place).world.name

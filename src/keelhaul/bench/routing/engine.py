@@ -133,7 +133,7 @@ class Engine:
         if arrival.fate:
             return
         # A KeyError here means that the router committed a text that no attempt at this step gave.
-        arrival.sound = arrival.drafts[commit.result.output].sound
+        arrival.lives = arrival.drafts[commit.result.output].lives
         arrival.drafts.clear()
         arrival.tried.clear()
         arrival.prompt_chars += len(commit.result.output)
@@ -143,13 +143,13 @@ class Engine:
             return
         arrival.took_s = self.now - task.accepted_at
         late = arrival.took_s > (task.request.deadline_s or 0)
-        self._end(arrival, Fate.LATE if late else Fate.HIT if arrival.sound else Fate.WRONG)
+        self._end(arrival, Fate.LATE if late else Fate.HIT if arrival.lives else Fate.WRONG)
         if self._rng.random() < self.case.labelled_share:
             self.at(self.now + cases.LABEL_DELAY_S, self._label, arrival)
 
     def _label(self, arrival: Arrival) -> None:
         router = self.routers[arrival.cell]
-        router.feedback(self.now, arrival.task, arrival.sound)
+        router.feedback(self.now, arrival.task, arrival.lives > 0)
         self._perform(router)
 
     def _time_out(self, arrival: Arrival) -> None:
@@ -168,16 +168,9 @@ class Engine:
     def _send(self, attempt: Attempt) -> None:
         server, arrival = self.servers[attempt.server], self.arrivals[attempt.task.id]
         step, tier = len(attempt.task.results), server.tier_index
-        outcome = self.ground.attempt(
-            arrival.job,
-            step,
-            tier,
-            sound=arrival.sound,
-            # The nth try on a model turns out the same under every router.
-            nonce=arrival.tried.count(tier),
-            max_tokens=attempt.max_tokens,
-            skill_drop=self.skill_drops[tier],
-        )
+        pairing = self.ground.pairing(arrival.job, step, tier, self.skill_drops[tier])
+        # The nth try on a model turns out the same under every router.
+        outcome = pairing.attempt(arrival.lives, arrival.tried.count(tier), attempt.max_tokens)
         arrival.tried.append(tier)
         self.attempts += 1
         prompt_chars = arrival.prompt_chars + len(attempt.task.request.steps[step].instruction)

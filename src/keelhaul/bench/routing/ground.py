@@ -2,10 +2,11 @@
 
 import random
 from collections.abc import Iterator
+from itertools import cycle, islice
 from typing import Protocol
 
-from keelhaul.sim.world import Job, Tenant, Traffic, World, truth
-from keelhaul.sim.world.truth import Outcome, Prospect
+from keelhaul.sim.world import Job, Tenant, Traffic, World
+from keelhaul.sim.world.truth import Pairing
 
 
 class JobSource(Protocol):
@@ -13,10 +14,10 @@ class JobSource(Protocol):
 
 
 class Ground:
-    """A simulated world. `Replay` overrides each method with recorded data."""
+    """A simulated world. A replay swaps in recorded data."""
 
-    def __init__(self, world: World) -> None:
-        self.world = world
+    def __init__(self, world: World, recorded_gaps: list[float] | None = None) -> None:
+        self.world, self._recorded_gaps = world, recorded_gaps
 
     def jobs(self, seed: int, *, training: bool) -> JobSource:
         return Traffic(self.world, -1 - seed if training else seed)
@@ -24,32 +25,10 @@ class Ground:
     def gaps(self, seed: int) -> Iterator[float]:
         """Times between arrivals, with a mean of 1."""
         rng = random.Random(seed)
-        while True:
-            yield rng.expovariate(1.0)
+        if gaps := self._recorded_gaps:
+            return islice(cycle(gaps), rng.randrange(len(gaps)), None)
+        return map(rng.expovariate, cycle([1.0]))
 
-    def prospect(self, job: Job, step: int, tier: int, skill_drop: float = 0.0) -> Prospect:
+    def pairing(self, job: Job, step: int, tier: int, skill_drop: float = 0.0) -> Pairing:
         kind = self.world.kind_of(job.request.steps[step].instruction)
-        return truth.prospect(self.world, job.truth, step, kind, tier, skill_drop)
-
-    def attempt(
-        self,
-        job: Job,
-        step: int,
-        tier: int,
-        *,
-        sound: bool,
-        nonce: int,
-        max_tokens: int,
-        skill_drop: float,
-    ) -> Outcome:
-        return truth.attempt(
-            self.world,
-            job.truth,
-            step,
-            self.world.kind_of(job.request.steps[step].instruction),
-            tier,
-            sound=sound,
-            nonce=nonce,
-            max_tokens=max_tokens,
-            skill_drop=skill_drop,
-        )
+        return Pairing(self.world, job.truth, step, kind, tier, skill_drop)

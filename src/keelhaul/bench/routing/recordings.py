@@ -1,8 +1,9 @@
-"""Files of recorded outcomes and arrivals, plain or gzipped."""
+"""Files of recorded outcomes, lengths and arrivals, plain or gzipped."""
 
 import csv
 import gzip
 import math
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Literal
@@ -36,27 +37,43 @@ def read_questions(path: Path) -> list[Question]:
 
 def read_gaps(path: Path) -> list[float]:
     """The times between arrivals, scaled to a mean of 1."""
-    rows = csv.DictReader(_lines(path), skipinitialspace=True)
-    if "arrival_s" not in (rows.fieldnames or ()):
-        raise ValueError(f"{path}: the first line must be a comma-separated header with arrival_s")
     times: list[float] = []
-    for row in rows:
-        if not any(row.values()):
-            continue
-        try:
-            time = float(row["arrival_s"] or "")
-        except ValueError:
-            time = math.nan
-        if not math.isfinite(time) or (times and time < times[-1]):
-            raise ValueError(
-                f"{path}, line {rows.line_num}: arrival_s is {row['arrival_s']!r}, "
-                "but must be a number of seconds no smaller than the one before"
-            )
+    for line, time, _ in _numbers(path, "arrival_s"):
+        if times and time < times[-1]:
+            raise ValueError(f"{path}, line {line}: arrival_s is smaller than the one before")
         times.append(time)
     if not times or times[0] == times[-1]:
         raise ValueError(f"{path}: needs at least two different arrival times")
     mean = (times[-1] - times[0]) / (len(times) - 1)
     return [(later - earlier) / mean for earlier, later in pairwise(times)]
+
+
+def read_lengths(path: Path) -> list[list[float]]:
+    """Each job's output tokens, step by step."""
+    jobs: dict[str, list[float]] = {}
+    for _, tokens, row in _numbers(path, "output_tokens", "job"):
+        jobs.setdefault(row["job"], []).append(max(1, tokens))
+    if not jobs:
+        raise ValueError(f"{path}: has no rows")
+    return [*jobs.values()]
+
+
+def _numbers(path: Path, column: str, *others: str) -> Iterator[tuple[int, float, dict[str, str]]]:
+    """Each row of a CSV file, after its line number and its value in `column`."""
+    rows = csv.DictReader(_lines(path), restval="", skipinitialspace=True)
+    if not {column, *others} <= {*(rows.fieldnames or ())}:
+        names = " and ".join((column, *others))
+        raise ValueError(f"{path}: the first line must be a comma-separated header with {names}")
+    for row in filter(lambda row: any(row.values()), rows):
+        try:
+            value = float(row[column])
+        except ValueError:
+            value = math.nan
+        if not math.isfinite(value):
+            raise ValueError(
+                f"{path}, line {rows.line_num}: {column} is {row[column]!r}, which is not a number"
+            )
+        yield rows.line_num, value, row
 
 
 def _lines(path: Path) -> list[str]:

@@ -119,14 +119,14 @@ def _miss(jobs: Sequence[Arrival]) -> float:
 
 
 def _right(jobs: Sequence[Arrival]) -> float:
-    completed = [job.sound for job in jobs if job.took_s is not None]
+    completed = [job.lives > 0 for job in jobs if job.took_s is not None]
     return _share(sum(completed), len(completed))
 
 
 def _split_by_size(engine: Engine, jobs: list[Arrival]) -> list[list[Arrival]]:
     def size(arrival: Arrival) -> float:
         steps = range(len(arrival.job.request.steps))
-        return sum(engine.ground.prospect(arrival.job, step, 0).tokens for step in steps)
+        return sum(engine.ground.pairing(arrival.job, step, 0).tokens for step in steps)
 
     ranked = sorted(jobs, key=size)
     edges = [round(edge * len(jobs)) for edge in SIZE_EDGES]

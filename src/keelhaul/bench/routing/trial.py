@@ -2,7 +2,7 @@
 
 import gc
 import pkgutil
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cache, partial
 from pathlib import Path
@@ -12,7 +12,6 @@ from keelhaul.bench.routing.bound import Bound, BoundRouter
 from keelhaul.bench.routing.cases import Case
 from keelhaul.bench.routing.engine import Engine
 from keelhaul.bench.routing.ground import Ground
-from keelhaul.bench.routing.replay import Replay
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.rivals.base import Brief, Rival
 from keelhaul.bench.routing.summary import Summary, run_and_summarise
@@ -20,14 +19,13 @@ from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router
 from keelhaul.routing.router import CellRouter
 from keelhaul.sim.world import CHARS_PER_TOKEN, WORLDS
-from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS
 
 OURS, BOUND = "ours", "bound"
 TUNABLE: dict[str, type[Rival]] = {**RIVALS, BOUND: Bound}
 CELLS_AT_FULL_SCALE = 12
 
-# A world's name, or the files of a replay.
-Place = str | tuple[Path, Path | None]
+# A world's name, or a kind of replay with its recording and its arrivals.
+Place = str | tuple[Callable[[Path, Path | None], Ground], Path, Path | None]
 
 
 @dataclass(frozen=True)
@@ -53,7 +51,7 @@ class Trial:
 
 @cache
 def ground_of(place: Place) -> Ground:
-    return Ground(WORLDS[place]) if isinstance(place, str) else Replay(*place)
+    return Ground(WORLDS[place]) if isinstance(place, str) else place[0](place[1], place[2])
 
 
 @cache
@@ -66,15 +64,7 @@ def throughputs(place: Place) -> list[float]:
         for index, tier in enumerate(tiers):
             prompt_tokens = len(job.request.input) // CHARS_PER_TOKEN
             for step in range(len(job.request.steps)):
-                tokens = ground.attempt(
-                    job,
-                    step,
-                    index,
-                    sound=True,
-                    nonce=0,
-                    max_tokens=DEFAULT_MAX_TOKENS,
-                    skill_drop=0,
-                ).tokens
+                tokens = ground.pairing(job, step, index).attempt(lives=1, nonce=0).tokens
                 slot_s[index] += tier.prefill_s(prompt_tokens) + tokens * tier.token_s(tier.slots)
                 prompt_tokens += tokens
     return [60 * sample * t.servers * t.slots / s for t, s in zip(tiers, slot_s, strict=True)]

@@ -9,7 +9,7 @@ from keelhaul.sim.world import markers
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, DEFAULT_MAX_TOKENS, World
 from keelhaul.sim.world.text import write_filler
 from keelhaul.sim.world.traffic import job_truth
-from keelhaul.sim.world.truth import JobTruth, attempt
+from keelhaul.sim.world.truth import JobTruth, Pairing
 
 _SEPARATOR = "\n\n"
 
@@ -45,20 +45,10 @@ def answer(
     """One attempt. `nonce` is 32 random bits for each request. Any prompt gets an answer."""
     job, tier = _truth_in(prompt), world.tier_index[model]
     previous = markers.OUTPUT.last_in(prompt)
-    step, sound = ((previous[0] + 1) % 256, bool(previous[2])) if previous else (0, True)
+    step, lives = ((previous[0] + 1) % 256, previous[2]) if previous else (0, world.lives)
     kind = world.kind_of(prompt.rpartition(_SEPARATOR)[2])
-    outcome = attempt(
-        world,
-        job,
-        step,
-        kind,
-        tier,
-        sound=sound,
-        nonce=nonce,
-        max_tokens=max_tokens,
-        skill_drop=skill_drop,
-    )
-    fields = step, tier, outcome.sound, outcome.tokens, crc32(prompt.encode()), nonce
+    outcome = Pairing(world, job, step, kind, tier, skill_drop).attempt(lives, nonce, max_tokens)
+    fields = step, tier, outcome.lives, outcome.tokens, crc32(prompt.encode()), nonce
     return Answer(_output(job, fields), outcome.tokens, outcome.finish_reason, outcome.score)
 
 
@@ -68,20 +58,20 @@ def grade(
     """Check a job's committed outputs and the models named for them. Unfinished is not right."""
     job = _truth_in(request.input)
     seen = crc32((request.input + _SEPARATOR).encode())
-    sound = False
+    lives = 0
     if len(outputs) > len(request.steps):
         return Grade(False, f"{len(outputs)} outputs for {len(request.steps)} steps")
     for step, (output, model) in enumerate(zip(outputs, models, strict=True)):
         fields = markers.OUTPUT.last_in(output)
         if fields is None or output != _output(job, fields):
             return Grade(False, f"step {step} is not one request's whole, unchanged text")
-        _, tier, sound, _, prompt_checksum, _ = fields
+        _, tier, lives, _, prompt_checksum, _ = fields
         if prompt_checksum != crc32(request.steps[step].instruction.encode(), seen):
             return Grade(False, f"step {step} did not see exactly the outputs committed before it")
         if world.tiers[tier].name != model:
             return Grade(False, f"step {step} came from {world.tiers[tier].name}, not {model}")
         seen = crc32((output + _SEPARATOR).encode(), seen)
-    return Grade(bool(sound) and len(outputs) == len(request.steps))
+    return Grade(lives > 0 and len(outputs) == len(request.steps))
 
 
 def _truth_in(prompt: str) -> JobTruth:

@@ -1,13 +1,17 @@
 """What a world is made of: models, kinds of step, workflows, tenants and how much shows."""
 
+import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Literal
 
 from keelhaul.sim.world.phrases import INSTRUCTIONS
 
 CHARS_PER_TOKEN = 4
 DEFAULT_MAX_TOKENS = 8192
 FIRST_TOKEN_S = 0.02
+LOOP_STRETCH = 10
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,14 @@ class Tier:
     # The model's own scale: score = logistic(score_bias + score_scale * evidence).
     score_bias: float = 0.0
     score_scale: float = 1.0
+    # Multiplies the world's `score_separation`.
+    score_sharpness: float = 1.0
+    # Requests up to this many slow nobody down.
+    free_batch: int = 0
+    # Skill added on kinds of step that the model was trained for.
+    knacks: tuple[tuple[str, float], ...] = ()
+    # The share of its wrong answers that go round in circles, for `LOOP_STRETCH` times as long.
+    loops: float = 0.0
 
     def prefill_s(self, prompt_tokens: int) -> float:
         """The wait for the first token. The request holds a slot and counts in the batch."""
@@ -33,7 +45,7 @@ class Tier:
 
     def token_s(self, running: int) -> float:
         """Seconds for each token of each request, while `running` requests share the server."""
-        return (self.token_ms + self.token_ms_per_request * running) / 1000
+        return (self.token_ms + self.token_ms_per_request * max(0, running - self.free_batch)) / 1000
 
     def servers_at(self, scale: float) -> int:
         return max(1, round(self.servers * scale))
@@ -41,14 +53,15 @@ class Tier:
 
 @dataclass(frozen=True)
 class Kind:
-    """A kind of step. A job is right if it is still sound, or sound again, after its last step."""
+    """A kind of step. A job is right if it has a life left after its last step."""
 
     name: str
     median_tokens: float
     difficulty: float
-    # The chances that doing it wrong spoils a sound job, and that doing it right mends a bad one.
+    # The chances that doing it wrong costs the job a life, and that doing it right gives one back.
     harm: float
     repair: float = 0.0
+    scored: bool = True
 
 
 @dataclass(frozen=True)
@@ -83,18 +96,31 @@ class World:
     topic_spread: float = 0.35
     job_spread: float = 0.75
     step_spread: float = 0.5
-    # How much each model's skill varies by topic.
+    # How much each model's skill varies by topic, and from one job to the next.
     affinity_spread: float = 0.1
+    job_affinity_spread: float = 0.0
+    # No step is surer, or more hopeless, than these margins of skill over difficulty.
+    margins: tuple[float, float] = (-math.inf, math.inf)
+    # The harmful mistakes, less repairs, that it takes to spoil a job.
+    lives: int = 1
     # Shares of an attempt's luck that all models have in common, and that a retry draws afresh.
     shared_luck: float = 0.35
     fresh_luck: float = 0.2
 
-    # Standard deviations of log length between jobs and between the steps of a job.
+    # Standard deviations of log length between jobs, the steps of a job, and tries at a step.
     job_size_spread: float = 1.05
     step_size_spread: float = 0.45
+    retry_size_spread: float = 0.1
+    min_tokens: int = 12
     size_follows_difficulty: float = 0.3
     wrong_stretch: float = 1.25
-    # A deadline grows with the size that the text suggests, to this power.
+    # These bend the standard normals that a job's difficulty and log size are drawn from.
+    difficulty_shape: Callable[[float], float] = float
+    size_shape: Callable[[float], float] = float
+
+    # What stretches a workflow's deadline: the size that the text suggests, the true size, or
+    # the client's whim. Sizes count to the power of `deadline_follows_size`.
+    deadlines_by: Literal["looks", "size", "whim"] = "looks"
     deadline_follows_size: float = 0.7
 
     # Correlations between the truth and the hints in the input.
@@ -104,6 +130,13 @@ class World:
     score_separation: float | None = 1.7
     # The share of jobs in which the score also marks down good work built on a spoiled step.
     score_sees_chain: float = 0.3
+    # The share of steps in which a mistake looks just like good work.
+    score_blind_spots: float = 0.0
+    # What a score gains, right or wrong, for each unit of margin and of log length.
+    score_follows_margin: float = 0.0
+    score_follows_length: float = 0.0
+    # Scores are rounded to this many equal parts: 4 gives one to five stars, 1 pass or fail.
+    score_parts: int = 10_000
 
     @cached_property
     def tier_index(self) -> dict[str, int]:
@@ -116,6 +149,10 @@ class World:
     def kind_of(self, instruction: str) -> Kind:
         """A server never sees a step's label. Unknown instructions count as the first kind."""
         return self._kind_by_instruction.get(instruction, self.kinds[0])
+
+    def separation(self, kind: Kind, tier: int) -> float:
+        """How well this model's score tells right from wrong on this step. At 0 it sends none."""
+        return (self.score_separation or 0) * self.tiers[tier].score_sharpness * kind.scored
 
     def faster(self, times: float) -> "World":
         """The same world with servers and deadlines sped up, for short tests."""

@@ -51,9 +51,10 @@ class Traffic:
         difficulty = (
             tenant.difficulty
             + world.topic_spread * topic_traits(world.name, topic)
-            + world.job_spread * hardness
+            + world.job_spread * world.difficulty_shape(hardness)
         )
-        log_size = world.job_size_spread * size + math.log(stretch)
+        usual_log_size = world.job_size_spread * world.size_shape(size)
+        log_size = usual_log_size + math.log(stretch)
         fields = rng.getrandbits(64), round(1000 * difficulty), round(1000 * log_size), topic
 
         shown_hardness = self._echo(hardness, world.text_reveals_difficulty)
@@ -62,16 +63,25 @@ class Traffic:
             spread = math.exp(0.6 * self._echo(shown_size, 0.5))
             input_chars = min(_MAX_INPUT_CHARS, round(_MEDIAN_INPUT_CHARS * spread))
         text = write_input(rng, topic, input_chars, shown_hardness, shown_size)
-        # Clients pick from a few deadlines: the usual one, doubled for what looks like a long job.
-        guess = world.job_size_spread * shown_size * world.deadline_follows_size
+        leeway = self._leeway(usual_log_size, world.job_size_spread * shown_size)
         request = JobRequest(
             input=f"{text} {markers.JOB.seal(*fields)}",
             steps=self._steps[workflow.name],
             workflow=workflow.name,
             tenant=tenant.name,
-            deadline_s=workflow.deadline_s * tenant.patience * 2 ** max(0, round(guess / 0.7)),
+            deadline_s=workflow.deadline_s * tenant.patience * leeway,
         )
         return Job(request, job_truth(*fields))
+
+    def _leeway(self, log_size: float, shown_log_size: float) -> float:
+        power = self._world.deadline_follows_size
+        match self._world.deadlines_by:
+            case "looks":  # The usual deadline, doubled for what looks like a long job.
+                return 2.0 ** max(0, round(shown_log_size * power / 0.7))
+            case "size":
+                return math.exp(log_size * power)
+            case "whim":
+                return self._rng.choice((0.5, 1, 1, 2, 4))
 
     def _echo(self, value: float, correlation: float) -> float:
         return correlation * value + math.sqrt(1 - correlation**2) * self._rng.gauss()

@@ -6,11 +6,9 @@ from functools import cache
 from zlib import crc32
 
 from keelhaul.sim.world.draws import normal_cdf, normals
-from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS, Kind, World
+from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS, LOOP_STRETCH, Kind, World
 
-MIN_TOKENS = 12
 _MODEL_SIZE_SPREAD = 0.15
-_RETRY_SIZE_SPREAD = 0.1
 # Shares of a score's noise that stay with the job, and with this model's take on this step.
 _JOB_NOISE, _STEP_NOISE = 0.15, 0.35
 _RETRY_NOISE = 1 - _JOB_NOISE - _STEP_NOISE
@@ -25,24 +23,12 @@ class JobTruth:
 
 
 @dataclass(slots=True)
-class Prospect:
-    """A step on one model before luck has its say."""
-
-    margin: float
-    tokens: float
-
-    @property
-    def chance(self) -> float:
-        return normal_cdf(self.margin)
-
-
-@dataclass(slots=True)
 class Outcome:
     tokens: int
     finish_reason: str
     right: bool
-    # Whether the job would be right if it ended with this output.
-    sound: bool
+    # If the job ended with this output, it would be right with 1 or more.
+    lives: int
     score: float | None
 
 
@@ -52,87 +38,103 @@ def topic_traits(world_name: str, topic: int, tier: int | None = None) -> float:
     return normals(crc32(world_name.encode()), topic, 0 if tier is None else 1 + tier)[0]
 
 
-def prospect(
-    world: World, job: JobTruth, step: int, kind: Kind, tier: int, skill_drop: float = 0.0
-) -> Prospect:
-    model = world.tiers[tier]
-    hardness, size, *_ = normals(job.seed, 1 + step)
-    skill = model.skill + world.affinity_spread * topic_traits(world.name, job.topic, tier)
-    difficulty = job.difficulty + kind.difficulty + world.step_spread * hardness
-    log_size = job.log_size + world.step_size_spread * size
-    log_size += _MODEL_SIZE_SPREAD * normals(job.seed, 1 + step, 1 + tier)[0]
-    tokens = kind.median_tokens * model.verbosity * math.exp(log_size)
-    return Prospect(skill - skill_drop - difficulty, tokens)
+class Pairing:
+    """One step of a job on one model. `margin` and `tokens` hold before luck has its say."""
+
+    def __init__(
+        self, world: World, job: JobTruth, step: int, kind: Kind, tier: int, skill_drop: float = 0.0
+    ) -> None:
+        self._world, self._kind, self._model = world, kind, world.tiers[tier]
+        self._key = job.seed, 1 + step, 1 + tier
+        self.separation = world.separation(kind, tier)
+        hardness, size, self._shared_luck, self._consequence, self._blindness, _ = normals(
+            job.seed, 1 + step
+        )
+        own_size, self._own_luck, self._own_noise, *_ = normals(*self._key)
+        self._job_noise, sees_chain, *_ = normals(job.seed)
+        self.score_sees_chain = normal_cdf(sees_chain) < world.score_sees_chain
+
+        skill = self._model.skill + dict(self._model.knacks).get(kind.name, 0.0)
+        skill += world.affinity_spread * topic_traits(world.name, job.topic, tier)
+        if world.job_affinity_spread:
+            skill += world.job_affinity_spread * normals(job.seed, 0, 1 + tier)[0]
+        difficulty = job.difficulty + kind.difficulty + world.step_spread * hardness
+        self.margin = min(world.margins[1], max(world.margins[0], skill - skill_drop - difficulty))
+        log_size = job.log_size + world.step_size_spread * size + _MODEL_SIZE_SPREAD * own_size
+        self.tokens = kind.median_tokens * self._model.verbosity * math.exp(log_size)
+
+    @property
+    def chance(self) -> float:
+        return normal_cdf(self.margin)
+
+    @property
+    def mean_tokens(self) -> float:
+        stretch = self._world.wrong_stretch * (1 + self._model.loops * (LOOP_STRETCH - 1))
+        return min(DEFAULT_MAX_TOKENS, self.tokens * (stretch + self.chance * (1 - stretch)))
+
+    def attempt(self, lives: int, nonce: int, max_tokens: int = DEFAULT_MAX_TOKENS) -> Outcome:
+        """`lives` are the job's before this step. Only a part of luck follows `nonce`."""
+        world = self._world
+        fresh_luck, size, noise, looping, *_ = normals(*self._key, 1 + nonce)
+        right = self.margin > (
+            math.sqrt(world.shared_luck) * self._shared_luck
+            + math.sqrt(1 - world.shared_luck - world.fresh_luck) * self._own_luck
+            + math.sqrt(world.fresh_luck) * fresh_luck
+        )
+        wanted = self._length(right=right, size=size, looping=looping)
+        # A model wraps up within the default limit; only a lower one cuts its answer short.
+        cut = max_tokens < min(wanted, DEFAULT_MAX_TOKENS)
+        right = right and not cut
+        if right and lives < world.lives:
+            lives += normal_cdf(self._consequence) < self._kind.repair
+        elif not right and lives:
+            lives -= normal_cdf(self._consequence) < self._kind.harm
+        tokens = min(wanted, max_tokens, DEFAULT_MAX_TOKENS)
+        looks_right = right and (lives > 0 or not self.score_sees_chain)
+        score = self._score(tokens, noise, looks_right=looks_right) if self.separation else None
+        return Outcome(tokens, "length" if cut else "stop", right, lives, score)
+
+    def odds(self, score: float, tokens: int) -> float:
+        """For an oracle: how much likelier this score is for good work than for bad."""
+        model, half = self._model, 0.5 / self._world.score_parts
+        low, high = (
+            (_logit(edge) - model.score_bias) / model.score_scale - self._lean(tokens)
+            for edge in (score - half, score + half)
+        )
+        spread = math.sqrt(1 - _JOB_NOISE)
+        good, bad = (
+            normal_cdf((high - mean) / spread) - normal_cdf((low - mean) / spread) + 1e-15
+            for mean in (self.separation / 2, -self.separation / 2)
+        )
+        return good / (bad + self._world.score_blind_spots * (good - bad))
+
+    def _length(self, *, right: bool, size: float, looping: float) -> int:
+        length = self.tokens * math.exp(self._world.retry_size_spread * size)
+        if not right:
+            length *= self._world.wrong_stretch
+            length *= LOOP_STRETCH if normal_cdf(looping) < self._model.loops else 1
+        return max(self._world.min_tokens, round(length))
+
+    def _score(self, tokens: int, noise: float, *, looks_right: bool) -> float:
+        world, model = self._world, self._model
+        fooled = normal_cdf(self._blindness) < world.score_blind_spots
+        evidence = (
+            self.separation * (0.5 if looks_right or fooled else -0.5)
+            + self._lean(tokens)
+            + math.sqrt(_STEP_NOISE) * self._own_noise
+            + math.sqrt(_RETRY_NOISE) * noise
+        )
+        value = 1 / (1 + math.exp(-model.score_bias - model.score_scale * evidence))
+        return round(value * world.score_parts) / world.score_parts
+
+    def _lean(self, tokens: int) -> float:
+        """The part of a score that does not depend on the work being right."""
+        return (
+            math.sqrt(_JOB_NOISE) * self._job_noise
+            + self._world.score_follows_margin * self.margin
+            + self._world.score_follows_length * math.log(tokens / self._kind.median_tokens)
+        )
 
 
-def attempt(
-    world: World,
-    job: JobTruth,
-    step: int,
-    kind: Kind,
-    tier: int,
-    *,
-    sound: bool,
-    nonce: int,
-    max_tokens: int = DEFAULT_MAX_TOKENS,
-    skill_drop: float = 0.0,
-) -> Outcome:
-    """`sound` is the job's state before this step. Only a small part of luck follows `nonce`."""
-    expected = prospect(world, job, step, kind, tier, skill_drop)
-    _, _, shared_luck, *_ = normals(job.seed, 1 + step)
-    _, model_luck, *_ = normals(job.seed, 1 + step, 1 + tier)
-    fresh_luck, size, *_ = normals(job.seed, 1 + step, 1 + tier, 1 + nonce)
-    luck = (
-        math.sqrt(world.shared_luck) * shared_luck
-        + math.sqrt(1 - world.shared_luck - world.fresh_luck) * model_luck
-        + math.sqrt(world.fresh_luck) * fresh_luck
-    )
-    right = luck < expected.margin
-    length = expected.tokens * math.exp(_RETRY_SIZE_SPREAD * size)
-    wanted = max(MIN_TOKENS, round(length if right else length * world.wrong_stretch))
-    # A model wraps up within the default limit; only a lower one cuts its answer short.
-    cut = max_tokens < min(wanted, DEFAULT_MAX_TOKENS)
-    right = right and not cut
-    sound = carry(job, step, kind, sound=sound, right=right)
-    return Outcome(
-        tokens=min(wanted, max_tokens, DEFAULT_MAX_TOKENS),
-        finish_reason="length" if cut else "stop",
-        right=right,
-        sound=sound,
-        score=score(world, job, step, tier, nonce, right=right, sound=sound),
-    )
-
-
-def carry(job: JobTruth, step: int, kind: Kind, *, sound: bool, right: bool) -> bool:
-    """Whether the job is sound after this step."""
-    if sound == right:
-        return sound
-    draw = normal_cdf(normals(job.seed, 1 + step)[3])
-    return draw < kind.repair if right else draw >= kind.harm
-
-
-def score(
-    world: World, job: JobTruth, step: int, tier: int, nonce: int, *, right: bool, sound: bool
-) -> float | None:
-    if world.score_separation is None:
-        return None
-    job_noise, sees_chain, *_ = normals(job.seed)
-    looks_right = right and (sound or normal_cdf(sees_chain) >= world.score_sees_chain)
-    evidence = (
-        world.score_separation * (0.5 if looks_right else -0.5)
-        + math.sqrt(_JOB_NOISE) * job_noise
-        + math.sqrt(_STEP_NOISE) * normals(job.seed, 1 + step, 1 + tier)[2]
-        + math.sqrt(_RETRY_NOISE) * normals(job.seed, 1 + step, 1 + tier, 1 + nonce)[2]
-    )
-    model = world.tiers[tier]
-    return round(1 / (1 + math.exp(-model.score_bias - model.score_scale * evidence)), 4)
-
-
-def read_score(world: World, job: JobTruth, tier: int, value: float) -> tuple[float, bool]:
-    """Undo `score`, for an oracle: its likelihood ratio, and whether it judges the whole chain."""
-    job_noise, sees_chain, *_ = normals(job.seed)
-    model, value = world.tiers[tier], min(0.9999, max(0.0001, value))
-    evidence = (math.log(value / (1 - value)) - model.score_bias) / model.score_scale
-    evidence -= math.sqrt(_JOB_NOISE) * job_noise
-    odds = math.exp((world.score_separation or 0) * evidence / (1 - _JOB_NOISE))
-    return odds, normal_cdf(sees_chain) < world.score_sees_chain
+def _logit(value: float) -> float:
+    return math.log(value / (1 - value)) if 0 < value < 1 else math.copysign(math.inf, value)
