@@ -22,13 +22,18 @@ class Rescored(Ground):
         super().__init__(replace(QUILLMARK, name=name, **changes))
         self._score = score
 
-    def attempt(self, job, step, tier, **given):
-        outcome = super().attempt(job, step, tier, **given)
-        nonce = given["nonce"] if self.world.fresh_luck else 0
-        rng = random.Random(hash((job.truth.seed, step, tier, nonce)))
-        chance = self.prospect(job, step, tier, given["skill_drop"]).chance
-        outcome.score = round(min(1, max(0, self._score(rng, tier, outcome.right, chance))), 3)
-        return outcome
+    def pairing(self, job, step, tier, skill_drop=0.0):
+        pairing = super().pairing(job, step, tier, skill_drop)
+        attempt, chance = pairing.attempt, pairing.chance
+
+        def rescored(lives, nonce, max_tokens):
+            outcome = attempt(lives, nonce, max_tokens)
+            key = job.truth.seed, step, tier, nonce if self.world.fresh_luck else 0
+            score = self._score(random.Random(hash(key)), tier, outcome.right, chance)
+            return replace(outcome, score=round(min(1, max(0, score)), 3))
+
+        pairing.attempt = rescored
+        return pairing
 
 
 def clipped(rng, tier, right, chance):

@@ -13,7 +13,7 @@ from statistics import fmean, median
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Attempt, Commit, Refusal, Send
 from keelhaul.sim.world import Traffic
-from keelhaul.sim.world.truth import attempt as attempt_step
+from keelhaul.sim.world.truth import Pairing
 
 # What an operator would set from the true mean length of a step.
 BUDGET_TOKENS_PER_SLOT = 300
@@ -33,7 +33,7 @@ def profile_lengths(world, summarise):
     for job in (traffic.next_job() for _ in range(5000)):
         for index, step in enumerate(job.request.steps):
             kind = world.kind_of(step.instruction)
-            outcome = attempt_step(world, job.truth, index, kind, 0, sound=True, nonce=0)
+            outcome = Pairing(world, job.truth, index, kind, 0).attempt(lives=1, nonce=0)
             lengths[step.kind].append(outcome.tokens)
     return {kind: summarise(sample) for kind, sample in lengths.items()}
 

@@ -1,6 +1,7 @@
 import gzip
 import json
 from dataclasses import replace
+from random import Random
 
 import pytest
 from click.testing import CliRunner
@@ -8,12 +9,12 @@ from click.testing import CliRunner
 from keelhaul.bench.routing import stored, trial
 from keelhaul.bench.routing.arrivals import Fate, schedule
 from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.command import routing
-from keelhaul.bench.routing.recordings import read_gaps, read_questions
-from keelhaul.bench.routing.replay import Replay
+from keelhaul.bench.routing.command import routing, tune
+from keelhaul.bench.routing.recordings import read_gaps, read_lengths, read_questions
+from keelhaul.bench.routing.replay import LengthReplay, OutcomeReplay
 from keelhaul.bench.routing.rivals.base import Knob
 from keelhaul.bench.routing.trial import TUNABLE, Trial, ground_of
-from keelhaul.bench.routing.tuning import descend
+from keelhaul.bench.routing.tuning import Search
 
 
 def short(router, case="steady-70", world="quillmark", capacity=40_000, **more):
@@ -34,10 +35,13 @@ def test_a_run_repeats_exactly():
     assert trial.run(short("cascade"), None) == trial.run(short("cascade"), None)
 
 
-def test_knowing_the_truth_beats_ignoring_it():
-    assert (
-        trial.run(short("bound"), None).miss < trial.run(short("shortest-queue"), None).miss - 0.05
+@pytest.mark.parametrize("world", ["quillmark", "bazaar"])
+def test_knowing_the_truth_beats_ignoring_it(world):
+    knowing, blind = (
+        trial.run(short(router, world=world, capacity=30_000), None).miss
+        for router in ("bound", "shortest-queue")
     )
+    assert knowing < blind - 0.05
 
 
 def test_a_lone_job_takes_the_time_that_the_world_says():
@@ -74,10 +78,12 @@ def test_a_surge_adds_to_the_very_same_ordinary_jobs():
     assert {burst[seed].job.request.tenant for seed in burst.keys() - calm.keys()} == {"forge"}
 
 
-def test_tuning_walks_each_knob_to_its_best_value():
+def test_the_search_finds_a_best_that_no_single_knob_leads_to():
     knobs = {"a": Knob(2, (0, 1, 2, 3, 4)), "b": Knob(2, (0, 1, 2, 3, 4))}
-    best, least = descend(knobs, {"a": 2, "b": 2}, lambda s: abs(s["a"] - 4) + abs(s["b"] - 1), 3)
-    assert (best, least) == ({"a": 4, "b": 1}, 0)
+    search = Search(knobs, [{"a": 2, "b": 2}], Random(1))
+    while tries := search.propose(4):
+        search.learn(tries, [0.2 * abs(s["a"] - s["b"]) + 0.01 * s["a"] for s in tries])
+    assert (search.best, search.least) == ({"a": 0, "b": 0}, 0)
 
 
 def test_stored_figures_survive_a_round_trip(tmp_path):
@@ -98,13 +104,24 @@ def questions(count):
 def test_a_replay_gives_the_recorded_outcomes_on_prompts_not_warmed_up_on(tmp_path):
     path = tmp_path / "mine.jsonl.gz"
     path.write_bytes(gzip.compress(questions(40).encode()))
-    replay = Replay(path, None)
+    replay = OutcomeReplay(path, None)
     seen, unseen = (replay.jobs(1, training=training) for training in (True, False))
     jobs = [unseen.next_job() for _ in range(50)]
     assert not {j.request.input for j in jobs} & {seen.next_job().request.input for _ in range(50)}
-    options = {"sound": True, "nonce": 0, "max_tokens": 100, "skill_drop": 0}
-    outcomes = [replay.attempt(jobs[0], 0, tier, **options) for tier in range(3)]
-    assert [(o.sound, o.tokens) for o in outcomes] == [(False, 50), (True, 20), (True, 20)]
+    outcomes = [replay.pairing(jobs[0], 0, tier).attempt(lives=1, nonce=0) for tier in range(3)]
+    assert [(o.lives, o.tokens) for o in outcomes] == [(0, 50), (1, 20), (1, 20)]
+
+
+def test_a_replay_of_lengths_keeps_the_steps_of_one_conversation_in_order(tmp_path):
+    path = tmp_path / "mine.csv"
+    path.write_text("job,output_tokens\na,10\nb,500\na,11\nb,501\na,12\nb,502\n")
+    replay = LengthReplay(path, None)
+    source = replay.jobs(1, training=False)
+    found = {
+        tuple(replay.pairing(job, step, 0).attempt(lives=1, nonce=0).tokens for step in range(2))
+        for job in (source.next_job() for _ in range(80))
+    }
+    assert found == {(10, 11), (11, 12), (12, 10), (500, 501), (501, 502), (502, 500)}
 
 
 def test_arrivals_are_read_as_a_spreadsheet_saves_them(tmp_path):
@@ -120,6 +137,8 @@ def test_arrivals_are_read_as_a_spreadsheet_saves_them(tmp_path):
         (read_gaps, "arrival_s\n1\n5\n0\n", "line 4"),
         (read_gaps, "arrival_s\n1\nsoon\n", "line 3"),
         (read_gaps, "arrival_s\n1\n1\n", "two different"),
+        (read_lengths, "output_tokens\n1\n", "header with output_tokens and job"),
+        (read_lengths, "job,output_tokens\n1,5\n2\n", "line 3"),
         (read_questions, questions(1) + '{"prompt": "?"}', "line 2.*small"),
     ],
 )
@@ -141,6 +160,17 @@ def test_the_command_prints_stores_and_draws(tmp_path):
     assert stored.load(tmp_path, "pair").misses["cold"] == {"cascade": {1: miss}}
     assert f"{100 * miss:.1f}" in result.output
     assert {path.name for path in tmp_path.glob("*.png")} == {"load.png", "trouble.png"}
+
+
+def test_tuning_stores_settings_that_a_report_then_uses(tmp_path):
+    stored.save(tmp_path, "pair", stored.Stored(capacity=600))
+    shared = ["--worlds", "pair", "--cases", "cold", "--processes", "1", "--tuned", str(tmp_path)]
+    result = CliRunner().invoke(tune, [*shared, "--routers", "threshold", "--rounds", "1"])
+    assert result.exit_code == 0, result.output
+    assert "fill_top" in stored.load(tmp_path, "pair").settings_for("cold", "threshold")
+    result = CliRunner().invoke(routing, [*shared, "--routers", "leaders"])
+    assert "threshold" in result.output
+    assert "cascade" not in result.output
 
 
 def test_an_unknown_name_lists_the_known_ones():

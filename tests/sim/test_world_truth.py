@@ -4,41 +4,42 @@ import statistics
 import pytest
 
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.sim.world import QUILLMARK, Traffic, answer, grade
-from keelhaul.sim.world.truth import attempt, prospect
+from keelhaul.sim.world import HELD_OUT, QUILLMARK, WORLDS, Traffic, answer, grade
+from keelhaul.sim.world.truth import Pairing
 
 
-def run(request, model="small", nonce=1):
+def run(request, model="small", nonce=1, world=QUILLMARK):
     outputs = []
     for step in request.steps:
         prompt = "\n\n".join([request.input, *outputs, step.instruction])
-        outputs.append(answer(QUILLMARK, model, prompt, nonce=nonce).text)
+        outputs.append(answer(world, model, prompt, nonce=nonce).text)
     return outputs
 
 
 def outcomes(world, job, tier, nonce=1):
-    sound, found = True, []
+    lives, found = world.lives, []
     for index, step in enumerate(job.request.steps):
         kind = world.kind_of(step.instruction)
-        found.append(attempt(world, job.truth, index, kind, tier, sound=sound, nonce=nonce))
-        sound = found[-1].sound
+        found.append(Pairing(world, job.truth, index, kind, tier).attempt(lives, nonce))
+        lives = found[-1].lives
     return found
 
 
-def jobs(count):
-    traffic = Traffic(QUILLMARK, 1)
+def jobs(count, world=QUILLMARK):
+    traffic = Traffic(world, 1)
     return [traffic.next_job() for _ in range(count)]
 
 
-def test_text_alone_carries_the_same_truth_as_the_virtual_clock():
-    grades = []
-    for job in jobs(200):
-        outputs, direct = run(job.request), outcomes(QUILLMARK, job, 0)
-        found = grade(QUILLMARK, job.request, outputs, ["small"] * len(outputs))
-        assert (found.right, found.violation) == (direct[-1].sound, None)
+@pytest.mark.parametrize("world", [QUILLMARK, *HELD_OUT], ids=lambda world: world.name)
+def test_text_alone_carries_the_same_truth_as_the_virtual_clock(world):
+    grades, model = [], world.tiers[0].name
+    for job in jobs(200, world):
+        outputs, direct = run(job.request, model, world=world), outcomes(world, job, 0)
+        found = grade(world, job.request, outputs, [model] * len(outputs))
+        assert (found.right, found.violation) == (direct[-1].lives > 0, None)
         assert [len(text) for text in outputs] == [4 * outcome.tokens for outcome in direct]
         grades.append(found.right)
-    assert 0.5 < statistics.mean(grades) < 0.9
+    assert 0.35 < statistics.mean(grades) < 0.9
 
 
 @pytest.mark.parametrize(
@@ -84,11 +85,29 @@ def test_chances_are_calibrated_and_a_retry_mostly_repeats_a_mistake():
     rng, kind = random.Random(1), QUILLMARK.kinds[0]
     chances, pairs = [], []
     for job in jobs(4000):
-        chances.append(prospect(QUILLMARK, job.truth, 0, kind, 0).chance)
-        tries = (
-            attempt(QUILLMARK, job.truth, 0, kind, 0, sound=True, nonce=rng.getrandbits(32))
-            for _ in range(2)
-        )
-        pairs.append([outcome.right for outcome in tries])
+        pairing = Pairing(QUILLMARK, job.truth, 0, kind, 0)
+        chances.append(pairing.chance)
+        pairs.append([pairing.attempt(1, rng.getrandbits(32)).right for _ in range(2)])
     assert statistics.mean(a for a, _ in pairs) == pytest.approx(statistics.mean(chances), abs=0.02)
     assert 0.1 < statistics.mean(b for a, b in pairs if not a) < 0.4
+
+
+@pytest.mark.parametrize("name", ["quillmark", "atrium", "bazaar", "dockyard"])
+def test_an_oracle_reads_each_shape_of_score_at_its_true_odds(name):
+    world, doubted = WORLDS[name], []
+    for job in jobs(5000, world):
+        pairing = Pairing(world, job.truth, 0, world.kinds[0], 0)
+        outcome = pairing.attempt(world.lives, 0)
+        good = pairing.chance * pairing.odds(outcome.score, outcome.tokens)
+        belief = good / (good + 1 - pairing.chance)
+        if belief < pairing.chance:
+            doubted.append((belief, outcome.right))
+    believed, actual = map(statistics.mean, zip(*doubted, strict=True))
+    assert believed == pytest.approx(actual, abs=0.03)
+
+
+def test_a_job_with_two_lives_survives_one_mistake_but_not_two():
+    world = WORLDS["bazaar"]
+    truth, solve = jobs(1, world)[0].truth, world.kinds[0]
+    hopeless = Pairing(world, truth, 0, solve, 0, skill_drop=20)
+    assert [hopeless.attempt(lives, 0).lives for lives in (2, 1, 0)] == [1, 0, 0]

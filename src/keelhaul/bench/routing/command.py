@@ -3,6 +3,7 @@
 import importlib.util
 import os
 import pkgutil
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,7 +20,7 @@ from keelhaul.bench.routing.replay import LengthReplay, OutcomeReplay
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.runner import Runner, open_runner
 from keelhaul.bench.routing.targets import targets
-from keelhaul.bench.routing.trial import OURS, TUNABLE, Place, ground_of
+from keelhaul.bench.routing.trial import OURS, TUNABLE, Place, Trial, ground_of
 from keelhaul.sim.world import HELD_OUT, TUNING, WORLDS
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -83,31 +84,21 @@ def _shared_options(command: Callable[..., None]) -> Callable[..., None]:
     return command
 
 
-@contextmanager
-def _working(processes: int) -> Iterator[tuple[Runner, Callable[[int], None]]]:
-    """A runner with a progress line, and a way to say how many runs remain."""
-    columns = SpinnerColumn(), "runs", MofNCompleteColumn(), TimeElapsedColumn()
-    console = Console(stderr=True)
-    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
-    with open_runner(processes) as runner, progress:
-        line = progress.add_task("", total=None)
-        runner.on_run = lambda: progress.advance(line)
-        yield runner, lambda total: progress.reset(line, total=total)
-
-
-def _prepare(
-    runner: Runner,
-    worlds: list[str] | None,
-    outcomes: Path | None,
-    lengths: Path | None,
-    arrivals: Path | None,
-    folder: Path,
-) -> dict[Place, stored.Stored]:
+def _places(
+    worlds: list[str] | None, outcomes: Path | None, lengths: Path | None, arrivals: Path | None
+) -> list[Place]:
     recordings = (OutcomeReplay, outcomes), (LengthReplay, lengths)
     replays: list[Place] = [(replay, path, arrivals) for replay, path in recordings if path]
     if arrivals and not replays:
         raise click.UsageError("--arrivals needs --outcomes or --lengths.")
-    places = [*(worlds or ()), *replays] or ["quillmark"]
+    return [*(worlds or ()), *replays] or ["quillmark"]
+
+
+@contextmanager
+def _working(
+    places: list[Place], folder: Path, processes: int
+) -> Iterator[tuple[Runner, dict[Place, stored.Stored], Callable[[int], None]]]:
+    """A runner with a progress line, what is stored of each place, and a way to set the total."""
     try:
         kept = {place: stored.load(folder, ground_of(place).world.name) for place in places}
     except ValueError as error:
@@ -122,7 +113,14 @@ def _prepare(
         stored.save(folder, name, found)
         return found
 
-    return dict(zip(places, runner.map(complete, places), strict=True))
+    columns = SpinnerColumn(), "runs", MofNCompleteColumn(), TimeElapsedColumn()
+    console = Console(stderr=True)
+    progress = Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+    with open_runner(processes) as runner, progress:
+        line = progress.add_task("", total=None)
+        runner.on_run = lambda: progress.advance(line)
+        completed = dict(zip(places, runner.map(complete, places), strict=True))
+        yield runner, completed, lambda total: progress.reset(line, total=total)
 
 
 @click.command()
@@ -143,10 +141,6 @@ def _prepare(
 @click.option("--plots", type=_FOLDER, help="Draw into this folder. Needs keelhaul[plots].")
 @click.option("--with", "earlier", type=_FILE, multiple=True, help="Add the runs of a --json file.")
 def routing(
-    worlds: list[str] | None,
-    outcomes: Path | None,
-    lengths: Path | None,
-    arrivals: Path | None,
     tuned: Path,
     processes: int,
     cases: list[str],
@@ -158,6 +152,7 @@ def routing(
     json_file: BinaryIO | None,
     plots: Path | None,
     earlier: Sequence[Path],
+    **where: Any,
 ) -> None:
     """Hold the router against its rivals on a virtual clock."""
     if plots and not importlib.util.find_spec("matplotlib"):
@@ -165,9 +160,12 @@ def routing(
     if store and (cells > 1 or scale):
         raise click.UsageError("--store keeps only runs of one cell at the usual scale.")
     reports = [_read_report(path) for path in earlier]
-    with _working(processes) as (runner, expect):
-        kept = _prepare(runner, worlds, outcomes, lengths, arrivals, tuned)
-        trials = report.plan(kept, cases, routers, range(1, seeds + 1), cells=cells, scale=scale)
+    with _working(_places(**where), tuned, processes) as (runner, kept, expect):
+        trials = [
+            Trial.tuned(kept[place], place, case, router, seed, cells=cells, scale=scale)
+            for place, case, router in report.grid(kept, cases, routers)
+            for seed in range(1, seeds + 1)
+        ]
         expect(len(trials))
         results = report.measure(runner, trials, kept)
     for other in reports:
@@ -197,27 +195,23 @@ def _read_report(path: Path) -> report.Report:
 @click.command()
 @_shared_options
 @click.option("--cases", type=_CASES, default="standard", help="Names, steady or standard.")
-@click.option("--routers", type=_Names([*TUNABLE], {"rivals": [*RIVALS]}), default="rivals")
+@click.option(
+    "--routers", type=_Names([report.LEADERS, *TUNABLE], {"rivals": [*RIVALS]}), default="rivals"
+)
+@click.option("--rounds", type=click.IntRange(1), default=10, help="Of four tries each.")
 def tune(
-    worlds: list[str] | None,
-    outcomes: Path | None,
-    lengths: Path | None,
-    arrivals: Path | None,
-    tuned: Path,
-    processes: int,
-    cases: list[str],
-    routers: list[str],
+    tuned: Path, processes: int, cases: list[str], routers: list[str], rounds: int, **where: Any
 ) -> None:
     """Tune the rival routers for their lowest miss rates. Running it again tunes further."""
-    with _working(processes) as (runner, _):
-        kept = _prepare(runner, worlds, outcomes, lengths, arrivals, tuned)
+    with _working(_places(**where), tuned, processes) as (runner, kept, _):
 
-        def tune_world(place: Place) -> None:
+        def tune_one(task: tuple[Place, str, str]) -> None:
+            place, case, router = task
             name = ground_of(place).world.name
-            for case in tuning.PARENTS:
-                if case in cases and case not in tuning.UNTUNED:
-                    tuning.tune(runner, place, kept[place], case, routers)
+            for _ in tuning.tune(runner, place, kept[place], case, router, rounds):
+                with saving:
                     stored.save(tuned, name, kept[place])
-                    click.echo(f"Tuned {name}, {case}")
+            click.echo(f"Tuned {router} for {name}, {case}")
 
-        runner.map(tune_world, kept)
+        saving = threading.Lock()
+        runner.map(tune_one, report.grid(kept, cases, routers))

@@ -2,6 +2,7 @@
 
 import math
 from pathlib import Path
+from statistics import fmean
 
 from matplotlib.figure import Figure
 
@@ -31,8 +32,8 @@ def _style(router: str) -> dict[str, object]:
 
 
 def _by_load(report: Report) -> Figure | None:
-    steady = [(world, case) for world, case in report.cases() if case.startswith("steady")]
-    worlds = list(dict.fromkeys(world for world, _ in steady))
+    steady = {(run.world, run.case) for run in report.runs if run.case.startswith("steady")}
+    worlds = sorted({world for world, _ in steady})
     if not worlds:
         return None
     figure = Figure(figsize=(1.5 + 3 * len(worlds), 3.6), layout="constrained")
@@ -54,18 +55,18 @@ def _by_load(report: Report) -> Figure | None:
 
 
 def _over_time(report: Report) -> Figure | None:
-    troubled = [(world, case) for world, case in report.cases() if not case.startswith("steady")]
+    troubled = {(run.world, run.case) for run in report.runs if not run.case.startswith("steady")}
     if not troubled:
         return None
-    worlds, cases = (list(dict.fromkeys(names)) for names in zip(*troubled, strict=True))
+    worlds, cases = (sorted({*names}) for names in zip(*troubled, strict=True))
     figure = Figure(figsize=(1.5 + 2.3 * len(cases), 1 + 1.9 * len(worlds)), layout="constrained")
     grid = figure.subplots(len(worlds), len(cases), squeeze=False, sharex=True)
     starts, lines = range(0, int(MEASURED_S), _PERIOD_S), {}
     for world, case in troubled:
         axes = grid[worlds.index(world)][cases.index(case)]
-        for router in report.routers(world, case):
+        for router, summaries in report.routers(world, case).items():
             misses = [
-                100 * report.mean(world, case, router, lambda s: s.miss_between(t, t + _PERIOD_S))  # noqa: B023
+                100 * fmean(summary.miss_between(t, t + _PERIOD_S) for summary in summaries)
                 for t in starts
             ]
             middles = [start + _PERIOD_S / 2 for start in starts]

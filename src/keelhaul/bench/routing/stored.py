@@ -7,6 +7,8 @@ import msgspec
 from keelhaul.bench.routing.rivals.base import Settings
 
 PACKAGED = Path(__file__).with_name("tuned")
+# Stands in for the cases that were not tuned.
+USUAL_CASE = "steady-70"
 
 
 class Stored(msgspec.Struct):
@@ -16,6 +18,10 @@ class Stored(msgspec.Struct):
     settings: dict[str, dict[str, Settings]] = {}
     # By case, then router, then seed.
     misses: dict[str, dict[str, dict[int, float]]] = {}
+
+    def settings_for(self, case: str, router: str) -> Settings:
+        tuned = self.settings.get(USUAL_CASE, {}) | self.settings.get(case, {})
+        return tuned.get(router, {})
 
 
 def load(folder: Path, world: str) -> Stored | None:
@@ -31,7 +37,7 @@ def load(folder: Path, world: str) -> Stored | None:
 
 def save(folder: Path, world: str, stored: Stored) -> None:
     def section(cases: dict[str, object]) -> str:
-        lines = (f'  "{case}": {msgspec.json.encode(cases[case]).decode()}' for case in cases)
+        lines = (f'  "{case}": {msgspec.json.encode(cases[case]).decode()}' for case in [*cases])
         return "{\n" + ",\n".join(lines) + "\n }"
 
     folder.mkdir(parents=True, exist_ok=True)

@@ -1,14 +1,25 @@
 """A report as tables."""
 
-from collections.abc import Callable, Iterator
-from operator import attrgetter
+from collections.abc import Iterator
 
+import numpy as np
 from rich import box
 from rich.table import Table
 
 from keelhaul.bench.routing.report import Report
 from keelhaul.bench.routing.summary import Summary
 from keelhaul.bench.routing.trial import BOUND, TUNABLE
+
+# Each column's field, factor and decimals.
+_DETAILS = {
+    **{fate: (fate, 100, 1) for fate in ("miss", "wrong", "late", "refused", "failed")},
+    "miss by size": ("miss_by_size", 100, 0),
+    "right by size": ("right_by_size", 100, 0),
+    "mean s": ("mean_s", 1, 1),
+    "p99 s": ("p99_s", 1, 0),
+    "tries": ("attempts_per_step", 1, 2),
+    "slots used": ("slots_used", 100, 0),
+}
 
 
 def table(title: str, *headers: str) -> Table:
@@ -24,36 +35,20 @@ def percent(share: float | None) -> str:
 
 
 def details(report: Report) -> Iterator[Table]:
-    for world in dict.fromkeys(world for world, _ in report.cases()):
+    for world in report.worlds():
         made = table(
             f"{world}: % of jobs; sizes are the shortest half / next 40% / longest tenth",
-            *("case", "router", "miss", "wrong", "late", "refused", "failed", "miss by size"),
-            *("right by size", "mean s", "p99 s", "tries", "slots used"),
+            *("case", "router", *_DETAILS),
         )
-        for case in (case for name, case in report.cases() if name == world):
-            for router in report.routers(world, case):
-                made.add_row(case, router, *_cells(report, world, case, router))
+        for case in report.cases(world):
+            for router, summaries in report.routers(world, case).items():
+                made.add_row(case, router, *(_cell(summaries, *how) for how in _DETAILS.values()))
         yield made
 
 
-def _cells(report: Report, world: str, case: str, router: str) -> list[str]:
-    def mean(of: Callable[[Summary], float]) -> float:
-        return report.mean(world, case, router, of)
-
-    def each(field: str) -> str:
-        lists = attrgetter(field)
-        count = len(lists(next(run.summary for run in report.runs if run.world == world)))
-        return "/".join(f"{100 * mean(lambda s: lists(s)[n]):.0f}" for n in range(count))  # noqa: B023
-
-    return [
-        *(percent(mean(attrgetter(f))) for f in ("miss", "wrong", "late", "refused", "failed")),
-        each("miss_by_size"),
-        each("right_by_size"),
-        f"{mean(attrgetter('mean_s')):.1f}",
-        f"{mean(attrgetter('p99_s')):.0f}",
-        f"{mean(attrgetter('attempts_per_step')):.2f}",
-        each("slots_used"),
-    ]
+def _cell(summaries: list[Summary], field: str, factor: int, decimals: int) -> str:
+    means = np.mean([getattr(summary, field) for summary in summaries], axis=0)
+    return "/".join(f"{factor * mean:.{decimals}f}" for mean in np.atleast_1d(means))
 
 
 def standings(report: Report) -> Table:
@@ -62,7 +57,7 @@ def standings(report: Report) -> Table:
         *("world", "case", "router", "miss", "best rival", "its miss", "bound", "ratio"),
         "way to bound",
     )
-    for world, case in report.cases():
+    for world, case in dict.fromkeys((run.world, run.case) for run in report.runs):
         name, rival = report.best_rival(world, case) or ("-", None)
         bound = report.miss(world, case, BOUND)
         for router in [r for r in report.routers(world, case) if r not in TUNABLE] or ["-"]:

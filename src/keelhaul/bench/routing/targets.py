@@ -1,10 +1,11 @@
 """The figures that our router's targets are stated in, for the cases that a report holds."""
 
 from collections.abc import Callable
+from statistics import fmean
 
 from rich.table import Table
 
-from keelhaul.bench.routing.cases import MEASURED_S, OVERLOAD_ENDS_S, TROUBLE_AT_S
+from keelhaul.bench.routing.cases import DRIFT_KNOWN, MEASURED_S, OVERLOAD_ENDS_S, TROUBLE_AT_S
 from keelhaul.bench.routing.report import Report
 from keelhaul.bench.routing.summary import Summary
 from keelhaul.bench.routing.tables import table
@@ -26,21 +27,23 @@ class _World:
         self._report, self._world = report, world
 
     def _mean(self, case: str, of: Callable[[Summary], float], router: str = OURS) -> float:
-        if router not in self._report.routers(self._world, case):
-            raise _NotRun
-        return self._report.mean(self._world, case, router, of)
+        if summaries := self._report.routers(self._world, case).get(router):
+            return fmean(map(of, summaries))
+        raise _NotRun
 
     def _points(self, case: str, calm: str, of: Callable[[Summary], float]) -> str:
         return f"{100 * (self._mean(case, of) - self._mean(calm, of)):+.1f}"
 
     def _contests(self) -> list[tuple[str, str, float, float, float]]:
         """The case, its best rival, and the misses of ours, that rival and the bound."""
-        contests = []
-        for world, case in self._report.cases():
-            if world == self._world and (rival := self._report.best_rival(world, case)):
+        contests, world = [], self._world
+        for case in self._report.cases(world):
+            # `drift-known` is only what `drift` is held against.
+            if case != DRIFT_KNOWN.name and (rival := self._report.best_rival(world, case)):
                 ours, bound = (self._report.miss(world, case, name) for name in (OURS, BOUND))
                 if ours is not None and bound is not None:
-                    contests.append((case, rival[0], ours, rival[1], bound))
+                    # Knowing more cannot hurt, since the bound could copy the rival.
+                    contests.append((case, rival[0], ours, rival[1], min(bound, rival[1])))
         if not contests:
             raise _NotRun
         return contests
@@ -117,7 +120,7 @@ def _tally(met: list[bool]) -> str:
 
 
 def targets(report: Report) -> Table:
-    worlds = list(dict.fromkeys(world for world, _ in report.cases()))
+    worlds = report.worlds()
     made = table("Our router's targets", "measure", "target", *worlds)
     for measure, target, figure in _ROWS:
         cells = []

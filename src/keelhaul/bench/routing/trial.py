@@ -6,14 +6,16 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import cache, partial
 from pathlib import Path
+from typing import Self
 
 from keelhaul.bench.routing.arrivals import schedule
 from keelhaul.bench.routing.bound import Bound, BoundRouter
-from keelhaul.bench.routing.cases import Case
+from keelhaul.bench.routing.cases import CASES, Case
 from keelhaul.bench.routing.engine import Engine
 from keelhaul.bench.routing.ground import Ground
 from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.rivals.base import Brief, Rival
+from keelhaul.bench.routing.stored import Stored
 from keelhaul.bench.routing.summary import Summary, run_and_summarise
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router
@@ -40,6 +42,21 @@ class Trial:
     cells: int = 1
     scale: float = 1 / CELLS_AT_FULL_SCALE
     settings: Mapping[str, float] = field(default_factory=dict, hash=False)
+
+    @classmethod
+    def tuned(
+        cls,
+        stored: Stored,
+        place: Place,
+        case: str,
+        router: str,
+        seed: int,
+        *,
+        cells: int = 1,
+        scale: float | None = None,
+    ) -> Self:
+        settings, scale = stored.settings_for(case, router), scale or cells / CELLS_AT_FULL_SCALE
+        return cls(place, CASES[case], router, seed, stored.capacity, cells, scale, settings)
 
     def warm_up(self) -> "Trial | None":
         """Rivals share one warm-up, in which every model sees every sort of step."""

@@ -1,51 +1,20 @@
 """Finds a world's capacity and each rival's best settings, on a seed that no report uses."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from random import Random
 
 from keelhaul.bench.routing.cases import CASES, Case
+from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.rivals.base import Knob, Settings
 from keelhaul.bench.routing.runner import Runner
-from keelhaul.bench.routing.stored import Stored
+from keelhaul.bench.routing.stored import USUAL_CASE, Stored
 from keelhaul.bench.routing.trial import BOUND, TUNABLE, Place, Trial, ground_of, throughputs
 
 TUNING_SEED = 0
 ON_TIME_AT_CAPACITY = 0.95
-# A smaller pool makes each try cheaper. A shorter run would reward settings that build a backlog.
-_TUNING_SCALE = 1 / 20
-_WORTH_A_MOVE = 0.001
-# One step that is no worse than this does not end a walk.
-_NOISE = 0.004
-# Outside these cases, each rival is tried as tuned for the case before, and the best tuned on.
-_ALWAYS_TUNED = ("steady-70", "overload")
-_CONTENDERS = 2
-_HOPELESS = 0.04
-# The case whose settings each case starts from.
-PARENTS = {
-    "steady-70": "steady-70",
-    "overload": "steady-70",
-    "steady-85": "steady-70",
-    "steady-50": "steady-70",
-    "steady-95": "steady-85",
-    "steady-30": "steady-50",
-    "burst": "overload",
-    "worse": "steady-70",
-    "slow": "steady-70",
-    "drift": "steady-85",
-    "lost": "steady-95",
-    "cold": "steady-70",
-    "labelled": "steady-70",
-    "drift-known": "steady-85",
-}
-UNTUNED = ("cold", "labelled", "drift-known")
-
-
-def settings_for(stored: Stored, case: str, router: str) -> Settings:
-    """The case's own, or else those of the nearest case that was tuned."""
-    while router not in stored.settings.get(case, {}):
-        if PARENTS[case] == case:
-            return {}
-        case = PARENTS[case]
-    return stored.settings[case][router]
+_TRIES_PER_ROUND = 4
+# A rival's search goes on while it is this close to the best rival. Early on it has more leeway.
+_CONTENDING, _LEEWAY = 0.025, 0.16
 
 
 def calibrate(runner: Runner, place: Place) -> float:
@@ -73,74 +42,82 @@ def calibrate(runner: Runner, place: Place) -> float:
     return round(low * sum(rates), -2)
 
 
-def descend(
-    knobs: Mapping[str, Knob], start: Settings, miss: Callable[[Settings], float], least: float
-) -> tuple[Settings, float]:
-    """Walk each knob along its values while misses fall. `least` is the miss at `start`."""
-    best = start
-    for name, knob in knobs.items():
-        origin = min(range(len(knob.values)), key=lambda n: abs(knob.values[n] - best[name]))
-        for direction in (knob.values[origin + 1 :], knob.values[:origin][::-1]):
-            moved = excused = False
-            for value in direction:
-                found = miss(best | {name: value})
-                if found < least - _WORTH_A_MOVE:
-                    best, least, moved = best | {name: value}, found, True
-                elif found > least + _NOISE or found == least or excused:
-                    break
-                else:
-                    excused = True
-            if moved:
+class Search:
+    """Climbs from the best settings so far, turning a few knobs at a time."""
+
+    def __init__(self, knobs: Mapping[str, Knob], starts: Sequence[Settings], rng: Random) -> None:
+        self._knobs, self._rng = knobs, rng
+        self._queued = [*starts]
+        self._tried: list[Settings] = []
+        self.best, self.least = starts[0], 1.0
+
+    def propose(self, count: int) -> list[Settings]:
+        """Settings not tried before. Fewer than `count` when they are running out."""
+        first = len(self._tried)
+        for _ in range(50 * count):
+            settings = self._queued.pop(0) if self._queued else self._neighbour()
+            if settings not in self._tried:
+                self._tried.append(settings)
+            if len(self._tried) - first == count:
                 break
-    return best, least
+        return self._tried[first:]
+
+    def learn(self, tries: Sequence[Settings], misses: Sequence[float]) -> None:
+        gains = [pair for pair in zip(misses, tries, strict=True) if pair[0] < self.least]
+        gains.sort(key=lambda pair: -pair[0])
+        if gains:
+            # Changes that each helped may help more together.
+            changes = {k: v for _, s in gains for k, v in s.items() if v != self.best[k]}
+            self._queued.insert(0, self.best | changes)
+            self.least, self.best = gains[-1]
+
+    def _neighbour(self) -> Settings:
+        settings, rng = dict(self.best), self._rng
+        for name, knob in rng.choices([*self._knobs.items()], k=rng.choice((1, 2, 2, 3))):
+            at = min(range(len(knob.values)), key=lambda n: abs(knob.values[n] - settings[name]))
+            at += rng.choice((-1, 1)) * rng.choice((1, 1, 1, 2, 2, 4))
+            settings[name] = knob.values[min(len(knob.values) - 1, max(0, at))]
+        return settings
 
 
-def tune(runner: Runner, place: Place, stored: Stored, case: str, routers: Sequence[str]) -> None:
-    """Improve `stored` in place, starting from what it holds."""
+def tune(
+    runner: Runner, place: Place, stored: Stored, case: str, router: str, rounds: int
+) -> Iterator[None]:
+    """Improve `stored` in place, starting from what it holds. Yields after each round."""
 
-    def miss(router: str, settings: Settings) -> float:
-        trial = Trial(
-            place, CASES[case], router, TUNING_SEED, stored.capacity, 1, _TUNING_SCALE, settings
-        )
+    def miss(settings: Settings) -> float:
+        trial = Trial(place, CASES[case], router, TUNING_SEED, stored.capacity, settings=settings)
         return runner.run(trial).miss
 
-    def begin(router: str) -> tuple[Settings, float]:
-        start = {name: knob.start for name, knob in TUNABLE[router].knobs.items()}
-        start |= settings_for(stored, case, router)
-        openings = TUNABLE[router].openings if case == "steady-70" else ()
-        tries = [start, *(start | opening for opening in openings)]
-        misses = runner.map(lambda settings: miss(router, settings), tries)
-        return tries[misses.index(min(misses))], min(misses)
-
-    starts = dict(zip(routers, runner.map(begin, routers), strict=True))
-    ranked = sorted(found for _, found in starts.values())[:_CONTENDERS]
-    cutoff = min(ranked[-1], ranked[0] + _HOPELESS)
-
-    def improve(router: str) -> tuple[Settings, float]:
-        start, least = starts[router]
-        if least > cutoff and case not in _ALWAYS_TUNED and router != BOUND:
-            return start, least
-        knobs = _knobs_that_matter(place, router, case)
-        return descend(knobs, start, lambda settings: miss(router, settings), least)
-
-    for router, (settings, least) in zip(routers, runner.map(improve, routers), strict=True):
-        stored.settings.setdefault(case, {})[router] = settings
-        stored.misses.setdefault(case, {})[router] = {TUNING_SEED: least}
+    is_new = router not in stored.settings.get(case, {})
+    rng = Random(f"{case} {stored.settings_for(case, router)}")
+    start = {name: knob.start for name, knob in TUNABLE[router].knobs.items()}
+    start |= stored.settings_for(case, router)
+    others = [found[router] for name, found in [*stored.settings.items()] if router in found]
+    borrowed = [stored.settings_for(USUAL_CASE, router), *rng.sample(others, min(3, len(others)))]
+    leaps = [*borrowed, *TUNABLE[router].openings] if is_new else borrowed
+    search = Search(_knobs_that_matter(place, router), [start | s for s in ({}, *leaps)], rng)
+    for done in range(1, rounds + 1):
+        tries = search.propose(_TRIES_PER_ROUND)
+        search.learn(tries, runner.map(miss, tries))
+        stored.settings.setdefault(case, {})[router] = search.best
+        stored.misses.setdefault(case, {})[router] = {TUNING_SEED: search.least}
+        yield
+        if router not in (BOUND, *leaders(stored, case, _CONTENDING + _LEEWAY / done**2)):
+            return
 
 
-def _knobs_that_matter(place: Place, router: str, case: str) -> dict[str, Knob]:
-    knobs = dict(TUNABLE[router].knobs)
-    if len(throughputs(place)) < 3:
-        knobs.pop("fill_middle", None)
-        knobs.pop("to_strongest", None)
-    if ground_of(place).world.score_separation is None:
-        for name in ("escalated", "to_strongest", "keep_last"):
-            knobs.pop(name, None)
-    if router == BOUND:
-        return knobs
-    patience = knobs.pop("patience")
-    if case != "steady-70":
-        # A rival's form is settled once; its amounts are tuned for each case.
-        knobs = {name: knob for name, knob in knobs.items() if len(knob.values) > 4}
-    calm = CASES[case].load <= 0.7 and case.startswith("steady")
-    return knobs if calm else {"patience": patience, **knobs}
+def leaders(stored: Stored, case: str, within: float = _CONTENDING) -> list[str]:
+    """The rivals that missed least while the case was tuned, or all if it never was."""
+    kept = stored.misses.get(case if case in stored.settings else USUAL_CASE, {})
+    misses = {n: kept[n][TUNING_SEED] for n in RIVALS if TUNING_SEED in kept.get(n, ())}
+    return [n for n in misses if misses[n] <= min(misses.values()) + within] or [*RIVALS]
+
+
+def _knobs_that_matter(place: Place, router: str) -> dict[str, Knob]:
+    world, idle = ground_of(place).world, set[str]()
+    if len(world.tiers) < 3:
+        idle |= {"fill_middle", "to_strongest"}
+    if world.score_separation is None:
+        idle |= {"escalated", "to_strongest", "keep_last", "mending", "retry_zeal"}
+    return {name: knob for name, knob in TUNABLE[router].knobs.items() if name not in idle}

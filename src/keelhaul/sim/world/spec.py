@@ -45,7 +45,9 @@ class Tier:
 
     def token_s(self, running: int) -> float:
         """Seconds for each token of each request, while `running` requests share the server."""
-        return (self.token_ms + self.token_ms_per_request * max(0, running - self.free_batch)) / 1000
+        return (
+            self.token_ms + self.token_ms_per_request * max(0, running - self.free_batch)
+        ) / 1000
 
     def servers_at(self, scale: float) -> int:
         return max(1, round(self.servers * scale))

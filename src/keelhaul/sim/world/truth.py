@@ -94,8 +94,10 @@ class Pairing:
         score = self._score(tokens, noise, looks_right=looks_right) if self.separation else None
         return Outcome(tokens, "length" if cut else "stop", right, lives, score)
 
-    def odds(self, score: float, tokens: int) -> float:
+    def odds(self, score: float | None, tokens: int) -> float:
         """For an oracle: how much likelier this score is for good work than for bad."""
+        if score is None:
+            return 1.0
         model, half = self._model, 0.5 / self._world.score_parts
         low, high = (
             (_logit(edge) - model.score_bias) / model.score_scale - self._lean(tokens)

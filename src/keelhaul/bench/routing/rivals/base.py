@@ -33,10 +33,10 @@ class Brief:
 class Rival(Policy):
     knobs: ClassVar[dict[str, Knob]] = {
         # The predicted queueing at which a job is refused, as a share of its deadline.
-        "patience": Knob(0.05, (0.001, 0.005, 0.02, 0.05, 0.1, 0.2, 0.4, 100)),
+        "patience": Knob(0.3, (0.001, 0.005, 0.02, 0.05, 0.1, 0.2, 0.3, 0.45, 0.7, 100)),
     }
-    # Far-apart settings that tuning tries first, because one knob at a time gets stuck.
-    openings: ClassVar[Sequence[Settings]] = ()
+    # Far-apart settings that tuning tries first, because small moves get stuck.
+    openings: ClassVar[Sequence[Settings]] = ({"patience": 100}, {"patience": 0.05})
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell)

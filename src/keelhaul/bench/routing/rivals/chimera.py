@@ -8,10 +8,10 @@ from keelhaul.routing.cell import Cell
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Choice, Step
 
-_SLACKS = (0, 0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 16, 32, 1e6)
-_MARGINS = (0, 0.02, 0.05, 0.1, 0.2, 0.3)
+_SLACKS = (0, 0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 32, 100, 1e6)
+_MARGINS = (0, 0.01, 0.02, 0.035, 0.05, 0.07, 0.1, 0.15, 0.2, 0.3)
 # Seconds of queue that a predicted token costs. The more, the weaker the ageing.
-_AGEINGS = (0, 0.001, 0.005, 0.05)
+_AGEINGS = (0, 0.001, 0.005, 0.02, 0.05, 1)
 
 
 def _most_confident(
@@ -39,6 +39,8 @@ class ChimeraStep(Rival):
         {"slack": 6, "margin": 0.05, "own_time": 0, "reserve_whole_job": 0},
         {"slack": 2, "margin": 0.05, "own_time": 1, "reserve_whole_job": 1},
         {"slack": 4, "margin": 0.1, "own_time": 1, "reserve_whole_job": 0},
+        {"slack": 0.25, "margin": 0.05, "own_time": 1, "patience": 100},
+        *Rival.openings,
     )
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
@@ -93,7 +95,12 @@ class FirstVersion(Rival):
         "seconds_per_token": Knob(0.005, _AGEINGS),
         **Rival.knobs,
     }
-    openings: ClassVar = ({"slack": 1.5, "margin": 0.02}, {"slack": 6, "margin": 0.1})
+    openings: ClassVar = (
+        {"slack": 1.5, "margin": 0.02},
+        {"slack": 6, "margin": 0.1},
+        {"slack": 0.5, "patience": 100},
+        *Rival.openings,
+    )
     exploration = 0.01
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:

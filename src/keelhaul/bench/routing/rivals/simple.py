@@ -11,7 +11,7 @@ from keelhaul.bench.routing.rivals.base import Brief, Knob, Rival, Settings, occ
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.pool.work import Choice, Draft, Step
 
-_FILLS = (0, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5, 2.0)
+_FILLS = (0, 0.1, 0.2, 0.35, 0.5, 0.65, 0.8, 0.9, 1.0, 1.1, 1.25, 1.4, 1.6, 2.0, 3.0)
 
 
 class Ranking:
@@ -51,6 +51,7 @@ class FixedSplit(Rival):
     openings: ClassVar[Sequence[Settings]] = (
         {"fill_middle": 1.0, "fill_top": 1.0},
         {"fill_middle": 0.9, "fill_top": 0.5},
+        *Rival.openings,
     )
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
@@ -102,6 +103,7 @@ class Cascade(FixedSplit):
         {"escalated": 0.2, "fill_middle": 0.5, "fill_top": 0.2, "to_strongest": 0},
         {"escalated": 0.1, "fill_middle": 0.8, "fill_top": 0.35, "to_strongest": 1},
         {"escalated": 0.02, "fill_middle": 0.9, "fill_top": 0.8, "to_strongest": 1},
+        *Rival.openings,
     )
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
