@@ -5,7 +5,7 @@ We worked from summaries of these papers, not from their full text or code.
 | Work | What we took | What we found |
 | --- | --- | --- |
 | Chimera | Confidence for each model, weighed against predicted tokens in flight. It was the first version. | Its slack is a ratio of loads, with no deadline in it, and it commits the first output. Predicted tokens still choose the server. For the price of a model, steps held against slots were enough. |
-| PORT | One price a model, and routing on quality less price | Right, but the price must fall once everything is full. See [overload](overload.md). |
+| PORT | One price a model, and routing on quality less price | Right, but once everything is full, a common floor must do the rationing. See [overload](overload.md). |
 | FrugalGPT | Start cheap and escalate on a low score | The largest single gain: 7 points of 25. Escalating should be priced like any other choice, and the first choice should count on it. |
 | Dyserve | Spend strong models where an error would spoil the answer | Without labels we cannot learn which steps those are. We can tell which jobs are still worth saving. |
 | RouteBalance | Count time when choosing the model | Agreed. Late jobs fell from 7.7% to 2.4%. |
