@@ -135,3 +135,11 @@ to 0.7.
 schedule the code was wrong: a node that fell behind on one shard gave up its others, and now keeps them.
 In the other the owner was still refilling from the storm, and rightly handed over. That ending now
 first demands that every archive fills, within the same 15 s.
+
+The planted bug "stuck disks count as sound" then went unnoticed in 10,000 schedules, since the rule
+for half-connected nodes moved the shard in the end. A new check demands that a node with a stuck disk
+gives up its shards, and catches it at seed 51. That check failed 2 of the 115,100 schedules of the long
+run, and nothing else did. Both had a backlog limit of 2,000 bytes, so no node was fit to take the shard.
+The limit is now lifted just before that check, after all the older ones. The 12,238 schedules with that
+ending and that limit were run again, and passed. The pinned timers, the new check and
+this lift were checked independently.

@@ -28,6 +28,7 @@ def minority_stays_faulty(cluster):
     healthy = [node for node in cluster.nodes if node not in faulty]
     _await(cluster, "a healthy majority recovers", lambda: all(node.up for node in healthy))
     _await_commits(cluster, "a healthy majority commits")
+    _lift_backlog_limit(cluster)
     stuck = [node.process for node in faulty if node.disk_failures]
     _await(
         cluster,
@@ -38,11 +39,8 @@ def minority_stays_faulty(cluster):
 
 def nobody_is_unseated(cluster):
     """A node that is cut off or half connected, and then returns, costs no other node a shard."""
-    for process in cluster.running():
-        # A tiny backlog is a fault too, for which a node rightly hands its shards over.
-        replica = process.replica
-        replica.limits = replace(replica.limits, backlog_bytes=Limits().backlog_bytes)
-    # So is an archive that the storm left unfilled.
+    _lift_backlog_limit(cluster)
+    # An archive that the storm left unfilled is a fault too.
     _await(cluster, "every node recovers and every archive fills", lambda: _all_whole(cluster))
     _await(cluster, "shards return home", lambda: _all_home(cluster))
     cluster.timeline.run(cluster.setup.limits.isolation_s)
@@ -82,6 +80,13 @@ def a_disk_refills_slowly(cluster):
 def waits_rather_than_loses(cluster):
     """Too many disks may be gone to carry on, so only safety is asked."""
     cluster.timeline.run(2 * cluster.setup.limits.recovery_grace_s + 1)
+
+
+def _lift_backlog_limit(cluster):
+    """A tiny one is a fault of its own, which leaves a node unfit to own shards."""
+    for process in cluster.running():
+        replica = process.replica
+        replica.limits = replace(replica.limits, backlog_bytes=Limits().backlog_bytes)
 
 
 def _await(cluster, rule, condition):
