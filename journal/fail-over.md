@@ -141,5 +141,5 @@ for half-connected nodes moved the shard in the end. A new check demands that a 
 gives up its shards, and catches it at seed 51. That check failed 2 of the 115,100 schedules of the long
 run, and nothing else did. Both had a backlog limit of 2,000 bytes, so no node was fit to take the shard.
 The limit is now lifted just before that check, after all the older ones. The 12,238 schedules with that
-ending and that limit were run again, and passed. The pinned timers, the new check and
-this lift were checked independently.
+ending and that limit were run again, and passed. The pinned timers, the wait for archives,
+the new check and this lift were checked independently.
