@@ -95,3 +95,21 @@ Equal shares need a count of tenants, and waste the room of those that are absen
 shared buffer needs neither: a tenant may hold four times what is still free. One alone takes 80%, a
 second 16%, and there is always some left. The limit rose by a quarter, so that one alone still gets 1 GiB.
 
+## The soak, and where it still fails
+
+`starve.py C,D --scenario soak --nodes 12 --seed 1`, with the nodes on two cores. Every run:
+
+| commit | workers, jobs a second | result |
+| --- | --- | --- |
+| `793fad4` | 1, 500 | 14 minutes, admitting 33 to 118 jobs a second. Every promise held and no shard moved. `levels_off` failed in 3 of 48 series, by 16 to 25%: descriptors twice and disk once. They seem to follow the admitted rate and the clients' repeats; that is not proven. |
+| `fc39ed5`, as `busy-nodes` | 4, 500 | Collapsed: 235,000 late or missing answers, 149 take-overs, and 179 jobs not seen to end before the clients gave up. |
+| `4bed6f3` | 1, 500 | Void, as were two shorter runs after it. A change to the chaos runner had defeated the script, so nodes, clients and servers all shared two cores. Clients lagged by up to 57 s and nearly nothing was answered in time. We first blamed tests that ran beside it. |
+| `59f9357` | 1, 500 | Failed, and stopped after 45 s. The whole machine was oversubscribed by then, so the cores were probably slower. Replies passed 2 s in the fourth second, and the clients' repeats took them to 15 s. |
+| `59f9357` | 1, 250 (`--servers 75`) | 12 minutes, on that same crowded machine. Every promise held, with no 503 or 504. `levels_off` failed in 36 of 48 series: in the eighth minute admissions nearly tripled, probably because other work on the machine ended. |
+
+So a starved soak has not passed whole. A starved cluster holds as many jobs as its CPU allows, and that
+check needs the CPU to be steady. Twelve workers on two cores keep every promise at 250 jobs a second,
+which is about twice what the cores can run. At 500 they did on an earlier commit and not on the last.
+We did not separate the slower cores from the limit's new headroom, which also lets a flood in for longer.
+The weak spot is a flood's first seconds: once replies take 2 s, repeats can cost more than the cores have.
+The twelve-node soak with its own four workers was not run on enough cores to mean anything.
