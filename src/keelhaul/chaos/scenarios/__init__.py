@@ -103,6 +103,16 @@ SCENARIOS = {
         load=0.9,
         warm_s=20,
     ),
+    "relapsing-servers": Scenario(
+        about="A fifth of 200 servers die, come back for a moment and then freeze, six times",
+        script=scripts.relapsing_servers,
+        expected=(targets.none_failed,),
+        nodes=5,
+        servers=200,
+        speed=1,
+        load=0.5,
+        warm_s=10,
+    ),
     "burst": Scenario(
         about="12 nodes get 2,000 jobs in one second for 100 servers",
         script=scripts.calm,

@@ -86,6 +86,16 @@ async def returning_server(stage: Stage) -> None:
     await asyncio.sleep(40)
 
 
+async def relapsing_servers(stage: Stage) -> None:
+    for _ in range(6):
+        urls = stage.rng.sample(stage.servers, len(stage.servers) // 5)
+        async with kinds.bad_servers(stage, urls, Condition(fault="dead")):
+            await asyncio.sleep(4)
+        await asyncio.sleep(stage.rng.uniform(1, 3))
+        async with kinds.bad_servers(stage, urls, Condition(fault="frozen")):
+            await asyncio.sleep(8)
+
+
 async def failing_server(stage: Stage) -> None:
     async with kinds.bad_servers(stage, stage.servers[:1], Condition(fault="http_500")):
         await asyncio.sleep(60)
