@@ -104,18 +104,16 @@ class Regression:
         return packed
 
     def absorb(self, shared: bytes) -> None:
-        if not shared:
-            return
-        evidence = np.frombuffer(shared, _EVIDENCE)
-        positions = evidence["position"].astype(np.intp)
-        gained, pulls = evidence["precision"], evidence["pull"]
-        if (
-            positions.max() >= TABLE_SIZE
-            or gained.min() < 0
-            or not np.isfinite(gained + pulls).all()
-        ):
-            raise ValueError("The learned weights are damaged.")
-        self._add(positions, gained, pulls)
+        """Other cells' evidence only fills a weight up to its ceiling.
+
+        Past that it would not settle the weight but move it. Every cell corrects the same error in
+        the same second, on every word at once, and together they would overshoot ever further.
+        """
+        if shared:
+            positions, gained, pulls = _unpack(shared)
+            room = np.maximum(CEILING[positions] - self._precisions[positions], 0)
+            part = np.minimum(room / (gained + 1e-9), 1)
+            self._add(positions, part * gained, part * pulls)
 
     def save(self) -> SavedRegression:
         gained = self._precisions - self._prior
@@ -123,7 +121,7 @@ class Regression:
         return SavedRegression(packed)
 
     def restore(self, saved: SavedRegression) -> None:
-        self.absorb(saved.evidence)
+        self._add(*_unpack(saved.evidence))
 
     def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
         before, prior = self._precisions[positions], self._prior[positions]
@@ -147,3 +145,12 @@ def _pack(positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> by
     packed["precision"] = precisions[positions]
     packed["pull"] = pulls[positions]
     return packed.tobytes()
+
+
+def _unpack(packed: bytes) -> tuple[Positions, np.ndarray, np.ndarray]:
+    evidence = np.frombuffer(packed, _EVIDENCE)
+    positions = evidence["position"].astype(np.intp)
+    gained, pulls = evidence["precision"], evidence["pull"]
+    if not ((positions < TABLE_SIZE) & (gained >= 0) & np.isfinite(gained + pulls)).all():
+        raise ValueError("The learned weights are damaged.")
+    return positions, gained, pulls
