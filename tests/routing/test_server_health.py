@@ -1,9 +1,11 @@
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.routing.interface import Completion, Fault
+from keelhaul.routing.pool.server import Server
 
 
 def one_model(servers=3, slots=4, seed=1):
@@ -254,3 +256,9 @@ def test_a_step_that_shuns_the_only_free_server_keeps_no_other_from_it():
     healthy = pool.submit()
     pool.run(2)
     assert healthy in pool.completed
+
+
+def test_a_new_request_reserves_nothing_once_its_server_has_shown_no_life_for_five_seconds():
+    run = Mock(last_heard_at=None, silent_s=lambda now: now - 3.6, remaining_tokens=lambda: 200)
+    server = Server("only-0", Mock(), 0.0, runs={run: None}, alive_at=0.0, awaited_at=3.6)
+    assert [server.reserved_tokens(now) for now in (3.7, 5.0)] == [200, 0]

@@ -18,6 +18,8 @@ FAILURE_SLOWNESS = 1.3
 MOST_SLOWNESS = 10.0
 FIRST_TRIAL_S = 0.5
 LONGEST_TRIAL_S = 3.0
+# Longer than a live server goes between probes, and under the promised 5 s.
+LIFELESS_S = 4.5
 
 
 @dataclass(slots=True, eq=False)
@@ -77,7 +79,11 @@ class Server:
         """Derived from the live requests each time, so there is nothing to leak."""
         if not self.runs or self.down_at is not None:
             return 0
-        if now - self.awaited_at >= SILENCE_S and now - self.last_output_at() >= SILENCE_S:
+        output_at = self.last_output_at()
+        if now - self.awaited_at >= SILENCE_S and now - output_at >= SILENCE_S:
+            return 0
+        # A cell that was just lent its slots may start a request after the server has stopped.
+        if now - max(self.alive_at, output_at) >= LIFELESS_S:
             return 0
         heard = [run for run in self.runs if run.silent_s(now) < SILENCE_S]
         return math.ceil(sum([run.remaining_tokens() for run in heard]))
