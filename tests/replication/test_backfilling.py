@@ -7,8 +7,11 @@ import pytest
 from simulation.script import Script
 
 from keelhaul.jobs.records import Accepted, Failed
+from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.page_size import PageSize
+from keelhaul.replication.shard import Shard
 
 FOR_EVER_S = 1000.0
 
@@ -120,3 +123,18 @@ def test_a_node_that_falls_far_behind_on_another_shard_keeps_its_own():
     cluster.wait(8)
     assert cluster.replica(1).backfilling
     assert cluster.owner_numbers()[1:] == [1, 2, 3, 4]
+
+
+def test_a_node_far_behind_pulls_from_a_whole_peer_before_one_that_is_backfilling():
+    cluster = with_an_archive(3)
+    assert refill_slowly(cluster, 2)
+    cluster.wait(0.5)
+    replica = cluster.replica(1)
+
+    def asked_for(shard):
+        outbox = Outbox()
+        CatchUp(replica.roster, outbox, replica.limits).pull(shard, 2)
+        return [event.node for event in outbox.events]
+
+    assert asked_for(Shard(0, 0, Outbox())) == [0]
+    assert asked_for(replica.shards[0]) == [2]

@@ -45,7 +45,8 @@ class CatchUp:
         is_paging_first = shard.number in self._storing and not shard.lacks_rows
         if not is_paging_first and not self._awaits(shard, Fetch):
             covered, size = self.covered(shard), self._page.bytes
-            self._ask(source, Fetch(shard.number, shard.commit, shard.archived, covered, size))
+            fetch = Fetch(shard.number, shard.commit, shard.archived, covered, size)
+            self._ask(self._stand_in(shard, source), fetch)
 
     def backfill(self, shard: Shard, source: int | None = None) -> None:
         """Ask for the archive's next page, from `source` or else from each peer in turn."""
@@ -98,6 +99,19 @@ class CatchUp:
 
     def disconnected(self, node: int) -> None:
         self._asked = {key: asked for key, asked in self._asked.items() if asked[0] != node}
+
+    def _stand_in(self, shard: Shard, source: int) -> int:
+        """A source that is backfilling has pages only as it gets them, so a whole one goes first."""
+        frames, number = self._roster.voters(), shard.number
+        if source in frames and frames[source].backfilling:
+            for node, frame in frames.items():
+                if (
+                    not frame.backfilling
+                    and frame.archived[number] > shard.commit
+                    and frame.standing.position(number) > shard.log.position
+                ):
+                    return node
+        return source
 
     def _awaits(self, shard: Shard, kind: type) -> bool:
         roster = self._roster
