@@ -101,7 +101,7 @@ class CatchUp:
         self._asked = {key: asked for key, asked in self._asked.items() if asked[0] != node}
 
     def _stand_in(self, shard: Shard, source: int) -> int:
-        """A source that is backfilling has pages only as it gets them, so a whole one goes first."""
+        """A backfilling source has pages only as it gets them, so a whole one goes first."""
         frames, number = self._roster.voters(), shard.number
         if source in frames and frames[source].backfilling:
             for node, frame in frames.items():
