@@ -58,8 +58,8 @@ class _Plan:
 class Bound(Rival):
     knobs: ClassVar = {
         # The steps for each slot that prices aim at, and how sharply they answer an excess.
-        "occupancy": Knob(0.9, (0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5)),
-        "response": Knob(6, (1, 2, 4, 6, 9, 13)),
+        "occupancy": Knob(0.9, (0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5, 2, 3, 4, 6)),
+        "response": Knob(6, (0.3, 1, 2, 4, 6, 9, 13)),
         # A job is refused if its chance is below this times the price of its work.
         "thrift": Knob(0.003, (0, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 0.6, 1, 2)),
         # In jobs for all the time that one has left. If time were free, retries would eat it.
@@ -70,7 +70,7 @@ class Bound(Rival):
         "mending": Knob(0.4, (0, 0.2, 0.4, 0.6, 0.8)),
         "retry_zeal": Knob(1, (0.35, 0.6, 1, 1.5, 2.2, 3.3)),
     }
-    openings: ClassVar = ({"thrift": 0}, {"thrift": 0.3, "queueing": 0.5})
+    openings: ClassVar = ({"thrift": 0, "occupancy": 3, "response": 1}, {"thrift": 0.3, "queueing": 0.5})
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell, brief)

@@ -12,6 +12,7 @@ from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.trial import BOUND, OURS, TUNABLE
 
 _PERIOD_S = 10
+_BEST_RIVAL = "best rival"
 
 
 def draw(report: Report, folder: Path) -> list[Path]:
@@ -28,7 +29,7 @@ def _style(router: str) -> dict[str, object]:
         return {"color": "grey", "linestyle": "--"}
     if router in TUNABLE:
         return {"color": f"C{[*TUNABLE].index(router)}", "linewidth": 1}
-    return {"linewidth": 2.2, "color": "black" if router == OURS else None}
+    return {"linewidth": 2.2, "color": {OURS: "black", _BEST_RIVAL: "C3"}.get(router, "C9")}
 
 
 def _by_load(report: Report) -> Figure | None:
@@ -41,7 +42,7 @@ def _by_load(report: Report) -> Figure | None:
         cases = sorted(case for name, case in steady if name == world)
         loads = [100 * CASES[case].load for case in cases]
         rivals = [report.best_rival(world, case) for case in cases]
-        lines = {"best rival": [rival[1] if rival else None for rival in rivals]}
+        lines = {_BEST_RIVAL: [rival[1] if rival else None for rival in rivals]}
         for router in dict.fromkeys([BOUND, *report.routers(world, cases[0])]):
             if router not in RIVALS:
                 lines[router] = [report.miss(world, case, router) for case in cases]
