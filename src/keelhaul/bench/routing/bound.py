@@ -70,7 +70,10 @@ class Bound(Rival):
         "mending": Knob(0.4, (0, 0.2, 0.4, 0.6, 0.8)),
         "retry_zeal": Knob(1, (0.35, 0.6, 1, 1.5, 2.2, 3.3)),
     }
-    openings: ClassVar = ({"thrift": 0, "occupancy": 3, "response": 1}, {"thrift": 0.3, "queueing": 0.5})
+    openings: ClassVar = (
+        {"thrift": 0, "occupancy": 3, "response": 1},
+        {"thrift": 0.3, "queueing": 0.5},
+    )
 
     def __init__(self, cell: Cell, brief: Brief) -> None:
         super().__init__(cell, brief)
