@@ -32,6 +32,18 @@ read, and they judge only what clients and model servers saw.
    for good within seconds. With batched accepts and shedding, that load gets 60% accepted and 40%
    `busy`, all in time. It is now the scenario `busy-nodes`.
 4. **Recovery took 5 s too long** when a first request for a peer's log was dropped. Fixed.
+5. **A backfill shut out the node's own votes.** Once a node could be ready before it had the ended
+   jobs, nothing tested that state: clients read old jobs only after the last fault, and a small
+   archive is copied in a moment. The scenario `refill` holds it open with a large archive and links
+   of 2 MB/s. Pages of 2 MiB, one for each shard, queued ahead of the frames. The node was unready
+   nearly throughout, and with another node killed the two that were left acknowledged next to nothing
+   for 12 s. Fixed in 94ddf68: pages are sized by their round trips.
+6. **An emptied node copied from the slow, incomplete peer**, though a whole one was in reach, and
+   took 38.8 s. It depends on who owns the shards, and showed in one of four runs. Fixed in 0f43ee6.
+7. **A reservation 6.9 s after a server froze**, on 1 server of 60 on separate machines.
+   `relapsing-servers` reproduced it: a 33rd request reached a server of 32 slots 3.6 s into its
+   freeze, apparently from a cell that had just been lent them, and any new request counted for 3 s.
+   Fixed in 446923c: nothing is reserved on a server that has shown no life for 4.5 s.
 
 ## Where the test was wrong
 
@@ -57,11 +69,18 @@ harmless request for a cancelled job. One change is not in the table: `soak` wen
 node to 4 after it collapsed, and `busy-nodes` keeps that load for 40 s, not 7 minutes. That one was not as
 strict: run again with one worker on `86b7ddd`, it loses nothing but breaks the timing promises.
 
-The test was also too weak twice. Clients that fell behind offered fewer jobs, which hid delay; jobs
+Later, the new scenario `flood` reported 328 jobs as stuck. Every slot was still full when their clients
+gave up, 60 s after the load: they were queued, most with deadlines minutes away. Its drain is now
+300 s, in which they all ended. No check changed, and an independent review found it as strict on what
+is promised.
+
+The test was also too weak three times. Clients that fell behind offered fewer jobs, which hid delay; jobs
 now count from when they were due. And the planted bug that reports an unknown outcome as a refusal
 went unseen at first, because the client's retry hid the job that it had created. A 200 with no
 earlier submit that could have created the job is now a violation. A second planted bug, no sync,
-was missed once only because its patch kept the nodes from starting.
+was missed once only because its patch kept the nodes from starting. And `no_false_404` counted retention
+from a job's last request, so it excused a job that expired the moment an outage let it end. It now
+counts from the end of that outage, and fails on release 0.1.0, which had that bug.
 
 ## Runs on one machine
 
@@ -89,9 +108,24 @@ every kind of fault once, with 2,700 to 8,600 jobs.
 | 86b7ddd | `soak` with one worker a node, at about twice what they can take and a load average up to 170 | Failed: 1,166 of 1.1 million calls answered late or not at all, 9,128 replies of 503 or 504, nodes shown as down, and median disk use up 28 to 40%. No collapse, and nothing lost or wrong. Not fixed; stated as a limit. |
 | aaa61eb | `mixed` on 1, 3, 5 and 12 nodes, seeds 401, 403, 405 and 4012; `soak` | passed |
 
-Before the last runs the list of promises was drawn up again from all the docs. That added keyless
+For release 0.1.0 the list of promises was drawn up again from all the docs. That added keyless
 submits, reloads, `/v1/cluster`, restored backups, half the disks lost, and a restart in a bare even
-majority.
+majority. Doing so once more for 0.2.0 added lists, the late limit of retention, old jobs and keys
+during faults, upgrades, and the scenarios `refill`, `long-outage` and `flood`. These runs had 2 to 9
+cores each, at times shared with another run.
+
+| commit | run | result |
+| --- | --- | --- |
+| fde7c80 | `mixed` on 3 nodes; an upgrade from 0.1.0, one node at a time | Passed. Old and new nodes refuse each other and say why. |
+| fde7c80 | a first draft of `refill`, short of CPU | bug 5, 110 times |
+| 630a78f | `refill` | bug 5, 947 times |
+| be9cbff | `long-outage`; an upgrade after a power loss | passed |
+| fcb9424, with the checks of 62436ac | `long-outage` | 3 jobs expired early, as expected of that release |
+| 6234579; d4c8484 | `flood` | The false alarm about queued jobs; then passed. In the first, 17% of the admitted jobs were late. |
+| 13623a6 | `refill` | passed |
+| 59f9357 | `refill` | bug 6 |
+| 59f9357 | `mixed` on 1, 3, 5 and 12 nodes; `refill` on 5; `long-outage`; `flood`; upgrades by SIGTERM, by power loss and one by one; `abandoned-work`, `returning-server`, `burst`, `failing-server`, `retry-storm`, `slow-probes`, `racing-outputs`, `cut-and-restart`, `interrupted-recovery`, `deposed-owner`, `full-disk`, `clock-steps` | passed |
+| 1c89721 | `relapsing-servers` | bug 7; passed with the fix alone |
 
 ## Runs on separate machines
 
@@ -105,3 +139,5 @@ jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core 
 | 2303d90 | One node away for 5 minutes; a full disk; clocks stepped an hour each way | 195,670 | Every promise held. Ready in 10.9 s. The full disk cost 38 `busy` replies within a second, which that scenario's target of no refusal flagged. |
 | 94be975 | 5 killed; 5 paused | 130,566 | Only the false alarm about a resumed owner. Waits of 1.61 s and 2.83 s missed the target of 1.5 s: with 7 nodes left, one worker each was saturated, and the median acknowledgement went from 20 to 250 ms. Misses were 14.2% and 16.3%, against 13.3%. |
 | aaa61eb | Nearly all of the above in 10 minutes, on 4 cores and 2 workers a node; no full disk or long absence | 305,525 | Every promise held. Two targets were missed: the wait was 0.96 s for a kill but 1.67 s for a pause, against 1.5 s, and the rolling restart cost 18 `busy` replies, against none. Misses rose 2.6 and 2.7 points, within the 3 allowed. The clients' worst lag was 1.02 s, at an unknown moment. |
+| dbb728b | 5 killed, paused, cut off and powered off, a minute each; a rolling restart. 4 cores a node from here on | 257,496 | Every promise held. Waits of 1.08, 1.40, 1.24 and 1.22 s. Misses rose 1.5, 4.7, 1.2 and 1.4 points, so the pause missed its target: 987 jobs got 429, beginning 4 s before it and 9 s after the last shard had gone home. The cause was not isolated. The rolling restart refused none of 44,267. |
+| dbb728b | One node away for 5 minutes, and meanwhile delay and loss, slow disks, a one-way cut, a node without servers, dead and frozen servers and clock steps; then an even split, power loss on all, a replaced machine and 5 killed | 257,750 | Bug 7. Also one sample in which a sound node was shown as down, 15 s after the split, while 580 submits a second were being refused; no shard of either node moved, and the cause was not isolated. Nothing lost or wrong. The absent node was ready in 1.8 s and no job was refused in the next 30 s, but the split came too soon after for that minute's misses to mean anything. |
