@@ -52,7 +52,8 @@ Each output's marker holds a checksum of the prompt that made it, so the client 
 every step saw exactly the committed outputs before it. A test runs 200 jobs both ways, through text
 and directly, and requires the same lengths and grades.
 
-Luck is mostly fixed for a step and a model, and 10 to 25% is drawn afresh. With fresh draws, asking
+Luck is mostly fixed for a step and a model, and 10 to 25% is drawn afresh (up to 60% in the second
+set). With wholly fresh draws, asking
 the small model three times would beat any routing. The nth try on a model also turns out the same
 under every router, which takes much of the noise out of a comparison.
 
