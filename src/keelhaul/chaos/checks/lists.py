@@ -19,7 +19,7 @@ def lists_are_whole(history: History) -> Iterator[Violation]:
             by_tenant[job.offer.tenant].append(known)
     for jobs in by_tenant.values():
         jobs.sort(key=lambda known: known[0])
-    for page in history.listings:
+    for page in sorted(history.listings, key=lambda page: page.answered):
         if not page.jobs and not page.is_last:
             continue
         top = math.inf if page.below is None else page.below
@@ -30,10 +30,16 @@ def lists_are_whole(history: History) -> Iterator[Violation]:
         jobs = by_tenant[page.tenant]
         start = 0 if page.is_last else bisect_right(jobs, times[-1], key=lambda known: known[0])
         end = bisect_left(jobs, top, key=lambda known: known[0])
-        for _, job_id, acknowledged, job in jobs[start:end]:
-            is_missing = job_id not in shown and acknowledged < page.sent
-            if is_missing and not job.may_be_erased(page.answered, history.run.retention_s):
+        kept = []
+        for known in jobs[start:end]:
+            _, job_id, acknowledged, job = known
+            if job_id not in shown and acknowledged < page.sent:
+                if job.may_be_erased(page.answered, history.run.retention_s):
+                    # It is excused from every later page too, and need not be looked at again.
+                    continue
                 yield job.violation(page.sent, f"the list at {page.node} left it out")
+            kept.append(known)
+        jobs[start:end] = kept
 
 
 def lists_are_current(history: History) -> Iterator[Violation]:
