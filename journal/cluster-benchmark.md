@@ -54,6 +54,41 @@ On the busy machine, 3 nodes at a tenth of the load took 3.9 ms a step; 3.5 in o
 5.0 with events, 6.1 with a chunk a token, 7.2 with big inputs and 4.5 with long jobs. One worker held 180
 jobs a second there with the first router, and 107 with the new one.
 
+## Release 0.1.0, as it was published
+
+`11cdb50`, from 25 to 37 s after a cold start, three runs in turn: 3.28, 3.36 and 3.33 ms a step, against
+2.88, 2.85 and 2.85 for `first-version` and 6.56, 6.45 and 6.56 for DBOS. Acknowledgement p99 was 175, 224
+and 213 ms, and busy replies' 1.8 s. That window is before the pool has filled, so later runs start at 40 s.
+
+## A comparison on a contended host
+
+`dbb728b`, 40 to 55 s, three rounds. The host took about a sixth, a sixth and a twentieth of the machine's
+cores, so DBOS fell behind in two rounds and we repeated the whole on another machine. In ms:
+
+| | CPU a step | Ack p99 | Also |
+| --- | --- | --- | --- |
+| keelhaul | 3.59, 3.76, 3.41 | 143, 187, 201 | 23 busy replies in the first; free-slot gap p99 135 to 146 |
+| 0.1.0 | 3.55, 3.18, 3.58 | 412, 775, 69 | |
+| `first-version` | 3.32, 3.30, 2.81 | 148, 128, 27 | |
+| DBOS | 10.24, 6.67, 6.12 | 3,018, 1,206, 148 | |
+
+It is the only side-by-side run with 0.1.0, and shows no saving of CPU over it.
+
+## Other runs on the way to 0.2.0
+
+| Commit | Scenario | CPU a step | Ack p99 | Also |
+| --- | --- | --- | --- | --- |
+| `ae9e53a` | token-chunks | 4.44 | 107 | |
+| `10e4b65`, host took a quarter | overload | 6.05, 6.28 | 12,600 | Collapsed: turns of 2 s, busy p99 8.6 to 10 s |
+| | events | 3.24 | 982 | 1,589 busy |
+| just before `c4ec24f` | overload | 3.31, 3.26 | 664, 589 | busy p99 645, 557 |
+| `c4ec24f` | today from 50 s; DBOS | 3.89; 6.45 | 105; 90 | |
+| `13623a6` | today; nodes-3; token-chunks | 3.32; 2.98; 4.26 | 68; 20; 81 | |
+| | overload | 4.05 | 873 | busy p99 755 |
+| `8213141` | workers-8 | | | no result: stopped at 150 s |
+
+Runs that varied the cycle, the nap and the allocator are in [node-speed](node-speed.md).
+
 ## What the runs taught
 
 - **Overload was the worst gap.** Of 176,000 offers in 25 s, 131,000 got no answer at all, because admission
@@ -61,13 +96,6 @@ jobs a second there with the first router, and 107 with the new one.
 - **The better router cost the CPU target.** The first version takes 0.44 times DBOS's CPU, and today's 0.51.
 - **The search for the limit was wrong at first.** It wanted 95% of jobs ended soon after a 10 s trial. The new
   router takes longer over jobs on an idle pool, and only about 90% are at any rate. Acknowledgements now decide.
-- **Twice the servers does not mean a free slot** under a router that fills the better models on purpose. Timing
-  that gap needs the time spent queued, which nothing outside the node sees: a step that waits for a large
-  model and then takes an idle small one looks, to the servers, like a slow scheduler. So the routing record
-  says whether a step waited, and that only selects gaps. Subtracting the recorded wait instead would have let
-  a node's own lateness hide inside it. On 3 nodes at a tenth of the load, 58% of gaps counted, with a p99 of
-  28 ms against 3,211 for all.
-- **The generator once gave up on 1,100 jobs early.** It closes its session to a silent node, and aiohttp then
-  cancels whoever awaits a name look-up, which looked like the end of the run. It now counts as a failed request.
-- **Unexplained:** the final acknowledgement p99 of 175 to 224 ms, in all three runs. Runs that ended at 25 s with
-  half the jobs in flight gave 55 to 71. A full garbage collection inside the window is a guess.
+- **Twice the servers does not mean a free slot** under a router that fills the better models on purpose. The
+  free-slot gap therefore selects steps by their routing record, and still takes its times from the servers.
+- **A virtual machine's neighbours can outweigh any change.** Read the steal time beside every run.

@@ -20,8 +20,8 @@ often.
 Sending each record at once would be 3,000 records a second times 11 peers, each with its own
 fsync and ack. Instead a worker runs a cycle: one write, then one frame that is the same for every
 peer and carries its new entries and all its acks. A commit waits for half a cycle at the owner and
-half at the median follower. A cycle costs a frame to and from each peer, so its length is 0.6 ms for
-each node: 7.2 ms for twelve, and next to nothing for one.
+half at the median follower. A cycle costs a frame to and from each peer, so its length grows with
+the cluster. It began at 0.6 ms for each node: 7.2 ms for twelve, and next to nothing for one.
 
 ## Napping
 
@@ -45,7 +45,8 @@ Then shorter naps and cycles, with the new router and another machine of that ki
 | 0.3, 6 | 3.39, 3.75, 3.82 | 13.8, 14.8, 14.9 | 27, 34, 35 |
 
 No setting met both targets, and a shorter cycle bought about 1 ms for 15% more CPU. A step takes
-seconds, so we spend the milliseconds: the nap is 1.2 ms and the cycle stays. Three of the hops are
+seconds, so we spend the milliseconds: the nap became 1.2 ms and the cycle stayed, until
+[later](#cycle-and-nap-again). Three of the hops are
 disk threads reporting back, and those now end a nap at once. A quiet worker never naps.
 
 ## The collector was the slow tail
@@ -81,20 +82,75 @@ so a worker with long turns fell silent while it was working hardest. Jobs now r
 and a frame that is 120 ms overdue goes out from inside the turn. Both come from reading the logs and
 the code; the bouncing itself needed a noisy neighbour, and was not reproduced on demand.
 
-## Open: the acknowledgement tail came back
+## The acknowledgement tail came back, and went
 
-With the new router the p99 is 175 to 224 ms between 25 and 37 s after a cold start, against 43 to 48
-for the first version. Twice as many jobs are in flight, and two things fall in that window on all
-twelve nodes at once: a full garbage collection, and the first log compaction, which writes every live
-job. We switched off each, and both, for one run apiece. The host was contended that time and the p99s
-were 0.5 to 1.8 s, with both off the worst, so the test showed nothing. It needs repeating on a quiet
-machine, by raising `_GROWTH` in `node/garbage.py` and `_SEGMENT_BYTES` in `node/disk/group_commit.py`.
+With the second router the p99 was 175 to 224 ms between 25 and 37 s after a cold start. Two things fell
+in that window on all twelve nodes at once: a full garbage collection, and the first log compaction,
+which writes every live job. A first test of that, on a contended host, showed nothing.
 
-A 9.6 ms cycle was also tried against 7.2, on a slow host where the workers were saturated: 4.9, 4.4 and
-4.9 ms a step against 4.8, 4.9 and 4.8. A saturated loop sets its own pace, so that showed nothing either.
+Counting what the collector found settled it: no cycles at all in steady running, and 70 to 110 ms for
+each full scan. Start-up objects are now frozen for good, a full scan comes only every 5 to 10 minutes or
+after 256 MiB of growth, and each node compacts at its own threshold. The p99 in that window fell to 41
+and 49 ms. We changed both together, so their shares are unknown. The load generator had the same
+raised threshold that had once hurt the node, and now shares the node's collector.
+
+## Where an acknowledgement's time goes
+
+Timers around one worker's calls at today's load, in ms, with a 7.2 ms cycle and a 1.2 ms nap:
+
+| | p50 | p99 |
+| --- | --- | --- |
+| As the client sees it | 21 | 60 |
+| Inside the receiving node | 16 | 40 |
+| At the owner | 15.5 | 33 |
+| Looking for the key in the archive | 2 | 16 |
+| The commit | 12 | 23 |
+
+We had blamed forwarding, which costs 1 ms. The archive look-up went to a thread, and a filter in memory
+now rules out new keys. Of about 700 ms of CPU a second, the router took 180, and the fixed cost of the
+cycle (a write, and a frame to and from each peer) another 180.
+
+## Cycle and nap again
+
+A new job now brings its cycle forward, within a budget, so the usual cycle can be longer. Hosts drift by
+a tenth between runs, more than most of these effects. So the fourth column divides CPU a step by the
+cores of the load generator, which does the same work in every run; DBOS scored 7.4. One run each,
+38 s after a cold start:
+
+| cycle, nap (ms) | early cycle | CPU ms a step | relative | ack p50, p99 | free-slot gap p50, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 7.2, 0.4 | yes | 3.60 | 4.21 | 15, 54 | 13, 32 |
+| 12, none | yes | 3.35 | 3.91 | 17, 49 | 16, 35 |
+| 12, 0.4 | yes | 2.86 | 3.72 | 15, 36 | 15, 29 |
+| 12, 1.2 | yes | 3.06 | 3.69 | 19, 61 | 17, 35 |
+| 12, 2.5 | yes | 2.61 | 3.41 | 21, 50 | 17, 33 |
+| 12, 1.2 (and 1.18 requests a step, not 1.35) | no | 2.68 | 3.30 | 23, 62 | 18, 36 |
+
+In the lighter window from 22 s, a 7.2 ms cycle with a 0.4 ms nap met the gap's target (p99 21 ms), with
+an acknowledgement p99 of 39. No setting on twelve nodes reached 25 ms for acknowledgements, even with a
+4.8 ms cycle. We first landed the short nap, on runs too noisy to show its cost. A side-by-side run
+with DBOS then gave 0.60 times its CPU. We chose 12 and 2.2: a step lasts seconds, and spare CPU is what
+carries a fail-over. That is a real trade, and it leaves latency at about twice the first version's.
+
+## What did not pay
+
+- **Huge pages.** Chasing pointers in a test was twice as fast with them. A worker was not: 3.48 and
+  3.60 ms a step with `malloc` on huge pages, 3.53 and 3.50 with its heap collapsed into them, and 3.65
+  and 3.51 without.
+- **Touching fewer cold entries** when trimming a log and counting steps. Kept, as it is no more code,
+  but it is 1% of a worker.
+- **Archiving every second instead of every four, or a 0.2 ms GIL interval,** to shorten the tail. Two
+  runs each gave p99s of 44 and 69, and 68 and 82, against 67 and 47.
+- **An optimised Python build** (Debian's) took 3.06 ms in one run, where its neighbours took 3.6 to 4.7.
+  That is the operator's choice and would help DBOS too, so no published figure uses it.
+
+What is left of the tail is unexplained. Twelve logs and archives on one virtual disk are the suspect:
+a write's p99 is 5 ms, and its worst 10 to 25.
 
 ## Not tried
 
 - **Sending eagerly to only 8 of 11 peers** would save a fifth of the frames, about 3% in all.
+- **Two halves that send only to each other** would halve the frames at the same mean latency, but a
+  commit would wait for the slowest of six, and the tail is what misses.
 - **One leader for all shards** makes frames grow with N rather than N squared, but adds a hop to
   every commit, and makes one process the limit and its death a stall for every job.
