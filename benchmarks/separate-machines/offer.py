@@ -22,6 +22,11 @@ EDGES_S = np.concatenate([[0], 0.0001 * 1.02 ** np.arange(830)])
 TIMED = Event.OFFERED, Event.ACKNOWLEDGED, Event.BUSY, Event.COMPLETED
 
 
+def is_sampled(job):
+    """Whether step gaps are measured in the job with this digest. It may be an array of them."""
+    return job % 64 == 0
+
+
 def tally(rows, intervals):
     interval = np.minimum(rows["due_s"] // INTERVAL_S, intervals - 1).astype(int)
     picked = {event.name.lower(): rows["event"] == event for event in Event}
@@ -36,7 +41,8 @@ def tally(rows, intervals):
             interval[of] * len(EDGES_S) + bucket, minlength=intervals * len(EDGES_S)
         )
         arrays[f"{name}_times"] = cells.reshape(intervals, -1)
-    return arrays
+    sample = rows[picked["notified"] & is_sampled(rows["job"])]
+    return arrays | {"sample": np.column_stack([sample["job"], sample["slot_waits"]])}
 
 
 def main(config_path, rate, duration_s, seed, start_at, out):

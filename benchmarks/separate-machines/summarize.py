@@ -1,19 +1,22 @@
 """summarize.py LOAD_NAME EDGES FOLDER...: figures for the spans between EDGES, such as 0,60,600.
 
-Each folder is one machine's, with what it has of LOAD_NAME.npz, watch.jsonl and sample.gz.
+Each folder is one machine's, with what it has of LOAD_NAME.npz, watch.jsonl, sample.gz, node.log,
+pool.log and probe.jsonl.
 """
 
 import gzip
 import itertools
 import json
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from offer import EDGES_S, INTERVAL_S
 
+from keelhaul.bench.cluster.steps import with_free_slot
 from keelhaul.sim.servers.record import Exchange
 
 COUNTS = "offered acknowledged busy rejected unanswered completed failed unfinished lost broken"
@@ -32,7 +35,7 @@ def print_load(loads, start, end):
     total = {
         name: sum(load[name][span].sum(axis=0) for load in loads)
         for name in loads[0]
-        if name != "began"
+        if name not in ("began", "sample")
     }
     print("  " + ", ".join(f"{name} {total[name]}" for name in COUNTS.split() if total[name]))
     print(
@@ -45,7 +48,7 @@ def print_load(loads, start, end):
 
 
 def step_gaps(folders):
-    """(when, seconds) from a step's last token to the next request, where one clock saw both."""
+    """(step, when, seconds) from its last token to the next request, where one clock saw both."""
     steps = defaultdict(list)
     for folder in folders:
         if (folder / "sample.gz").exists():
@@ -63,7 +66,40 @@ def step_gaps(folders):
         if answers and len(steps[job, step - 1]) == 1:
             answer, answered_at = max(answers, key=lambda request: request[0].ended)
             if answered_at == asked_at:
-                yield answer.ended, asked.started - answer.ended
+                yield (job, step - 1), answer.ended, asked.started - answer.ended
+
+
+def print_gaps(gaps, slot_waits):
+    for name, of in ("step", [*gaps.values()]), ("free-slot", with_free_slot(gaps, slot_waits)):
+        if of:
+            figures = (1000 * np.percentile(of, (50, 90, 99))).round(1)
+            print(f"  {name} gap ms, p50 p90 p99 of {len(of)}: {figures}")
+
+
+def json_lines(folders, name):
+    for path in (folder / name for folder in folders if (folder / name).exists()):
+        yield from (
+            json.loads(line) for line in path.read_text().split("\n")[:-1] if line[:1] == "{"
+        )
+
+
+def print_moves(log, start, end):
+    causes = Counter(
+        line["cause"]
+        for line in log
+        if line["message"] == "took over a shard"
+        and start <= datetime.fromisoformat(line["time"]).timestamp() < end
+    )
+    print(f"  shards taken over: {dict(causes) or 0}")
+
+
+def print_probes(probes, start, end):
+    took = defaultdict(list)
+    for probe in probes:
+        if start <= probe["at"] < end:
+            took[f"{probe['method']} {probe['status']}"].append(probe["took"])
+    for outcome, times in sorted(took.items()):
+        print(f"  {len(times)} probes of {outcome}, slowest {max(times):.2f} s")
 
 
 def use_between(readings, start, end):
@@ -110,15 +146,16 @@ def main(load_name, edges, *names):
     machines = defaultdict(list)
     for folder in folders:
         role = next((r for r in ("node", "pool") if (folder / f"{r}.log").exists()), "load")
-        lines = (folder / "watch.jsonl").read_text().split("\n")[:-1]
-        machines[role].append([json.loads(line) for line in lines])
+        machines[role].append(list(json_lines([folder], "watch.jsonl")))
+    log, probes = (list(json_lines(folders, name)) for name in ("node.log", "probe.jsonl"))
     gaps = list(step_gaps(folders))
+    slot_waits = {job: waits for load in loads for job, waits in load["sample"].tolist()}
     for start, end in itertools.pairwise(map(int, edges.split(","))):
         print(f"{start} to {end} s")
         print_load(loads, start, end)
-        if within := [1000 * gap for at, gap in gaps if start <= at - began < end]:
-            figures = np.percentile(within, (50, 90, 99)).round(1)
-            print(f"  step gap ms, p50 p90 p99 of {len(within)}: {figures}")
+        print_gaps({step: gap for step, at, gap in gaps if start <= at - began < end}, slot_waits)
+        print_moves(log, began + start, began + end)
+        print_probes(probes, began + start, began + end)
         print_use(machines, began + start, began + end)
 
 
