@@ -6,14 +6,16 @@ Do 12 machines of 8 cores hold 300,000 jobs a minute on 6,000 servers for ten mi
 of today's miss rate, and then keep every promise when five are lost? The figures and commands are in
 `docs/performance.md`. This is every run behind them.
 
-| target | result |
-| --- | --- |
-| Ten minutes, miss rate within 1 point | Met once: 13.5% against 13.1%, with 0.05% busy |
-| Acknowledgement and step gap p99 of 50 ms | Missed: 461 ms, and a step gap whose median is 53 ms |
-| Five lost at the peak | The first try crashed the survivors. With a fix, no job was lost, but 17% were refused and the slowest acknowledgement took 17.6 s with retries |
+| target | 0.1.0, runs 3 and 5 | 0.2.0, run 6 |
+| --- | --- | --- |
+| Ten minutes, miss rate within 1 point | Met once: 13.5% against 13.1%, with 0.05% busy | Missed: 17.2% against 12.2%, with 0.35% busy, on a lossy pool |
+| Acknowledgement p99 of 50 ms | Missed: 461 ms | Missed: 562 ms |
+| Step gap p99 of 50 ms | Missed: the median of all gaps was 53 ms | Missed: 2.4 s with a free slot, and a median of 94 ms |
+| No shard moves without a fault | 55 | 8 |
+| Five lost at the peak | The first try crashed the survivors. With a fix, no job was lost, but 17% were refused and the slowest acknowledgement took 17.6 s with retries | No crash and no job lost. 23% were refused. The slowest probe took 6.1 s, and the slowest acknowledgement 21 s with retries |
 
-No one run did both, and none was on the final code. Today's load ran at the same time on 14 smaller
-machines of the same kind, with the same code and world.
+Only run 6 did both in one go, and it precedes the last three fixes to the scheduler. The two columns
+are from different machines, so they do not compare the versions.
 
 ## The runs
 
@@ -24,8 +26,51 @@ machines of the same kind, with the same code and world.
 | 3 | `9ed3548` | 780 s, five lost at 673 s | Held until the loss, then lost its majority to a crash |
 | 4 | `1dd8d1e` | Meant to be 360 s | Abandoned before its fault: it had the same bug, and shared its generator's machines with run 3's retries |
 | 5 | `57c0228` and a fix | 150 s, five lost at 81 s | Shed load and lost nothing |
+| 6 | `dbb728b` | 740 s, five lost at 620 s | Held the rate and lost nothing, but missed 17.2% |
+| 6a | `dbb728b` | Today's load beside it, 830 s | Spoiled by its pool's machine: 20.3% in the first 8 minutes |
+| 6b | `8213141` | Today's load again on new machines, same seed, 600 s | 11.9% in the first 8 minutes |
+| 6c | `8213141` | Today's load on 6a's nodes with another pool, three sites, 190 s | 11.9% at 30 ms, 12.6% at 2 ms |
 
 To lose a machine, we cut it off and then cut its power, so that peers and clients got no reset.
+
+## Run 6: the servers' network was a limit
+
+In 6a the miss rate climbed by the minute: 12.7, 15.1, 18.7, 22.1, 24.6%. **Our first guess was the
+router**, because a fault in its pooled learning had just been found. We started 6b with that fix, and it
+stayed between 11.7 and 12.2% in each of its first eight minutes.
+
+That looked like proof, but 6a also had failed probes and broken streams, which no router causes, and 6b
+had none. The kernel's counters told them apart:
+
+| pool | packets resent | requests closed before their end |
+| --- | --- | --- |
+| 6a, one machine | 4.8% | 3% |
+| 6b, one machine | 0.01% | none in its first 4 minutes |
+| 6, seven machines | 0.4 to 0.8% | 25,000 to 28,000 each |
+| 6, the eighth | 4.9% | 57,000 |
+
+Each stream chunk is a packet, and a machine's tunnel is one process. It used 0.86 of a core in 6a and
+0.84 and 0.93 on the two machines of run 6 that we looked at, against 0.65 in 6b. The servers' own
+processes were under 40%, which is all that we had checked before. Run 3's counters were not kept.
+
+So 6a and 6b differ in both code and machine, and we did not separate the two. Run 6 has the lossy pool,
+the fault in pooled learning (with 96 cells, where it was found with 12), and nodes short of CPU. Any of
+them may hold its 5 points. **It should be repeated on the final code with 16 machines of servers**, and
+with `RetransSegs` in `/proc/net/snmp` checked in its first minutes. The nodes' machines were taken as
+they came: one Python loop took from 6.7 to 13.9 ms on them.
+
+After the loss:
+
+- The seven survivors are exactly a majority, so one late worker stops its lane. Workers reported having
+  no majority now and then in the first 40 s. The generator had 860 replies of 504 and 222 of 503 to its
+  submissions, and repeated them with their keys.
+- About 2,000 submissions ran into the generator's time-out of 12 s. It does not note the node, so we
+  infer that they had gone to the lost machines: all 1,145 probes that timed out had.
+- About 62,000 long polls ran into their time-out of 72 s, although the generator should break off those
+  at a silent node after 3 s. We did not find out why. It probably explains why a quarter of the jobs
+  offered in the 20 s before the loss were seen late.
+
+The sections below are of runs 1 to 5, unless they say otherwise.
 
 ## Why acknowledgements are slow
 
@@ -82,6 +127,7 @@ With no majority, the clients' retries alone kept about 5 cores of each survivor
 Thirty milliseconds between three sites add one round trip to a step gap (21 to 47 ms) and nearly two to
 an acknowledgement (25 to 79 ms), since two thirds of submissions first travel to an owner at another
 site. Two milliseconds is about what these machines have anyway. The miss rate did not rise.
+Run 6c agrees: 25 to 47 ms, and 25 to 75 ms.
 
 ## A hundred times, on paper
 
