@@ -126,6 +126,10 @@ cores each, at times shared with another run.
 | 59f9357 | `refill` | bug 6 |
 | 59f9357 | `mixed` on 1, 3, 5 and 12 nodes; `refill` on 5; `long-outage`; `flood`; upgrades by SIGTERM, by power loss and one by one; `abandoned-work`, `returning-server`, `burst`, `failing-server`, `retry-storm`, `slow-probes`, `racing-outputs`, `cut-and-restart`, `interrupted-recovery`, `deposed-owner`, `full-disk`, `clock-steps` | passed |
 | 1c89721 | `relapsing-servers` | bug 7; passed with the fix alone |
+| 59f9357 | `soak`, 288,425 jobs on 9 full cores | Passed, with 11% of the jobs refused. Checking its lists took quadratic time, so that was fixed and the same record judged. |
+| 0f43ee6 | `refill`, seed 1; `relapsing-servers`; `mixed` on 5 and 12 nodes; `long-outage`; upgrades by power loss and one by one | Passed. One pass says little about bug 6, which most runs never met. |
+| 0f43ee6 | `refill`, seed 2 | Failed `nodes_shown_truly` once: with the third node paused, the backfilling one was shown as down across its narrow link. Not fixed. |
+| 0f43ee6 | `mixed` on 3 nodes, seed 703 | Failed `cancelling_ends` once: a request reached its server 11 s after the cancel, 0.2 s after a node's cut from the servers was mended, and was closed in 30 ms. The proxy had probably held it, which would make this a false alarm. The check is unchanged. |
 
 ## Runs on separate machines
 
