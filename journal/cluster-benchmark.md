@@ -85,7 +85,7 @@ It is the only side-by-side run with 0.1.0, and shows no saving of CPU over it.
 | `c4ec24f` | today from 50 s; DBOS | 3.89; 6.45 | 105; 90 | |
 | `13623a6` | today; nodes-3; token-chunks | 3.32; 2.98; 4.26 | 68; 20; 81 | |
 | | overload | 4.05 | 873 | busy p99 755 |
-| `8213141` | workers-8 | | | no result: stopped at 150 s |
+| `8213141` | workers-8 | | | no result: stopped at 150 s. Repeated with longer, for the published figure. |
 
 Runs that varied the cycle, the nap and the allocator are in [node-speed](node-speed.md).
 

@@ -53,7 +53,10 @@ Each stream chunk is a packet, and a machine's tunnel is one process. It used 0.
 0.84 and 0.93 on the two machines of run 6 that we looked at, against 0.65 in 6b. The servers' own
 processes were under 40%, which is all that we had checked before. Run 3's counters were not kept.
 
-So 6a and 6b differ in both code and machine, and we did not separate the two. Run 6 has the lossy pool,
+On the virtual clock, 12 cells at a quarter of the scale stayed between 11.2 and 12.7% in each of nine
+minutes, with the fix and without it, on two seeds. That points away from the router.
+
+But 6a and 6b differ in both code and machine, and no real run separates the two. Run 6 has the lossy pool,
 the fault in pooled learning (with 96 cells, where it was found with 12), and nodes short of CPU. Any of
 them may hold its 5 points. **It should be repeated on the final code with 16 machines of servers**, and
 with `RetransSegs` in `/proc/net/snmp` checked in its first minutes. The nodes' machines were taken as
