@@ -128,6 +128,8 @@ cores each, at times shared with another run.
 | 1c89721 | `relapsing-servers` | bug 7; passed with the fix alone |
 | 59f9357 | `soak`, 288,425 jobs on 9 full cores | Passed, with 11% of the jobs refused. Checking its lists took quadratic time, so that was fixed and the same record judged. |
 | 0f43ee6 | `refill`, seed 1; `relapsing-servers`; `mixed` on 5 and 12 nodes; `long-outage`; upgrades by power loss and one by one | Passed. One pass says little about bug 6, which most runs never met. |
+| 0f43ee6 | `mixed` on 1 node; `refill` on 5; an upgrade by SIGTERM | passed |
+| 0f43ee6 | the nine planted bugs | Eight caught. With the leaked reservation's patch the nodes stopped answering, so other checks failed but not its own. Not looked into. |
 | 0f43ee6 | `refill`, seed 2 | Failed `nodes_shown_truly` once: with the third node paused, the backfilling one was shown as down across its narrow link. Not fixed. |
 | 0f43ee6 | `mixed` on 3 nodes, seed 703 | Failed `cancelling_ends` once: a request reached its server 11 s after the cancel, 0.2 s after a node's cut from the servers was mended, and was closed in 30 ms. The proxy had probably held it, which would make this a false alarm. The check is unchanged. |
 
@@ -145,3 +147,4 @@ jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core 
 | aaa61eb | Nearly all of the above in 10 minutes, on 4 cores and 2 workers a node; no full disk or long absence | 305,525 | Every promise held. Two targets were missed: the wait was 0.96 s for a kill but 1.67 s for a pause, against 1.5 s, and the rolling restart cost 18 `busy` replies, against none. Misses rose 2.6 and 2.7 points, within the 3 allowed. The clients' worst lag was 1.02 s, at an unknown moment. |
 | dbb728b | 5 killed, paused, cut off and powered off, a minute each; a rolling restart. 4 cores a node from here on | 257,496 | Every promise held. Waits of 1.08, 1.40, 1.24 and 1.22 s. Misses rose 1.5, 4.7, 1.2 and 1.4 points, so the pause missed its target: 987 jobs got 429, beginning 4 s before it and 9 s after the last shard had gone home. The cause was not isolated. The rolling restart refused none of 44,267. |
 | dbb728b | One node away for 5 minutes, and meanwhile delay and loss, slow disks, a one-way cut, a node without servers, dead and frozen servers and clock steps; then an even split, power loss on all, a replaced machine and 5 killed | 257,750 | Bug 7. Also one sample in which a sound node was shown as down, 15 s after the split, while 580 submits a second were being refused; no shard of either node moved, and the cause was not isolated. Nothing lost or wrong. The absent node was ready in 1.8 s and no job was refused in the next 30 s, but the split came too soon after for that minute's misses to mean anything. |
+| 0f43ee6 | 5 killed and 5 paused as above; at once dead and frozen servers, then a rolling restart that did not wait for readiness | 169,679 | Failed three timing checks: 19 answers past 10 s, 3,008 replies of 503 or 504 from a sound majority, and 14 sound nodes shown as down. Nothing lost or wrong, and no late reservation. Waits of 1.49 and 4.27 s; misses rose 2.7 and 10.3 points; the restart refused 399 of 37,905. Five nodes, half the pool and the clients ran a test loop at half the others' speed, and the clients lagged by up to 3 s. That and the closer faults were not told apart from the three changes since dbb728b. Not fixed. |
