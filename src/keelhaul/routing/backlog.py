@@ -15,6 +15,7 @@ LATELY_S = 60.0
 DRAFTS_RATE = 0.005
 # Jobs for each slot. A hand-over alone can bring a cell nearly this many for a few seconds.
 CROWDED = 1.25
+LEAST_EXPOSURE = 0.3
 
 
 class Backlog:
@@ -70,6 +71,10 @@ class Backlog:
         """The tenant's jobs in flight over those of the average job's tenant, up to 1."""
         count = self._by_tenant.get(tenant, 0) + 1
         return min(count * (len(self.jobs) + 1) / (self._squared_counts + 1), 1.0)
+
+    def exposure(self, tenant: str) -> float:
+        """The part of a queue that this tenant's jobs are taken to wait through."""
+        return max(self.crowding(tenant), LEAST_EXPOSURE)
 
     @property
     def dominance(self) -> float:

@@ -9,7 +9,6 @@ from keelhaul.routing.pool.work import Choice, Draft, Job, Step
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0
-LEAST_CROWDING = 0.3
 
 
 class Policy(ABC):
@@ -44,7 +43,7 @@ class Policy(ABC):
     def queueing_s(self, now: float, job: Job) -> float:
         """How long a new job would queue in all, if it may use any model."""
         backlog = self.cell.backlog
-        return max(backlog.crowding(job.tenant), LEAST_CROWDING) * backlog.wait_s()
+        return backlog.exposure(job.tenant) * backlog.wait_s()
 
     def patience_s(self, job: Job, service_s: float) -> float:
         """The longest predicted queueing with which a job that needs `service_s` is admitted."""

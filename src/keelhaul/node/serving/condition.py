@@ -10,7 +10,7 @@ from keelhaul.replication.replica import Replica
 _OUTAGE_S = 2.5
 _STARTING_S = 3.0
 _NO_MAJORITY = "No majority of the nodes is in reach."
-_BACKFILLING = "This node is still copying ended jobs."
+BACKFILLING = "This node is still copying ended jobs."
 
 
 class Condition:
@@ -69,7 +69,7 @@ class Condition:
         return None
 
     def shortfall(self) -> str:
-        return _BACKFILLING if self._replica.backfilling else ""
+        return BACKFILLING if self._replica.backfilling else ""
 
     def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
         replica = self._replica
@@ -84,6 +84,6 @@ class Condition:
                 )
             else:
                 recovering = reached[node].standing.recovering
-                detail = troubles.get(node, _BACKFILLING if reached[node].backfilling else "")
+                detail = troubles.get(node, BACKFILLING if reached[node].backfilling else "")
                 states.append(NodeState(name, "recovering" if recovering else "up", detail))
         return states

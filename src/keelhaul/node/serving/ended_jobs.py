@@ -12,6 +12,7 @@ from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import JobSummary
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.requests import ArchivePage, ReadArchive
+from keelhaul.node.serving.condition import BACKFILLING
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica
@@ -47,7 +48,7 @@ class EndedJobs:
 
     async def serve(self, read: ReadArchive) -> Any:
         if not _reaches([shard.archived for shard in self._replica.shards], read.through):
-            raise unavailable("This node is still copying ended jobs.")
+            raise unavailable(BACKFILLING)
         if isinstance(read.query, bytes):
             return await self._archiver.find(read.query)
         return await self._archiver.summaries(read.query)

@@ -3,7 +3,7 @@
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Refusal
 from keelhaul.routing.mechanics import fitting
-from keelhaul.routing.policy import LEAST_CROWDING, Policy
+from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.work import Job
 
 MAX_JOBS = 50_000
@@ -22,8 +22,8 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
         is_full = len(backlog.jobs) >= MAX_JOBS_WITHOUT_SERVERS if are_absent else is_stranded
         return Refusal("No model server is working.", 2.0) if is_full else None
     policy.note_offer(job)
-    crowding = max(backlog.crowding(job.tenant), LEAST_CROWDING)
-    wait_s = max(policy.queueing_s(now, job), crowding * _restricted_wait_s(job, cell))
+    restricted_s = backlog.exposure(job.tenant) * _restricted_wait_s(job, cell)
+    wait_s = max(policy.queueing_s(now, job), restricted_s)
     if wait_s and wait_s > (patience_s := policy.patience_s(job, backlog.run_s(job))):
         cause = f"The job would queue for about {wait_s:.0f} s."
         return Refusal(cause, min(max(wait_s - patience_s, 1.0), 30.0), over_share)
