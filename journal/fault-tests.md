@@ -129,7 +129,7 @@ cores each, at times shared with another run.
 | 59f9357 | `soak`, 288,425 jobs on 9 full cores | Passed, with 11% of the jobs refused. Checking its lists took quadratic time, so that was fixed and the same record judged. |
 | 0f43ee6 | `refill`, seed 1; `relapsing-servers`; `mixed` on 5 and 12 nodes; `long-outage`; upgrades by power loss and one by one | Passed. One pass says little about bug 6, which most runs never met. |
 | 0f43ee6 | `mixed` on 1 node; `refill` on 5; an upgrade by SIGTERM | passed |
-| 0f43ee6 | the nine planted bugs | Eight caught. With the leaked reservation's patch the nodes stopped answering, so other checks failed but not its own. Not looked into. |
+| 0f43ee6 | the nine planted bugs | Eight caught. With the leaked reservation's patch the nodes stopped answering, so other checks failed but not its own. The patch named an attribute that had been renamed. Once mended, it was caught. |
 | 0f43ee6 | `refill`, seed 2 | Failed `nodes_shown_truly` once: with the third node paused, the backfilling one was shown as down across its narrow link. Not fixed. |
 | 0f43ee6 | `mixed` on 3 nodes, seed 703 | Failed `cancelling_ends` once: a request reached its server 11 s after the cancel, 0.2 s after a node's cut from the servers was mended, and was closed in 30 ms. The proxy had probably held it, which would make this a false alarm. The check is unchanged. |
 
