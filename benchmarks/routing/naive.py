@@ -97,7 +97,7 @@ class Replica:
         result = StepResult(completion.text, attempt.model, None, tokens, "stop", 1)
         self._actions.append(Commit(attempt.task, result))
 
-    def failed(self, now, attempt, fault, message):
+    def failed(self, now, attempt, failure):
         predicted = self._predicted.pop(attempt)
         if not self._board.design.leaks:
             self._board.reserved[attempt.server] -= predicted

@@ -9,7 +9,17 @@ from support.scripted_pool import models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import Close, Commit, Completion, Fail, Fault, Probe, Send, Task
+from keelhaul.routing.interface import (
+    Close,
+    Commit,
+    Completion,
+    Fail,
+    Failure,
+    Fault,
+    Probe,
+    Send,
+    Task,
+)
 
 
 class Storm:
@@ -66,7 +76,7 @@ class Storm:
         del self.open[attempt]
         pick = self.rng.choice
         if not calm and self.rng.random() < 0.25:
-            self.router.failed(self.now, attempt, pick(list(Fault)), "no")
+            self.router.failed(self.now, attempt, Failure(pick(list(Fault)), "no"))
             return
         score = pick([None, 0.0, 1.0, self.rng.random(), self.rng.random()])
         reason, tokens = pick(["stop", "stop", "length"]), pick([0, 1, 50, 10**7])

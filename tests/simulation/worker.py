@@ -15,7 +15,7 @@ from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import Close, Completion, Fault, Refusal, Send
+from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
 from keelhaul.telemetry.tally import Tally
 from simulation.event_loop import EventLoop
 
@@ -138,7 +138,7 @@ class Worker:
         self._attempts.remove(attempt)
         now = self.process.now
         if self._random.random() < 0.1:
-            self.router.failed(now, attempt, Fault.BROKEN, "The stream broke.")
+            self.router.failed(now, attempt, Failure(Fault.BROKEN, "The stream broke."))
         else:
             attempt.first_heard_at = attempt.last_heard_at = now
             attempt.streamed_chars = len(output)

@@ -13,6 +13,7 @@ from keelhaul.routing.interface import (
     Commit,
     Completion,
     Fail,
+    Failure,
     Fault,
     Probe,
     Send,
@@ -150,14 +151,14 @@ class ScriptedPool:
         if prompt_tokens + attempt.max_tokens > server.model.context_tokens:
             fault = fault or Fault.CONTEXT
         if fault:
-            self.router.failed(self.now, attempt, fault, "no")
+            self.router.failed(self.now, attempt, Failure(fault, "no"))
         else:
             server.streams[attempt] = Stream(self.length(attempt), prompt_tokens)
 
     def _stream(self, server, attempt, stream):
         if server.dead:
             del server.streams[attempt]
-            self.router.failed(self.now, attempt, Fault.BROKEN, "reset")
+            self.router.failed(self.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
         elif not (server.hung or server.stuck):
             stream.worked_s += TICK_S
             tokens = int((stream.worked_s - server.prefill_s) * server.tokens_per_s)

@@ -132,7 +132,12 @@ class Harness:
 
     def __init__(self):
         self.outcomes = {}
-        self.client = ModelClient(self._record, lambda a, *failure: self._record(a, failure))
+        self.failures = []
+        self.client = ModelClient(self._record, self._record_failure)
+
+    def _record_failure(self, attempt, failure):
+        self.failures.append(failure)
+        self._record(attempt, (failure.fault, failure.message))
 
     def _record(self, attempt, outcome):
         self.outcomes.setdefault(attempt, []).append(outcome)

@@ -16,7 +16,7 @@ from keelhaul.backends.pool import MAX_ROUTES, Pool, route
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Attempt, Completion, Fault
+from keelhaul.routing.interface import Attempt, Completion, Failure
 
 PROBE_TIMEOUT_S = 2.0
 # Streams that fall due within this time are swept together.
@@ -32,7 +32,7 @@ class ModelClient:
     def __init__(
         self,
         on_finished: Callable[[Attempt, Completion], None],
-        on_failed: Callable[[Attempt, Fault, str], None],
+        on_failed: Callable[[Attempt, Failure], None],
     ) -> None:
         self._on_finished = on_finished
         self._on_failed = on_failed
@@ -111,7 +111,7 @@ class ModelClient:
 
     def _report(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:
         if isinstance(outcome, AttemptError):
-            self._on_failed(attempt, outcome.fault, brief(str(outcome), model.api_key))
+            self._on_failed(attempt, Failure(outcome.fault, brief(str(outcome), model.api_key)))
         else:
             self._on_finished(attempt, outcome)
 

@@ -14,7 +14,7 @@ from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import Pool, route
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.routing.interface import Attempt, Completion, Fault, Task
+from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
 
 AT_ONCE = 64
 LISTING_TIMEOUT_S = 5.0
@@ -54,10 +54,8 @@ class _Inspector:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = Pool()
-        self._trials: dict[Attempt, asyncio.Future[Completion | tuple[Fault, str]]] = {}
-        self._client = ModelClient(
-            self._settle, lambda attempt, fault, message: self._settle(attempt, (fault, message))
-        )
+        self._trials: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
+        self._client = ModelClient(self._settle, self._settle)
 
     async def aclose(self) -> None:
         self._pool.close()
@@ -116,12 +114,14 @@ class _Inspector:
             finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
         elif isinstance(outcome := trial.result(), Completion):
             _check_completion(model, outcome, finding)
-        elif outcome[0] is Fault.OVERLOADED:
-            finding.warnings.append(f"is too busy to be tried: {outcome[1]}")
-        elif outcome[0] is not Fault.UNUSABLE:  # a few tokens are all reasoning, and that is fine
-            finding.errors.append(f"POST /chat/completions: {outcome[1]}")
+        elif outcome.fault is Fault.OVERLOADED:
+            finding.warnings.append(f"is too busy to be tried: {outcome.message}")
+        elif (
+            outcome.fault is not Fault.UNUSABLE
+        ):  # a few tokens are all reasoning, and that is fine
+            finding.errors.append(f"POST /chat/completions: {outcome.message}")
 
-    def _settle(self, attempt: Attempt, outcome: Completion | tuple[Fault, str]) -> None:
+    def _settle(self, attempt: Attempt, outcome: Completion | Failure) -> None:
         self._trials.pop(attempt).set_result(outcome)
 
 

@@ -43,24 +43,50 @@ class Attempt:
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None
+    # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.
+    stop_loops: bool = True
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):
     text: str
+    # "length" if anything shows that a limit on tokens ended it, whatever the server said.
     finish_reason: str
     output_tokens: int
+    # None if the server sent no usage, in which case `output_tokens` is an estimate.
     prompt_tokens: int | None = None
     quality_score: float | None = None
+    # The prompt's tokens that came from the server's prefix cache, if it says.
+    cached_tokens: int | None = None
+    # What the server called the model in its reply, if anything.
+    model_id: str | None = None
 
 
 class Fault(enum.Enum):
+    """What was seen. Whose fault it was is for the router to decide."""
+
     UNREACHABLE = "unreachable"  # no connection, so the request was never seen
-    BROKEN = "broken"  # a 5xx, a reset, an error in the stream or no finish_reason
-    OVERLOADED = "overloaded"  # 429 or 503
-    DENIED = "denied"  # 401, 403 or 404: the key, path or model id is wrong for this server
-    CONTEXT = "context"  # the prompt and max_tokens do not fit
-    REJECTED = "rejected"  # any other 4xx: this request is at fault, not the server
-    UNUSABLE = "unusable"  # the output passed its size limit, or was all reasoning
+    DISCONNECTED = "disconnected"  # the connection was lost after the request was sent
+    BROKEN = "broken"  # a 5xx, an error in the stream, or a stream that did not end properly
+    OVERLOADED = "overloaded"  # 429 or 503, or a cache that other requests have filled
+    DENIED = "denied"  # 401 to 404 or a redirect: the key, account, path or model id is wrong
+    CONTEXT = "context"  # the prompt and output did not fit the context or our own max_tokens
+    REJECTED = "rejected"  # any other 4xx, as the status or as the code of an error in the stream
+    UNUSABLE = "unusable"  # the output is no answer: blank, cut short, invalid and the like
+    LOOPING = "looping"  # stopped early for repeating itself, though it might have ended well
+    WRONG_MODEL = "wrong_model"  # the reply names another model than this server gave before
+
+
+class Failure(msgspec.Struct, frozen=True, gc=False):
+    fault: Fault
+    # Safe to show a tenant: it holds no address and no part of a secret.
+    message: str
+    # The HTTP status, or the code of an error in the stream.
+    status: int | None = None
+    retry_after_s: float | None = None
+    # What a CONTEXT failure showed, if anything: the server's limits, and the prompt's length.
+    context_tokens: int | None = None
+    most_output_tokens: int | None = None
+    prompt_tokens: int | None = None
 
 
 @dataclass(slots=True)
@@ -125,6 +151,10 @@ class ServerLoad(msgspec.Struct):
     state: str
     running: int
     reserved_tokens: int
+    # Why it is not `up`.
+    cause: str = ""
+    # The model id that it gave before and the one that it gives now, if that has changed.
+    changed_id: tuple[str, str] | None = None
 
 
 class ModelLoad(msgspec.Struct):
@@ -164,7 +194,7 @@ class Router(Protocol):
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None: ...
 
-    def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None: ...
+    def failed(self, now: float, attempt: Attempt, failure: Failure) -> None: ...
 
     def probed(self, now: float, server: str, alive: bool) -> None: ...
 

@@ -9,7 +9,7 @@ from keelhaul.routing.interface import (
     Action,
     Attempt,
     Completion,
-    Fault,
+    Failure,
     ModelLoad,
     Refusal,
     ServerLoad,
@@ -113,10 +113,10 @@ class CellRouter:
         self._dispatcher.route(now, step)
         self._dispatcher.refill(now, tier)
 
-    def failed(self, now: float, attempt: Attempt, fault: Fault, message: str) -> None:
+    def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
             attempts.release(now, attempt)
-            self._retries.failed(now, attempt, fault, message)
+            self._retries.failed(now, attempt, failure)
             self._dispatcher.fill(now, attempt.choice.tier)
 
     def probed(self, now: float, server: str, alive: bool) -> None:

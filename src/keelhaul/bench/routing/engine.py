@@ -21,6 +21,7 @@ from keelhaul.routing.interface import (
     Commit,
     Completion,
     Fail,
+    Failure,
     Fault,
     Probe,
     Router,
@@ -223,7 +224,7 @@ class Engine:
         if request.attempt in self._open:
             self._remove(request.attempt)
             router = self.routers[request.arrival.cell]
-            router.failed(self.now, request.attempt, fault, f"simulated: {fault.value}")
+            router.failed(self.now, request.attempt, Failure(fault, f"simulated: {fault.value}"))
             self._perform(router)
 
     def _probe(self, router: Router, url: str) -> None:

@@ -7,7 +7,7 @@ from typing import Any
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
 from keelhaul.node.running.holding import Holding
-from keelhaul.routing.interface import Attempt, Close, Completion, Fault, Probe, Router, Send
+from keelhaul.routing.interface import Attempt, Close, Completion, Failure, Probe, Router, Send
 from keelhaul.telemetry.tally import Tally, add
 
 # When a frozen pool wakes, every stream ends at once.
@@ -84,7 +84,7 @@ class ModelCalls:
         if len(self.outputs) == 1:
             self._pump()
 
-    def _failed(self, attempt: Attempt, fault: Fault, message: str) -> None:
-        add(self._tally.attempts_failed, fault.value)
-        self._router.failed(self._now(), attempt, fault, message)
+    def _failed(self, attempt: Attempt, failure: Failure) -> None:
+        add(self._tally.attempts_failed, failure.fault.value)
+        self._router.failed(self._now(), attempt, failure)
         self._pump()

@@ -1,7 +1,7 @@
 """What a failed attempt means for its server and for its step."""
 
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.interface import Fault, SpendRetry
+from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.mechanics import fitting, record
 from keelhaul.routing.mechanics.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.pool.work import SILENCE_S, Run
@@ -17,9 +17,12 @@ MESSAGE_CHARS = 300
 
 _CODES = {
     Fault.BROKEN: "attempts_exhausted",
+    Fault.DISCONNECTED: "attempts_exhausted",
     Fault.DENIED: "server_denied",
     Fault.REJECTED: "rejected",
     Fault.UNUSABLE: "unusable_output",
+    Fault.LOOPING: "unusable_output",
+    Fault.WRONG_MODEL: "unusable_output",
 }
 
 
@@ -28,12 +31,12 @@ class Retries:
         self._cell = cell
         self._dispatcher = dispatcher
 
-    def failed(self, now: float, run: Run, fault: Fault, message: str) -> None:
+    def failed(self, now: float, run: Run, failure: Failure) -> None:
         """`run` has been released already."""
-        step = run.step
+        step, fault = run.step, failure.fault
         record.note_setback(now, run, "failed")
         step.reason = "retry"
-        said = f"Model {run.model} said: {message[:MESSAGE_CHARS]}"
+        said = f"Model {run.model} said: {failure.message[:MESSAGE_CHARS]}"
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, self._cell.tiers)
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
@@ -71,9 +74,9 @@ class Retries:
 
     def _doubt_server(self, now: float, run: Run, fault: Fault) -> None:
         server, witness = run.host, object()
-        if fault in (Fault.BROKEN, Fault.UNREACHABLE):
+        if fault in (Fault.BROKEN, Fault.DISCONNECTED, Fault.UNREACHABLE):
             server.probe_soon(now)
-        if fault in (Fault.BROKEN, Fault.DENIED):
+        if fault in (Fault.BROKEN, Fault.DISCONNECTED, Fault.DENIED):
             # This can be the job's own doing, and probably is if it has failed before.
             witness = run.task.id
             if run.step.setbacks > 1 and now - server.heard_at < SILENCE_S:

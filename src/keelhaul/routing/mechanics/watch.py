@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.interface import Fault, Probe
+from keelhaul.routing.interface import Failure, Fault, Probe
 from keelhaul.routing.mechanics import attempts
 from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
@@ -163,7 +163,7 @@ class Watch:
                 self._dispatcher.route(now, step)
         elif silent_s > _abandon_s(run):
             attempts.abandon(self._cell, now, run)
-            self._retries.failed(now, run, Fault.BROKEN, f"nothing, for {silent_s:.0f} s")
+            self._retries.failed(now, run, Failure(Fault.BROKEN, f"nothing, for {silent_s:.0f} s"))
 
     def _resume(self, now: float, run: Run) -> None:
         """A stalled request is streaming again, so a second one that has not begun is needless."""
