@@ -3,13 +3,13 @@ from itertools import permutations
 import numpy as np
 
 from keelhaul.routing.estimates.effects import Effect
-from keelhaul.routing.estimates.features import LENGTH_PRIOR, OVERALL, WORDS
 from keelhaul.routing.estimates.regression import Regression
+from keelhaul.routing.estimates.table import LENGTH_PRIOR, OVERALL, WORDS, Table
 
 
 def test_twelve_cells_that_pool_their_evidence_settle_on_the_truth():
     """Jobs of two topics differ little, so each says much about all its words at once."""
-    rng, cells = np.random.default_rng(1), [Regression(LENGTH_PRIOR) for _ in range(12)]
+    rng, cells = np.random.default_rng(1), [Regression(LENGTH_PRIOR, Table()) for _ in range(12)]
     topics = [(WORDS.start + np.arange(40), 0.5), (WORDS.start + np.arange(40, 80), -0.5)]
     for _second in range(30):
         for cell in cells:

@@ -154,4 +154,4 @@ def test_every_job_ends_and_nothing_is_left(seed):
     assert not storm.tasks
     assert not storm.router.cell.backlog.jobs
     assert not any(load.running or load.waiting for load in storm.router.model_loads(storm.now))
-    Storm(seed).router.restore(storm.router.save())
+    assert Storm(seed).router.restore(storm.router.save())

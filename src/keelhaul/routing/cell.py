@@ -37,7 +37,7 @@ class Cell:
         self.tiers.clear()
         self.servers = {}
         for rank, model in enumerate(models):
-            tier = old_tiers.get(model.name) or Tier(model)
+            tier = old_tiers.get(model.name) or Tier(model, self.predictor.position(model.name))
             tier.model, tier.rank, tier.servers = model, rank, []
             tier.margin = ordered_margin(rank, len(models))
             self.tiers.append(tier)

@@ -222,5 +222,5 @@ class Router(Protocol):
 
     def save(self) -> bytes: ...
 
-    def restore(self, saved: bytes) -> None:
-        """Resume from `save`, after the first `hold`. Raises ValueError if it cannot be used."""
+    def restore(self, saved: bytes) -> bool:
+        """Resume from `save`, after the first `hold`. False if that cannot be read."""

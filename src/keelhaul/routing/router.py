@@ -168,15 +168,19 @@ class CellRouter:
         return self.cell.predictor.share()
 
     def absorb(self, now: float, shared: bytes) -> None:
-        # During an upgrade a peer may share in another format, and that news can be done without.
+        # News that cannot be read can be done without.
         with contextlib.suppress(ValueError):
             self.cell.predictor.absorb(shared)
 
     def save(self) -> bytes:
         return self.cell.predictor.save()
 
-    def restore(self, saved: bytes) -> None:
-        self.cell.predictor.restore(saved)
+    def restore(self, saved: bytes) -> bool:
+        try:
+            self.cell.predictor.restore(saved)
+        except ValueError:
+            return False
+        return True
 
     def _revise(self, step: Step, tier: Tier, output_tokens: int) -> None:
         """An output shows how long another attempt would be, and hints at the later steps."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, cast
 
@@ -17,6 +18,8 @@ from keelhaul.replication.replica import Replica
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router, Task
 from keelhaul.telemetry.tally import Tally
+
+_log = logging.getLogger(__name__)
 
 _GOSSIP_S = 1.0
 _SAVE_LEARNING_S = 30.0
@@ -57,8 +60,8 @@ class RouterHost:
         self._deal(self.cell.shards)
 
     def restore(self, learned: bytes | None) -> None:
-        if learned:
-            self._router.restore(learned)
+        if learned and not self._router.restore(learned):
+            _log.info("the router's saved learning cannot be read, so it will learn afresh")
 
     def handle(self, now: float, event: Event) -> None:
         # Slots come before their shard's jobs, and leave after them.

@@ -9,12 +9,9 @@ from operator import itemgetter
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from keelhaul.routing.estimates.effects import Effect
-from keelhaul.routing.estimates.features import CEILING, TABLE_SIZE
-
-Positions = NDArray[np.intp]
+from keelhaul.routing.estimates.table import CEILING, TABLE_SIZE, Positions, Table
 
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
@@ -23,7 +20,7 @@ SHARED_EVIDENCE = 0.05
 SPARSITY = 10.0
 LEVEL_RATE = 0.02
 
-_EVIDENCE = np.dtype([("position", "<u2"), ("precision", "<f4"), ("pull", "<f4")])
+_EVIDENCE = np.dtype([("key", "<u8"), ("precision", "<f4"), ("pull", "<f4")])
 
 
 class SavedRegression(msgspec.Struct):
@@ -31,10 +28,12 @@ class SavedRegression(msgspec.Struct):
 
 
 class Regression:
-    def __init__(self, prior: np.ndarray) -> None:
+    def __init__(self, prior: np.ndarray, table: Table) -> None:
         self._prior = prior
+        self._table = table
+        table.weights.append(self)
         self._means = np.zeros(TABLE_SIZE)
-        self._precisions = self._prior.copy()
+        self.precisions = self._prior.copy()
         self._sparse_means = np.zeros(TABLE_SIZE)
         self._sparse_variances = 1 / self._prior
         self._unshared_precisions = np.zeros(TABLE_SIZE)
@@ -47,7 +46,7 @@ class Regression:
             for array in (
                 self._means,
                 self._sparse_means,
-                self._precisions,
+                self.precisions,
                 CEILING,
                 self._unshared_precisions,
                 self._unshared_pulls,
@@ -96,13 +95,13 @@ class Regression:
     def share(self) -> bytes:
         if not self._has_news:
             return b""
-        news = self._unshared_precisions / self._precisions
+        news = self._unshared_precisions / self.precisions
         positions = np.flatnonzero(news > SHARED_EVIDENCE)
         self._has_news = len(positions) > MAX_SHARED_WEIGHTS
         if self._has_news:
             largest = np.argpartition(news[positions], -MAX_SHARED_WEIGHTS)
             positions = positions[largest[-MAX_SHARED_WEIGHTS:]]
-        packed = _pack(positions, self._unshared_precisions, self._unshared_pulls)
+        packed = self._pack(positions, self._unshared_precisions, self._unshared_pulls)
         self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
         return packed
 
@@ -113,24 +112,30 @@ class Regression:
         the same second, on every word at once, and together they would overshoot ever further.
         """
         if shared:
-            positions, gained, pulls = _unpack(shared)
-            room = np.maximum(CEILING[positions] - self._precisions[positions], 0)
+            positions, gained, pulls = self._unpack(shared)
+            room = np.maximum(CEILING[positions] - self.precisions[positions], 0)
             part = np.minimum(room / (gained + 1e-9), 1)
             self._add(positions, part * gained, part * pulls)
 
     def save(self) -> SavedRegression:
-        gained = self._precisions - self._prior
-        packed = _pack(np.flatnonzero(gained), gained, self._means * self._precisions)
+        gained = self.precisions - self._prior
+        packed = self._pack(np.flatnonzero(gained), gained, self._means * self.precisions)
         return SavedRegression(packed)
 
     def restore(self, saved: SavedRegression) -> None:
-        self._add(*_unpack(saved.evidence))
+        self._add(*self._unpack(saved.evidence))
+
+    def forget(self, positions: Positions) -> None:
+        self.precisions[positions] = self._prior[positions]
+        self._sparse_variances[positions] = 1 / self._prior[positions]
+        self._means[positions] = self._sparse_means[positions] = 0
+        self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
 
     def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
-        before, prior = self._precisions[positions], self._prior[positions]
+        before, prior = self.precisions[positions], self._prior[positions]
         after = before + gained
         self._means[positions] = means = (self._means[positions] * before + pulls) / after
-        self._precisions[positions] = after = np.minimum(after, CEILING[positions])
+        self.precisions[positions] = after = np.minimum(after, CEILING[positions])
         # Most words mean nothing and a few mean much. So each is weighed under both beliefs.
         pulls, evidence = means * after, after - prior
         idle, telling = 1 / (evidence + prior * SPARSITY), 1 / (evidence + prior / SPARSITY)
@@ -141,19 +146,16 @@ class Regression:
         self._sparse_means[positions] = pulls * variances
         self._sparse_variances[positions] = variances + doubt * (belief * pulls * gap) ** 2
 
+    def _pack(self, positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> bytes:
+        packed = np.empty(len(positions), _EVIDENCE)
+        packed["key"] = self._table.keys[positions]
+        packed["precision"] = precisions[positions]
+        packed["pull"] = pulls[positions]
+        return packed.tobytes()
 
-def _pack(positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> bytes:
-    packed = np.empty(len(positions), _EVIDENCE)
-    packed["position"] = positions
-    packed["precision"] = precisions[positions]
-    packed["pull"] = pulls[positions]
-    return packed.tobytes()
-
-
-def _unpack(packed: bytes) -> tuple[Positions, np.ndarray, np.ndarray]:
-    evidence = np.frombuffer(packed, _EVIDENCE)
-    positions = evidence["position"].astype(np.intp)
-    gained, pulls = evidence["precision"], evidence["pull"]
-    if not ((positions < TABLE_SIZE) & (gained >= 0) & np.isfinite(gained + pulls)).all():
-        raise ValueError("The learned weights are damaged.")
-    return positions, gained, pulls
+    def _unpack(self, packed: bytes) -> tuple[Positions, np.ndarray, np.ndarray]:
+        evidence = np.frombuffer(packed, _EVIDENCE)
+        gained, pulls = evidence["precision"], evidence["pull"]
+        if not ((gained >= 0) & np.isfinite(gained + pulls)).all():
+            raise ValueError("The learned weights are damaged.")
+        return self._table.locate(evidence["key"]), gained, pulls

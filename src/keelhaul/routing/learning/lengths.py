@@ -7,10 +7,11 @@ import msgspec
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.estimates.effects import Effect
-from keelhaul.routing.estimates.features import LENGTH_PRIOR, Features
+from keelhaul.routing.estimates.features import Features
 from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import bounded
-from keelhaul.routing.estimates.regression import Positions, Regression
+from keelhaul.routing.estimates.regression import Regression
+from keelhaul.routing.estimates.table import LENGTH_PRIOR, Positions, Table
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, Draft
@@ -32,8 +33,8 @@ class Variances(msgspec.Struct):
 
 
 class Lengths:
-    def __init__(self) -> None:
-        self.regression = Regression(LENGTH_PRIOR)
+    def __init__(self, table: Table) -> None:
+        self.regression = Regression(LENGTH_PRIOR, table)
         self.variances = Variances()
 
     def size(self, features: Features) -> Effect:

@@ -7,11 +7,11 @@ import msgspec
 import numpy as np
 
 from keelhaul.routing.estimates import scores
-from keelhaul.routing.estimates.features import read_features
+from keelhaul.routing.estimates.features import FeatureReader
 from keelhaul.routing.estimates.forecast import Forecast
-from keelhaul.routing.estimates.odds import chance
 from keelhaul.routing.estimates.regression import SavedRegression
 from keelhaul.routing.estimates.speed import Speed
+from keelhaul.routing.estimates.table import MODELS, Table
 from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.learning import timing
 from keelhaul.routing.learning.judging import Judge
@@ -20,7 +20,7 @@ from keelhaul.routing.learning.quality import Quality, Traits
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Draft, Run
 
-FORMAT = 3
+FORMAT = 4
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -30,32 +30,34 @@ class _Shared(msgspec.Struct, array_like=True):
     format: int
     lengths: bytes
     quality: bytes
-    scores: dict[str, scores.News]
+    scales: dict[str, scores.News]
 
 
-class _Versioned(msgspec.Struct):
+class _Saved(msgspec.Struct):
     format: int
-
-
-class _Saved(_Versioned):
     lengths: SavedRegression
     quality: SavedRegression
     models: dict[str, tuple[Speed, scores.Histogram]]
     traits: Traits
-    variances: Variances = msgspec.field(default_factory=Variances)
+    variances: Variances
 
 
 class Predictor:
     def __init__(self, tiers: Sequence[Tier]) -> None:
         self._tiers = tiers
-        self.lengths = Lengths()
-        self.quality = Quality()
+        self._table = Table()
+        self._reader = FeatureReader(self._table)
+        self.lengths = Lengths(self._table)
+        self.quality = Quality(self._table, self._reader)
         self.judge = Judge(self.quality)
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
 
+    def position(self, model: str) -> int:
+        return self._table.position(MODELS, model)
+
     def forecast(self, task: Task) -> Forecast:
-        features = read_features(task.request)
+        features = self._reader.read(task.request)
         size, ease = self.lengths.size(features), self.quality.ease(features)
         return Forecast(features, size, ease, self.lengths.bulks(features))
 
@@ -89,6 +91,7 @@ class Predictor:
 
     def tick(self) -> None:
         self._ticks += 1
+        self._table.make_room([tier.position for tier in self._tiers])
         for tier in self._tiers:
             tier.sampler.tick()
         # The two are the longest things that a router does, so they never share a tick.
@@ -120,8 +123,8 @@ class Predictor:
         self.lengths.regression.absorb(shared.lengths)
         self.quality.regression.absorb(shared.quality)
         for tier in self._tiers:
-            if tier.name in shared.scores:
-                tier.scale.absorb(shared.scores[tier.name])
+            if tier.name in shared.scales:
+                tier.scale.absorb(shared.scales[tier.name])
 
     def save(self) -> bytes:
         saved = _Saved(
@@ -135,10 +138,9 @@ class Predictor:
         return msgspec.msgpack.encode(saved)
 
     def restore(self, data: bytes) -> None:
-        found = msgspec.msgpack.decode(data, type=_Versioned).format
-        if found not in (2, FORMAT):
-            raise ValueError(f"What was learned is in format {found}, not {FORMAT}.")
         saved = msgspec.msgpack.decode(data, type=_Saved)
+        if saved.format != FORMAT:
+            raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")
         self.lengths.regression.restore(saved.lengths)
         self.lengths.variances = saved.variances
         self.quality.regression.restore(saved.quality)
@@ -146,8 +148,5 @@ class Predictor:
         for tier in self._tiers:
             if tier.name in saved.models:
                 tier.speed, histogram = saved.models[tier.name]
-                if found == 2 and (count := sum(histogram.counts)):
-                    # That format summed margins where this one sums chances.
-                    histogram.expected_right = count * chance(histogram.expected_right / count)
                 tier.scale.restore(histogram)
                 self._calibrate()

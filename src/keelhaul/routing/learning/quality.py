@@ -12,10 +12,11 @@ import msgspec
 
 from keelhaul.routing.estimates import odds
 from keelhaul.routing.estimates.effects import Effect, Lesson, Limits, Slope
-from keelhaul.routing.estimates.features import MARGIN_PRIOR, Features, pair_positions
+from keelhaul.routing.estimates.features import FeatureReader, Features
 from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect
 from keelhaul.routing.estimates.regression import Regression
+from keelhaul.routing.estimates.table import MARGIN_PRIOR, Table
 from keelhaul.routing.pool.tier import Tier
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
@@ -52,8 +53,9 @@ def ordered_margin(rank: int, models: int) -> float:
 
 
 class Quality:
-    def __init__(self) -> None:
-        self.regression = Regression(MARGIN_PRIOR)
+    def __init__(self, table: Table, reader: FeatureReader) -> None:
+        self.regression = Regression(MARGIN_PRIOR, table)
+        self._pairs = reader.pairs
         self.traits = Traits()
 
     def ease(self, features: Features) -> Effect:
@@ -83,7 +85,7 @@ class Quality:
         prospects = {}
         for tier in tiers:
             model = tier.position
-            by_kind, by_workflow = pair_positions(kind, workflow, model)
+            by_kind, by_workflow = self._pairs(kind, workflow, model)
             learned = base + weights[model] + weights[by_kind] + weights[by_workflow]
             job_mean, job_shared, job_own = ease.on(model)
             if luck is not None:
@@ -106,7 +108,7 @@ class Quality:
     def learn(self, forecast: Forecast, index: int, tier: Tier, lesson: Lesson) -> None:
         """Teach the model's weights and the step's what an output showed of its margin."""
         labels = forecast.features.steps[index]
-        pairs = pair_positions(labels[1], forecast.features.workflow, tier.position)
+        pairs = self._pairs(labels[1], forecast.features.workflow, tier.position)
         gradient, curvature = lesson
         positions = (*labels, tier.position, *pairs)
         self.regression.observe(positions, gradient / curvature, 1 / curvature)

@@ -4,7 +4,6 @@ import math
 from random import Random
 
 from keelhaul.config.schema import Model
-from keelhaul.routing.estimates.features import MODELS
 from keelhaul.routing.estimates.sampler import Sampler
 from keelhaul.routing.estimates.scores import Scale
 from keelhaul.routing.estimates.speed import Speed
@@ -21,10 +20,11 @@ WARM_CACHE_SAVING = 0.15
 
 
 class Tier:
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: Model, position: int) -> None:
         self.model = model
         self.name = model.name
-        self.position = MODELS.position(model.name)
+        # Where its weights are in the predictor's table.
+        self.position = position
         # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
         self.rank = 0
         self.margin = 0.0
