@@ -1,6 +1,7 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from keelhaul.jobs.history import JobState, history_of, pack_request, pack_result, same_request
 from keelhaul.jobs.ledger import Ledger
@@ -59,6 +60,21 @@ def test_spent_retries_count_only_for_the_current_step():
     spent = RetrySpent(SLOT)
     ledger = ledger_after(ACCEPTED, spent, spent, step(0, "x"), spent)
     assert JobState.from_history(ledger.live[SLOT]).retries_spent == 1
+
+
+def test_a_late_record_does_not_touch_the_job_that_reused_its_key():
+    output = replace(step(0, "x"), nonce="job_0")
+    late = [output, RetrySpent(SLOT, "job_0", 0, 1), Failed(SLOT, "rejected", "No.", "job_0")]
+    assert len(ledger_after(ACCEPTED, *late).live[SLOT]) == 1
+    assert shown(ledger_after(ACCEPTED, replace(output, nonce=ACCEPTED.nonce)))["version"] == 2
+
+
+def test_a_repeated_or_late_count_of_failures_changes_nothing():
+    first, second, third = (RetrySpent(SLOT, ACCEPTED.nonce, 0, n) for n in (1, 2, 3))
+    history = ledger_after(ACCEPTED, first, first, second, first).live[SLOT]
+    assert (len(history), JobState.from_history(history).retries_spent) == (3, 2)
+    history = ledger_after(ACCEPTED, first, step(0, "x"), third).live[SLOT]
+    assert JobState.from_history(history).retries_spent == 0
 
 
 def test_a_deletion_hides_the_row_until_both_are_archived():

@@ -9,8 +9,8 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from keelhaul.jobs.ledger import acceptance
-from keelhaul.jobs.records import Accepted, Entry, Failed, Record, RetrySpent, StepDone
+from keelhaul.jobs.ledger import acceptance, retries_spent
+from keelhaul.jobs.records import Accepted, Entry, Failed, Record, StepDone
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.row import Row
@@ -93,13 +93,11 @@ class JobState:
         job = cls(
             accepted, unpack_request(accepted.body), [], history[0].time_s, history[-1].time_s
         )
+        job.retries_spent = retries_spent(history)
         for entry in history:
             record = entry.record
             if isinstance(record, StepDone):
                 job.results.append(_decode_result(_decompress(record.body)))
-                job.retries_spent = 0
-            elif isinstance(record, RetrySpent):
-                job.retries_spent += 1
             elif isinstance(record, Failed):
                 job.error = JobError(record.code, record.message)
         return job

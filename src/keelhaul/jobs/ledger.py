@@ -53,7 +53,7 @@ class Ledger:
         record = entry.record
         if isinstance(record, (StepDone, RetrySpent, Failed)):
             history = self.live.get(record.slot)
-            if not history or (isinstance(record, StepDone) and record.step != steps_done(history)):
+            if not history or not _comes_next(record, history):
                 return
             history.append(entry)
             self.live_bytes += entry.size
@@ -120,3 +120,24 @@ def steps_done(history: list[Entry]) -> int:
         if isinstance(entry.record, StepDone):
             return entry.record.step + 1
     return 0
+
+
+def retries_spent(history: list[Entry]) -> int:
+    """The failed attempts at the step that comes next."""
+    spent = 0
+    for entry in reversed(history):
+        if not isinstance(entry.record, RetrySpent):
+            break
+        spent = max(spent + (not entry.record.nonce), entry.record.failures)
+    return spent
+
+
+def _comes_next(record: StepDone | RetrySpent | Failed, history: list[Entry]) -> bool:
+    """False for a record that is repeated, late or about another job."""
+    if record.nonce and record.nonce != acceptance(history).nonce:
+        return False
+    if isinstance(record, StepDone):
+        return record.step == steps_done(history)
+    if isinstance(record, RetrySpent) and record.nonce:
+        return record.step == steps_done(history) and record.failures > retries_spent(history)
+    return True

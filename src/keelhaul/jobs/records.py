@@ -1,8 +1,15 @@
-"""What a shard's log holds. Replicas read the headers and leave each `body` packed."""
+"""What a shard's log holds. Replicas read the headers and leave each `body` packed.
+
+A record that changes a job names that job, so one that comes late cannot change a newer job that
+reused the key. The slot is the first part of a job's id and `nonce` is the rest. Fields with a
+default are absent from disk format 1, whose records mean the job that holds their slot.
+"""
 
 import math
 
 import msgspec
+
+_NONCE_CHARS = 8
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -15,6 +22,13 @@ class Accepted(_Record, frozen=True, tag=1):
     tenant: str
     created_at: float
     body: bytes
+    # Copied from the request, so that a new leader need not unpack every job. 0 in format 1.
+    timeout_s: float = 0.0
+    deadline_s: float = 0.0
+
+    @property
+    def nonce(self) -> str:
+        return self.job_id[-_NONCE_CHARS:]
 
 
 class StepDone(_Record, frozen=True, tag=2):
@@ -22,16 +36,25 @@ class StepDone(_Record, frozen=True, tag=2):
     step: int
     last: bool
     body: bytes
+    nonce: str = ""
+    # Drawn at random by the executor, which knows by it whether the committed output is its own.
+    attempt: int = 0
 
 
 class RetrySpent(_Record, frozen=True, tag=3):
+    """This step has had `failures` failed attempts, which its next executor must count."""
+
     slot: bytes
+    nonce: str = ""
+    step: int = 0
+    failures: int = 0
 
 
 class Failed(_Record, frozen=True, tag=4):
     slot: bytes
     code: str
     message: str
+    nonce: str = ""
 
 
 class Deleted(_Record, frozen=True, tag=5):
