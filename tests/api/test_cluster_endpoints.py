@@ -53,7 +53,7 @@ async def test_status_warns_of_a_missing_signal_and_a_filling_disk(api):
     assert (status["models"][0]["slots"], status["models"][0]["price"]) == (40, 2.0)
     warnings = " ".join(status["warnings"])
     assert "node a fills in 5 hours" in warnings and "small has no quality signal" in warnings
-    assert "large" not in warnings
+    assert "large has no quality" not in warnings
     assert status["nodes"][1]["load"]["disk_full_in_s"] is None, "retention comes first"
 
 
@@ -77,7 +77,16 @@ async def test_metrics_cover_the_workers_of_this_node_only(api):
     assert values["keelhaul_jobs_failed_total", "timed_out", "1"] == 3
     assert values["keelhaul_job_duration_seconds_bucket", "0.5", "1"] == 1
     assert values["keelhaul_job_duration_seconds_bucket", "+Inf", "1"] == 2
-    assert values["keelhaul_servers", "small", "up"] == 1
+
+
+async def test_the_servers_metric_sums_over_nodes_to_the_pool(api):
+    both = [small(0, "up"), small(1, "failing")]
+    api.service.worker_reports = [report(node, both) for node in "ac"]
+    scrapes = []
+    for api.service.name in "ac":
+        scrapes.append(await scrape(api))
+    for state in ("up", "failing"):
+        assert sum(values.get(("keelhaul_servers", "small", state), 0) for values in scrapes) == 1
 
 
 async def test_no_label_comes_from_a_client(api):

@@ -21,8 +21,8 @@ def test_a_file_for_loopback_cannot_take_the_keys_off_a_public_port():
 
 
 def test_what_needs_a_restart_stays_as_it_was_and_is_named(caplog):
-    read = replace(RUNNING, nodes=LOOPBACK, cluster=Cluster(secret="x" * 16, retention_s=5))
+    read = replace(RUNNING, nodes=LOOPBACK, cluster=Cluster(secret="x" * 16, workers=2))
     taken = take_reloadable(RUNNING, read, "a")
     assert taken.nodes == (RUNNING.nodes[0], LOOPBACK[1])
-    assert taken.cluster == replace(RUNNING.cluster, retention_s=5)
-    assert caplog.records[0].settings == ["cluster.secret", "api", "peer"]
+    assert taken.cluster == Cluster(secret="x" * 16)
+    assert caplog.records[0].settings == ["api", "peer", "cluster.workers"]

@@ -25,7 +25,7 @@ class End:
         self.calls = Calls(self.serve)
         other = {1 - number: ("127.0.0.1", ports[1 - number])}
         greeting = f"private greeting {number}".encode()
-        self.mesh = Mesh(lambda: other, greeting, Security(secret, None, None), self)
+        self.mesh = Mesh(lambda: other, greeting, Security(lambda: [secret]), self)
         self.task = asyncio.create_task(self.mesh.run("127.0.0.1", ports[number]))
 
     async def serve(self, raw):

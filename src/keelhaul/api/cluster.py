@@ -5,13 +5,13 @@ import asyncio
 from aiohttp import web
 
 from keelhaul.api import replies
+from keelhaul.api.alerts import find_alerts
 from keelhaul.api.call import Call
 from keelhaul.api.service import Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool
 from keelhaul.api.totals import model_totals, node_total, server_totals
-from keelhaul.api.warnings import find_warnings
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.telemetry.tally import BUCKETS_S
+from keelhaul.telemetry.tally import BUCKETS_S, Tally, combine
 
 
 async def alive(call: Call) -> web.Response:
@@ -21,7 +21,8 @@ async def alive(call: Call) -> web.Response:
 async def ready(call: Call) -> web.Response:
     cause = await call.service.unready()
     if cause is not None:
-        raise Problem(503, "unavailable", cause)
+        # Not raised, since a load balancer's probe must not count as a refused request.
+        return replies.refusal(Problem(503, "unavailable", cause))
     return replies.json(Health("ready", call.service.name))
 
 
@@ -37,7 +38,11 @@ async def pool(call: Call) -> web.Response:
 
 
 async def status(call: Call) -> web.Response:
-    service = call.service
+    return replies.json((await survey(call.service))[0])
+
+
+async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
+    """The cluster as this node sees it, and the reports that this rests on."""
     states, (reports, majority) = await asyncio.gather(service.nodes(), _best_reports(service))
     nodes = []
     for state in states:
@@ -51,10 +56,12 @@ async def status(call: Call) -> web.Response:
         models=model_totals(service.config, reports),
         servers=server_totals(service.config, reports),
         buckets_s=BUCKETS_S,
-        warnings=[],
+        recent=combine([Tally(), *(report.vitals.recent for report in reports)]),
+        recent_s=max((report.vitals.recent_s for report in reports), default=0.0),
     )
-    summary.warnings = find_warnings(service.config, summary)
-    return replies.json(summary)
+    summary.alerts = find_alerts(service.config, summary, reports)
+    summary.warnings = [alert.message for alert in summary.alerts]
+    return summary, reports
 
 
 async def _majority_reports(service: Service) -> list[WorkerReport]:

@@ -16,10 +16,12 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from keelhaul.api.call import Call
-from keelhaul.api.service import NodeState, WorkerReport
-from keelhaul.api.shapes import NodeLoad
-from keelhaul.api.totals import model_totals, node_total, server_totals
-from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.api.cluster import survey
+from keelhaul.api.service import WorkerReport
+from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
+from keelhaul.api.totals import model_totals, node_total
+from keelhaul.routing.interface import ModelLoad
+from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import BUCKETS_S
 
 _COUNTERS = {
@@ -54,11 +56,13 @@ _FROM_ZERO = {"requests_refused": ("busy", "unavailable", "outcome_unknown", "in
 
 async def scrape(call: Call) -> web.Response:
     service = call.service
-    reports = await service.reports(whole_cluster=False)
+    status, everyone = await survey(service)
+    reports = [report for report in everyone if report.node == service.name]
     families = [
         _gauge("ready", "1 if this node can accept jobs.", await service.unready() is None),
-        _peers(await service.nodes()),
-        _servers(server_totals(service.config, reports)),
+        _peers(status.nodes),
+        _alerts(status.alerts),
+        _servers(status),
         *_models(model_totals(service.config, reports)),
         *(_node(node_total(service.config, reports)) if reports else ()),
         *_counters(reports),
@@ -82,19 +86,34 @@ def _gauge(name: str, meaning: str, value: float) -> Metric:
     return GaugeMetricFamily(f"keelhaul_{name}", meaning, value)
 
 
-def _peers(nodes: list[NodeState]) -> Metric:
+def _peers(nodes: list[NodeStatus]) -> Metric:
     family = GaugeMetricFamily("keelhaul_nodes", "Nodes as this one sees them.", labels=["state"])
     for state in ("up", "down", "recovering"):
         family.add_metric([state], sum(node.state == state for node in nodes))
     return family
 
 
-def _servers(servers: list[ServerLoad]) -> Metric:
+def _alerts(alerts: list[Alert]) -> Metric:
     family = GaugeMetricFamily(
-        "keelhaul_servers", "Model servers that this node watches.", labels=["model", "state"]
+        "keelhaul_alert",
+        "1 for each thing that `keelhaul status` warns of.",
+        labels=["kind", "severity", "subject"],
     )
-    counts = Counter({(server.model, state): 0 for server in servers for state in ("up", "down")})
-    counts.update((server.model, server.state) for server in servers if server.state != "unknown")
+    series = [(a.kind, a.severity, subject) for a in alerts for subject in a.subjects or ("",)]
+    for labels in dict.fromkeys(series):
+        family.add_metric(labels, 1)
+    return family
+
+
+def _servers(status: ClusterStatus) -> Metric:
+    """Several nodes watch a server, so only one counts it, and the sum over nodes is right."""
+    family = GaugeMetricFamily(
+        "keelhaul_servers", "Model servers, each counted by one node.", labels=["model", "state"]
+    )
+    counts = Counter({(m.name, state): 0 for m in status.models for state in ("up", "down")})
+    counter = min((n.name for n in status.nodes if n.load and n.state == "up"), default=None)
+    if status.majority and counter == status.node:
+        counts.update((server.model, server.state) for server in status.servers)
     for labels, count in counts.items():
         family.add_metric(labels, count)
     return family
@@ -143,5 +162,5 @@ def _histograms(reports: list[WorkerReport]) -> Iterator[Metric]:
         for report in reports:
             histogram = getattr(report.tally, name)
             buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
-            family.add_metric([str(report.worker)], buckets, histogram.total_s)
+            family.add_metric([str(report.worker)], buckets, sum(histogram.sums_s))
         yield family

@@ -12,7 +12,9 @@ from keelhaul.config.schema import Config
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.vitals import Vitals
 
 
 class NodeState(msgspec.Struct):
@@ -34,6 +36,9 @@ class WorkerReport(msgspec.Struct):
     disk_free_bytes: int
     # None while the disk is not filling.
     disk_full_in_s: float | None
+    vitals: Vitals = msgspec.field(default_factory=Vitals)
+    # Trouble that only this worker can know of. Equal alerts from several workers show once.
+    alerts: list[Alert] = []
 
 
 class Service(Protocol):

@@ -10,6 +10,7 @@ from keelhaul.api.service import NodeState
 from keelhaul.jobs.request import Label
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
 
 _CURSOR = Meta(
@@ -93,4 +94,9 @@ class ClusterStatus(msgspec.Struct):
     servers: list[ServerLoad]
     # The upper bounds of every histogram's counts.
     buckets_s: tuple[float, ...]
-    warnings: list[str]
+    # What the nodes that answered have counted in about the last minute, and over how long.
+    recent: Tally
+    recent_s: float
+    alerts: list[Alert] = []
+    # The alerts' messages, worst first.
+    warnings: list[str] = []

@@ -2,14 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import Any
-
-import msgspec
 
 from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import NodeLoad
 from keelhaul.config.schema import Config
 from keelhaul.routing.interface import ModelLoad, ServerLoad
+from keelhaul.telemetry.tally import combine
 
 
 def server_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ServerLoad]:
@@ -74,18 +72,5 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         disk_free_bytes=min(worker.disk_free_bytes for worker in workers),
         # Growth stops when old jobs start to expire, so a later date never comes.
         disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
-        tally=add_up([worker.tally for worker in workers]),
+        tally=combine([worker.tally for worker in workers]),
     )
-
-
-def add_up(counters: Sequence[Any]) -> Any:
-    """Sum like-shaped counters field by field, key by key and bucket by bucket."""
-    first = counters[0]
-    if isinstance(first, msgspec.Struct):
-        return type(first)(*map(add_up, zip(*map(msgspec.structs.astuple, counters), strict=True)))
-    if isinstance(first, dict):
-        keys = sorted({key for counts in counters for key in counts})
-        return {key: sum(counts.get(key, 0) for counts in counters) for key in keys}
-    if isinstance(first, list):
-        return [sum(bucket) for bucket in zip(*counters, strict=True)]
-    return sum(counters)

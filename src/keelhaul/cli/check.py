@@ -11,7 +11,7 @@ from keelhaul.backends.inspection import Finding, inspect_servers
 from keelhaul.config.load import ConfigError, load_config
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, split_address
-from keelhaul.config.tls import rehearse_peer_handshake
+from keelhaul.config.tls import renew_certificates
 
 URLS_SHOWN = 3
 
@@ -46,7 +46,7 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     report = Report()
     try:
         config = load_config(path)
-        rehearse_peer_handshake(config)
+        renew_certificates(config)
     except ConfigError as error:
         report.errors.append(str(error))
     else:

@@ -1,7 +1,7 @@
 import click
 
+from keelhaul.api.alerts import TURNED_AWAY, spoken
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
-from keelhaul.api.warnings import spoken
 from keelhaul.cli._remote import harmless, print_json, print_table, remote
 from keelhaul.client import AsyncClient
 from keelhaul.routing.interface import ModelLoad
@@ -16,7 +16,7 @@ async def command(client: AsyncClient, as_json: bool) -> None:
         print_json(status)
         return
     print_table(
-        "node, state, >in flight, >completed, >failed, >disk free, disk full in",
+        "node, state, >in flight, >completed, >failed, >refused, >disk free, disk full in",
         map(_node_row, status.nodes),
     )
     click.echo()
@@ -41,6 +41,7 @@ def _node_row(node: NodeStatus) -> tuple[object, ...]:
         load.jobs_in_flight,
         load.tally.jobs_completed,
         sum(load.tally.jobs_failed.values()),
+        sum(load.tally.requests_refused.get(code, 0) for code in TURNED_AWAY),
         f"{load.disk_free_bytes / 2**30:.1f} GiB",
         "not foreseen" if load.disk_full_in_s is None else spoken(load.disk_full_in_s),
     )

@@ -139,7 +139,11 @@ def _resolve_secrets(document: dict[str, Any], folder: Path) -> None:
     for table, table_key, name in places:
         if name in table:
             try:
-                table[name] = _secret(table[name], folder)
+                written = table[name]
+                if isinstance(written, list):
+                    table[name] = [_secret(one, folder) for one in written]
+                else:
+                    table[name] = _secret(written, folder)
             except ConfigError as error:
                 raise ConfigError(f"{table_key}.{name}: {error}") from None
 

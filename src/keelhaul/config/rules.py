@@ -74,7 +74,8 @@ def _check_cluster(config: Config) -> None:
         holds = 1 <= cluster.workers <= MAX_WORKERS
         _require(holds, "cluster.workers", f"must be from 1 to {MAX_WORKERS}")
     if cluster.secret is not None:
-        holds = len(cluster.secret) >= MIN_SECRET_CHARS
+        _require(cluster.secret != (), "cluster.secret", "must not be an empty list")
+        holds = min(map(len, cluster.secrets)) >= MIN_SECRET_CHARS
         _require(holds, "cluster.secret", f"must be {MIN_SECRET_CHARS} characters or more")
 
 

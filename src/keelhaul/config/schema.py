@@ -12,10 +12,14 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 
 class Cluster(Section, frozen=True):
-    secret: str | None = None
+    secret: str | tuple[str, ...] | None = None
     retention_s: float = 86_400
     # Processes on each node, 1 to 16, fixed when the cluster forms. Default: sized to the pool.
     workers: int | None = None
+
+    @property
+    def secrets(self) -> tuple[str, ...]:
+        return (self.secret,) if isinstance(self.secret, str) else self.secret or ()
 
 
 class Key(Section, frozen=True):

@@ -1,56 +1,92 @@
-"""TLS for the API and between nodes. Each function returns None if `[tls]` is left out."""
+"""TLS for the API and between nodes, with certificates that a reload can replace."""
 
 import contextlib
 import ssl
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Config, Tls, split_address
 
 
-def api_context(config: Config) -> ssl.SSLContext | None:
-    if config.tls is None:
-        return None
-    return _identified(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), config.tls)
+class _Contexts(NamedTuple):
+    api: ssl.SSLContext
+    peer_server: ssl.SSLContext
+    peer_client: ssl.SSLContext
 
 
-def peer_server_context(config: Config) -> ssl.SSLContext | None:
-    """With an authority, a connecting node must also show a certificate signed by it."""
-    context = api_context(config)
-    if context is not None and config.tls is not None and config.tls.authority is not None:
-        context.verify_mode = ssl.CERT_REQUIRED
-        _trust(context, "authority", config.tls.authority)
-    return context
+# The files as this process last read them. They are not read again until a reload, since a
+# renewal may have replaced only one of them so far.
+_in_force: dict[Tls, _Contexts] = {}
+
+
+def renew_certificates(config: Config) -> None:
+    """Read the files of `[tls]`, and use them for this process's new connections from now on.
+
+    Raises ConfigError, and changes nothing, unless other nodes would accept the certificate.
+    """
+    if config.tls is not None:
+        contexts = _read(config.tls)
+        _rehearse_peer_handshake(contexts, config)
+        _in_force[config.tls] = contexts
+
+
+def api_context(config: Callable[[], Config]) -> ssl.SSLContext | None:
+    """`config` gives the settings in force. All three functions return None without `[tls]`."""
+    return _listening_context(config, lambda contexts: contexts.api)
+
+
+def peer_server_context(config: Callable[[], Config]) -> ssl.SSLContext | None:
+    return _listening_context(config, lambda contexts: contexts.peer_server)
 
 
 def peer_client_context(config: Config) -> ssl.SSLContext | None:
-    """Without an authority, trust the system's and this node's own certificate.
+    return None if config.tls is None else _current(config.tls).peer_client
 
-    So one self-signed certificate, copied to every node, is enough.
-    """
-    if config.tls is None:
+
+def _listening_context(
+    config: Callable[[], Config], choose: Callable[[_Contexts], ssl.SSLContext]
+) -> ssl.SSLContext | None:
+    """A socket keeps the context that it was opened with, so that one defers to the newest."""
+
+    def switch(connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
+        if (tls := config().tls) is not None:
+            connection.context = choose(_current(tls))
+
+    if (tls := config().tls) is None:
         return None
-    context = _identified(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), config.tls)
-    if config.tls.authority is None:
-        context.load_default_certs()
-        _trust(context, "certificate", config.tls.certificate)
-    else:
-        _trust(context, "authority", config.tls.authority)
+    context = choose(_current(tls))
+    context.sni_callback = switch
     return context
 
 
-def rehearse_peer_handshake(config: Config) -> None:
-    """Raise ConfigError unless other nodes would accept this machine's certificate.
+def _current(tls: Tls) -> _Contexts:
+    if tls not in _in_force:
+        _in_force[tls] = _read(tls)
+    return _in_force[tls]
 
-    Each machine may have its own, so it need only be valid for one of the peer addresses.
-    """
-    server, client = peer_server_context(config), peer_client_context(config)
-    if server is None or client is None:
-        return
+
+def _read(tls: Tls) -> _Contexts:
+    api, server = (_identified(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), tls) for _ in range(2))
+    client = _identified(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), tls)
+    if tls.authority is None:
+        # Trusting this node's own certificate makes one self-signed one, on every node, enough.
+        client.load_default_certs()
+        _trust(client, "certificate", tls.certificate)
+    else:
+        server.verify_mode = ssl.CERT_REQUIRED
+        for context in (server, client):
+            _trust(context, "authority", tls.authority)
+    return _Contexts(api, server, client)
+
+
+def _rehearse_peer_handshake(contexts: _Contexts, config: Config) -> None:
+    """Each machine may have its own certificate, so it need only suit one of the addresses."""
     causes = []
     for node in config.nodes:
         try:
-            _shake_hands(server, client, split_address(node.peer)[0])
+            _shake_hands(contexts.peer_server, contexts.peer_client, split_address(node.peer)[0])
         except ssl.SSLError as error:
             causes.append(getattr(error, "verify_message", None) or error.reason)
         else:

@@ -21,6 +21,8 @@ KEELHAUL = (*PYTHON_MODULE, "keelhaul")
 # The child reports itself to the guardian, so there is no moment at which it runs unguarded.
 _REPORT_AND_RUN = 'echo "+$$" >&0; exec "$@" </dev/null'
 _MOST_OPEN_FILES = 1 << 20
+# A node may take 30 s to let its running steps finish.
+_STOP_S = 32.0
 
 
 class StartError(Exception):
@@ -72,7 +74,7 @@ class Child:
     def kill(self) -> None:
         kill_all([self])
 
-    def stop(self, timeout_s: float = 20.0) -> int:
+    def stop(self, timeout_s: float = _STOP_S) -> int:
         """SIGTERM, then SIGKILL if that is not enough. Returns the exit code."""
         return stop_all([self], timeout_s)[0]
 
@@ -121,7 +123,7 @@ def kill_all(children: Iterable[Child]) -> None:
         child.wait(0)
 
 
-def stop_all(children: Iterable[Child], timeout_s: float = 20.0) -> list[int]:
+def stop_all(children: Iterable[Child], timeout_s: float = _STOP_S) -> list[int]:
     stopping = list(children)
     for child in stopping:
         child.resume()
@@ -149,21 +151,17 @@ def interrupt_on_termination() -> None:
 @functools.cache
 def _guardian_pipe() -> int:
     read_end, write_end = os.pipe()
-    pid = os.posix_spawn(
-        sys.executable,
-        [sys.executable, "-I", "-S", guardian.__file__],
-        os.environ,
-        file_actions=[(os.POSIX_SPAWN_DUP2, read_end, 0)],
-        setsid=True,
+    process = subprocess.Popen(
+        [sys.executable, "-I", "-S", guardian.__file__], stdin=read_end, start_new_session=True
     )
     os.close(read_end)
-    atexit.register(_dismiss_guardian, os.getpid(), pid, write_end)
+    atexit.register(_dismiss_guardian, os.getpid(), process, write_end)
     return write_end
 
 
-def _dismiss_guardian(parent: int, pid: int, pipe: int) -> None:
+def _dismiss_guardian(parent: int, process: subprocess.Popen[bytes], pipe: int) -> None:
     """So that after a normal exit, nothing of ours is left even for an instant."""
     if os.getpid() == parent:
-        with contextlib.suppress(BrokenPipeError, ChildProcessError):
+        with contextlib.suppress(BrokenPipeError):
             os.write(pipe, b"\n")
-            os.waitpid(pid, 0)
+            process.wait()

@@ -79,7 +79,7 @@ class Formation:
     async def run(self) -> Identity:
         own, config, said = self._identity, self._config(), ""
         greeting = msgspec.msgpack.encode(Greeting(own, 0))
-        mesh = Mesh(self._addresses, greeting, peer_security(config), self)
+        mesh = Mesh(self._addresses, greeting, peer_security(self._config), self)
         async with asyncio.TaskGroup() as tasks:
             listening = tasks.create_task(mesh.run(*peer_address(config, own.name, 0)))
             while (charter := self._choose(mesh)) is None:

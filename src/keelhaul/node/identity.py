@@ -1,7 +1,7 @@
 """Whose disk a data folder is, and how a worker introduces itself to its peers."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -104,9 +104,12 @@ def peer_address(config: Config, name: str, lane: int) -> tuple[str, int]:
     return host, port + lane
 
 
-def peer_security(config: Config) -> Security:
-    secret = (config.cluster.secret or "").encode()
-    return Security(secret, peer_server_context(config), peer_client_context(config))
+def peer_security(config: Callable[[], Config]) -> Security:
+    return Security(
+        lambda: [secret.encode() for secret in config().cluster.secrets] or [b""],
+        peer_server_context(config),
+        lambda: peer_client_context(config()),
+    )
 
 
 def worker_folder(data: Path, lane: int) -> Path:

@@ -38,7 +38,7 @@ class LanePeers:
         self.others = [node for node in range(len(identity.nodes)) if node != identity.number]
         self.calls = Calls(lambda request: serve(_decode_request(request)))
         greeting = msgspec.msgpack.encode(Greeting(identity, lane))
-        self.mesh = Mesh(self._addresses, greeting, peer_security(config()), self)
+        self.mesh = Mesh(self._addresses, greeting, peer_security(config), self)
         self._identity = identity
         self._lane = lane
         self._lanes = lanes

@@ -18,7 +18,7 @@ from keelhaul.api.server import start_api
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, split_address
-from keelhaul.config.tls import api_context, rehearse_peer_handshake
+from keelhaul.config.tls import api_context, renew_certificates
 from keelhaul.jobs.problem import Problem
 from keelhaul.node.disk.keeper import ArchiveDamaged
 from keelhaul.node.disk.opening import open_worker_disk
@@ -47,7 +47,7 @@ class Options:
 def run_node(options: Options) -> None:
     """Run until SIGTERM or SIGINT."""
     config = load_config(options.config)
-    rehearse_peer_handshake(config)
+    renew_certificates(config)
     if options.name not in node_names(config):
         known = ", ".join(node_names(config))
         raise CannotStart(f"{options.config} has no node {options.name!r}; it has {known}")
@@ -113,7 +113,8 @@ class _Process:
         loop.add_signal_handler(signal.SIGINT, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload)
         self._reload(quietly=True)
-        api = await start_api(service, reuse_port=True, tls=api_context(service.config))
+        tls = api_context(lambda: service.config)
+        api = await start_api(service, reuse_port=True, tls=tls)
         try:
             async with asyncio.TaskGroup() as tasks:
                 working = tasks.create_task(self._work(tasks))

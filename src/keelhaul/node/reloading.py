@@ -7,26 +7,40 @@ from msgspec.structs import replace
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, split_address
+from keelhaul.config.tls import renew_certificates
 
 _log = logging.getLogger(__name__)
 
 
 def take_reloadable(running: Config, read: Config, name: str) -> Config:
-    """`read`, but with the settings that the node's sockets were opened with left as they are."""
+    """`read`, but with the settings that the node's sockets were opened with left as they are.
+
+    Certificates are read again too. Raises ConfigError, and then changes nothing.
+    """
     own, wanted = (next(n for n in c.nodes if n.name == name) for c in (running, read))
     if not read.keys and not is_loopback(split_address(own.api)[0]):
         raise ConfigError(f"keys: at least one is required while this node listens on {own.api}")
+    if read.cluster.secret is None and not is_loopback(split_address(own.peer)[0]):
+        raise ConfigError(f"cluster.secret: is required while this node listens on {own.peer}")
     changed = {
-        "cluster.secret": read.cluster.secret != running.cluster.secret,
-        "tls": read.tls != running.tls,
+        "tls": _tls_mode(read) != _tls_mode(running),
         "api": wanted.api != own.api,
         "peer": wanted.peer != own.peer,
+        "cluster.workers": read.cluster.workers != running.cluster.workers,
     }
-    if waiting := [setting for setting, differs in changed.items() if differs]:
-        _log.warning("these settings change only at a restart", extra={"settings": waiting})
-    return replace(
+    taken = replace(
         read,
         nodes=tuple(own if node is wanted else node for node in read.nodes),
-        cluster=replace(read.cluster, secret=running.cluster.secret),
-        tls=running.tls,
+        cluster=replace(read.cluster, workers=running.cluster.workers),
+        tls=running.tls if changed["tls"] else read.tls,
     )
+    if not changed["tls"]:
+        renew_certificates(taken)
+    if waiting := [setting for setting, differs in changed.items() if differs]:
+        _log.warning("these settings change only at a restart", extra={"settings": waiting})
+    return taken
+
+
+def _tls_mode(config: Config) -> tuple[bool, bool]:
+    """Whether sockets use TLS, and whether they ask a peer for its certificate."""
+    return config.tls is not None, config.tls is not None and config.tls.authority is not None

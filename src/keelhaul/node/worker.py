@@ -29,6 +29,7 @@ from keelhaul.replication.messages import Message, Page, Transfer
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.routing import interface as routing
 from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.vitals import VitalsRecorder
 
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -44,6 +45,7 @@ class Worker:
         self._identity, self._lane, self._config, self._tally = identity, lane, config, tally
         self._learned = disk.learned
         self._now = asyncio.get_running_loop().time
+        self._vitals = VitalsRecorder(tally)
         self._napping = Napping()
         self._crowding = Crowding()
         self._tasks = asyncio.TaskGroup()
@@ -234,6 +236,7 @@ class Worker:
         while True:
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
+            self._vitals.observe(self._now(), self._config)
             await asyncio.sleep(_REPORT_S)
 
     def _unready(self) -> str | None:
@@ -265,6 +268,7 @@ class Worker:
             cpu_s=time.process_time(),
             disk_free_bytes=self._keeper.space.free_bytes,
             disk_full_in_s=self._keeper.space.full_in_s,
+            vitals=self._vitals.report(now),
         )
 
     async def _peers_reports(self) -> list[WorkerReport]:

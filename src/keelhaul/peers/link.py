@@ -4,7 +4,7 @@ import asyncio
 import hmac
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import cast
 
 FORMAT = b"keelhaul-peer-2\n"
@@ -29,7 +29,7 @@ class Link(asyncio.Protocol):
 
     def __init__(
         self,
-        secret: bytes,
+        secrets: Sequence[bytes],
         greeting: bytes,
         *,
         dialled: bool,
@@ -43,7 +43,8 @@ class Link(asyncio.Protocol):
         self.refusal = ""
         self.closed = False
         self.on_message: Callable[[Link, memoryview], None] = Link._take_nonce
-        self._secret = secret
+        # This end proves that it knows the first, and accepts proof of any.
+        self._secrets = secrets
         self._greeting = greeting
         self._on_open = on_open
         self._on_greeting = on_greeting
@@ -148,7 +149,8 @@ class Link(asyncio.Protocol):
 
     def _take_greeting(self, message: memoryview) -> None:
         proof, greeting = bytes(message[:_PROOF_BYTES]), bytes(message[_PROOF_BYTES:])
-        if not hmac.compare_digest(proof, self._proof(greeting, dialled=not self.dialled)):
+        proofs = (self._proof(key, greeting, dialled=not self.dialled) for key in self._secrets)
+        if not any(hmac.compare_digest(proof, valid) for valid in proofs):
             self.close("its cluster secret differs")
             return
         if not self.dialled:
@@ -162,7 +164,8 @@ class Link(asyncio.Protocol):
         pass
 
     def _greet(self) -> None:
-        self.write(framed(self._proof(self._greeting, dialled=self.dialled) + self._greeting))
+        proof = self._proof(self._secrets[0], self._greeting, dialled=self.dialled)
+        self.write(framed(proof + self._greeting))
 
-    def _proof(self, greeting: bytes, *, dialled: bool) -> bytes:
-        return hmac.digest(self._secret, bytes([dialled]) + self._nonces + greeting, "sha256")
+    def _proof(self, secret: bytes, greeting: bytes, *, dialled: bool) -> bytes:
+        return hmac.digest(secret, bytes([dialled]) + self._nonces + greeting, "sha256")

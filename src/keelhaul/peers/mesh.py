@@ -7,7 +7,7 @@ import random
 import socket
 import ssl
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -33,9 +33,11 @@ class Listener(Protocol):
 
 @dataclass(frozen=True)
 class Security:
-    secret: bytes
-    server_tls: ssl.SSLContext | None
-    client_tls: ssl.SSLContext | None
+    """The functions are called for each new connection, so that a reload takes effect."""
+
+    secrets: Callable[[], Sequence[bytes]]
+    server_tls: ssl.SSLContext | None = None
+    client_tls: Callable[[], ssl.SSLContext | None] = lambda: None
 
 
 class Mesh:
@@ -96,7 +98,7 @@ class Mesh:
 
     def _link(self, *, dialled: bool, on_close: Callable[[Link], None]) -> Link:
         return Link(
-            self._security.secret,
+            self._security.secrets(),
             self._greeting,
             dialled=dialled,
             on_open=self._opened,
@@ -125,7 +127,7 @@ class Mesh:
                     lambda: self._link(dialled=True, on_close=on_close),
                     host,
                     port,
-                    ssl=self._security.client_tls,
+                    ssl=self._security.client_tls(),
                 )
         except ssl.SSLError as error:
             return f"TLS failed: {error}"

@@ -13,7 +13,7 @@ const history = new History();
 export function showCluster(status) {
   history.record(status, performance.now() / 1000);
   const recent = history.window(HEADLINE_S);
-  byId("warnings").replaceChildren(...status.warnings.map((warning) => el("li", {}, warning)));
+  byId("warnings").replaceChildren(...status.alerts.map(({ severity, message }) => el("li", { className: severity }, message)));
   showTiles(status, recent);
   showCharts(status);
   showModels(status, recent);
@@ -26,13 +26,13 @@ function showTiles({ nodes, models, servers }, recent) {
     el("div", { className: "card" }, span("soft", label), el("b", { className }, value), span("soft", note));
   const up = (things) => things.filter((thing) => thing.state === "up").length;
   const onTime = recent.count("onTime") / (recent.count("completed") + recent.count("failed"));
-  const busy = recent.count("busy") / (recent.count("busy") + recent.count("accepted"));
+  const refused = recent.count("refused") / (recent.count("refused") + recent.count("accepted"));
   const inFlight = sum(nodes.map((node) => node.load?.jobs_in_flight ?? 0));
   byId("tiles").replaceChildren(
     tile("Accepted a minute", whole(60 * recent.rate("accepted")), `over the last ${whole(recent.span_s)} s`),
     tile("On time", percent(onTime), `${whole(recent.count("failed"))} failed`, onTime < 0.9 ? "warn" : ""),
     tile("Mean job time", seconds(recent.mean_s()), `p99 about ${seconds(recent.quantile_s(0.99))}`),
-    tile("Busy replies", percent(busy), `${whole(60 * recent.rate("busy"))} a minute`, busy > 0.01 ? "warn" : ""),
+    tile("Refused", percent(refused), `${whole(60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
     tile("Jobs in flight", whole(inFlight), `${whole(sum(models.map((m) => m.waiting)))} steps wait for a slot`),
     tile("Nodes up", `${up(nodes)} of ${nodes.length}`, `${whole(up(servers))} of ${whole(servers.length)} servers up`,
       up(nodes) < nodes.length ? "warn" : ""),
@@ -45,7 +45,7 @@ function showCharts({ models }) {
   const line = (name, colour, read) => ({ name, colour: `var(--${colour})`, values: windows.map(read) });
   const perMinute = (name, colour) => line(name, colour, (window) => 60 * window.rate(name));
   drawChart(byId("chart-jobs"), times, [
-    perMinute("accepted", "soft"), perMinute("completed", "good"), perMinute("busy", "c3"), perMinute("failed", "bad"),
+    perMinute("accepted", "soft"), perMinute("completed", "good"), perMinute("refused", "c3"), perMinute("failed", "bad"),
   ], compact);
   drawChart(byId("chart-time"), times, [
     line("mean", "ink", (window) => window.mean_s()),

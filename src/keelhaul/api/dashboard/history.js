@@ -3,6 +3,7 @@
 import { sum } from "./elements.js";
 
 const KEPT_S = 300;
+const TURNED_AWAY = ["busy", "unavailable", "outcome_unknown"];
 
 function countersOf({ tally, cpu_s }) {
   const { cancelled, ...failures } = tally.jobs_failed;
@@ -13,8 +14,8 @@ function countersOf({ tally, cpu_s }) {
     completed: tally.jobs_completed,
     onTime: tally.jobs_on_time,
     failed: sum(Object.values(failures)),
-    busy: tally.requests_refused.busy ?? 0,
-    duration_s: tally.job_duration.total_s,
+    refused: sum(TURNED_AWAY.map((code) => tally.requests_refused[code] ?? 0)),
+    ...labelled("sum", [...tally.job_duration.sums_s.entries()]),
     ...labelled("bucket", [...tally.job_duration.counts.entries()]),
     ...labelled("steps", Object.entries(tally.steps_committed)),
     ...labelled("tokens", Object.entries(tally.output_tokens)),
@@ -43,7 +44,13 @@ export class History {
       gained[`cpu_s ${name}`] = now.cpu_s - before.counters.cpu_s;
     }
     const prices = new Map(status.models.map((model) => [model.name, model.price]));
-    if (this.#lastAt !== null) this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
+    if (this.#lastAt !== null) {
+      this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
+    } else if (status.recent_s) {
+      // A fresh page starts from what the nodes remember of the last minute.
+      const remembered = countersOf({ tally: status.recent, cpu_s: 0 });
+      this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices });
+    }
     this.samples = this.samples.filter((sample) => sample.at > at - KEPT_S);
     this.#lastAt = at;
     this.#bounds = status.buckets_s;
@@ -54,23 +61,25 @@ export class History {
     const samples = this.samples.filter(({ at }) => at <= end && at > end - length_s);
     const span_s = sum(samples.map((sample) => sample.span_s));
     const count = (key) => sum(samples.map((sample) => sample.gained[key] ?? 0));
-    const buckets = () => [...this.#bounds, Infinity].map((_, index) => count(`bucket ${index}`));
+    const each = (prefix) => [...this.#bounds, Infinity].map((_, index) => count(`${prefix} ${index}`));
     return {
       span_s,
       count,
       rate: (key) => count(key) / span_s,
-      mean_s: () => count("duration_s") / sum(buckets()),
-      quantile_s: (share) => quantile(buckets(), this.#bounds, share),
+      mean_s: () => sum(each("sum")) / sum(each("bucket")),
+      quantile_s: (share) => quantile(each("bucket"), each("sum"), this.#bounds, share),
     };
   }
 }
 
-function quantile(counts, bounds, share) {
+/** Takes a bucket's values to lie evenly around their mean, as widely as its bounds allow. */
+export function quantile(counts, sums, bounds, share) {
   let rank = share * sum(counts);
   for (const [index, count] of counts.entries()) {
     if (count && rank <= count) {
-      const low = bounds[index - 1] ?? 0;
-      return low + ((bounds[index] ?? low) - low) * (rank / count);
+      const mean = sums[index] / count;
+      const reach = Math.min(mean - (bounds[index - 1] ?? 0), (bounds[index] ?? Infinity) - mean);
+      return mean + reach * ((2 * Math.max(Math.ceil(rank), 1) - 1) / count - 1);
     }
     rank -= count;
   }

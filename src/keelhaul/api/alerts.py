@@ -1,0 +1,206 @@
+"""The one list of things that need an operator's attention.
+
+`keelhaul status`, the dashboard's banner and the `keelhaul_alert` metric all show this list.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from typing import get_args
+
+from keelhaul.api.service import WorkerReport
+from keelhaul.api.shapes import ClusterStatus, NodeStatus
+from keelhaul.config.schema import Config, Model
+from keelhaul.routing.interface import ServerLoad
+from keelhaul.telemetry.alerts import Alert, Severity
+from keelhaul.telemetry.tally import Tally
+
+# The error codes with which the cluster turns away a request that is itself sound.
+TURNED_AWAY = ("busy", "unavailable", "outcome_unknown")
+
+# Nodes are reloaded one after another, so their settings may differ for a moment.
+_SETTINGS_MAY_DIFFER_S = 10.0
+_SERVERS_OUT_SHARE = 0.2
+_LATE_SHARE = 0.1
+_FAILED_SHARE = 0.02
+_REFUSED_SHARE = 0.01
+_SLOW_SYNC_S, _SLOW_SYNC_SHARE = 0.25, 0.05
+_DISK_FULL_SOON_S = 6 * 3600
+# A start or a fail-over moves each shard once or twice.
+_ELECTIONS_A_SHARD = 4
+_NAMES_SHOWN = 60
+
+
+def find_alerts(
+    config: Config, status: ClusterStatus, reports: Sequence[WorkerReport]
+) -> list[Alert]:
+    """Worst first."""
+    found = [
+        *_about_majority(status),
+        *_about_nodes(status.nodes),
+        *_about_settings(reports),
+        *_about_disks(status.nodes, reports),
+        *_about_refusals(status.recent),
+        *_about_jobs(status.recent),
+        *dict.fromkeys(alert for report in reports for alert in report.alerts),
+    ]
+    # In a minority, the servers that other nodes watch would all look lost.
+    if status.majority:
+        for model in config.models:
+            found += _about_servers(model, [s for s in status.servers if s.model == model.name])
+        found += _about_quality(config, status)
+    return sorted(found, key=lambda alert: get_args(Severity).index(alert.severity))
+
+
+def spoken(seconds: float) -> str:
+    for unit, size in (("days", 86_400), ("hours", 3600), ("minutes", 60)):
+        if seconds >= 2 * size:
+            return f"{seconds / size:.0f} {unit}"
+    return f"{seconds:.0f} s"
+
+
+def _about_majority(status: ClusterStatus) -> Iterator[Alert]:
+    up = sum(node.state == "up" for node in status.nodes)
+    if not status.majority:
+        message = f"Node {status.node} reaches no majority, so it reports only itself."
+        yield Alert("no_majority", "page", message, (status.node,))
+    elif up < len(status.nodes) and up == len(status.nodes) // 2 + 1:
+        message = "Only a bare majority of the nodes is up, so one more failure stops the cluster."
+        yield Alert("bare_majority", "page", message)
+    shards = sum(node.load.shards_owned for node in status.nodes if node.load)
+    if status.recent.elections_won > _ELECTIONS_A_SHARD * max(shards, 1) and status.majority:
+        message = (
+            f"Leaders changed {status.recent.elections_won} times in the last minute. "
+            "Look for packet loss between nodes, or a node that is short of CPU."
+        )
+        yield Alert("leaders_changing", "ticket", message)
+
+
+def _about_nodes(nodes: list[NodeStatus]) -> Iterator[Alert]:
+    alike = defaultdict(list)
+    for node in nodes:
+        if node.state != "up" or node.detail:
+            alike[node.state, node.detail].append(node.name)
+    for (state, detail), names in alike.items():
+        message = f"{_subject('Node', names)} {state}. {detail}".strip()
+        kind = "node_impaired" if state == "up" else f"node_{state}"
+        yield Alert(kind, "ticket", message, tuple(names))
+
+
+def _about_settings(reports: Sequence[WorkerReport]) -> Iterator[Alert]:
+    """Two processes have differed for at least as long as both have had their versions."""
+    sections: dict[str, dict[bytes, set[str]]] = defaultdict(lambda: defaultdict(set))
+    for report in reports:
+        for section, version in report.vitals.settings.items():
+            if version.age_s >= _SETTINGS_MAY_DIFFER_S:
+                sections[section][version.digest].add(report.node)
+    for section, versions in sections.items():
+        if len(versions) > 1:
+            usual, *others = sorted(map(sorted, versions.values()), key=lambda n: (-len(n), n))
+            odd = sorted({name for names in others for name in names})
+            message = (
+                f"{_subject('Node', odd)} running with other {section} than {_listed(usual)}. "
+                "Give every node the same file, and reload them all."
+            )
+            yield Alert(f"{section}_differ", "page", message, tuple(odd))
+
+
+def _about_disks(nodes: list[NodeStatus], reports: Sequence[WorkerReport]) -> Iterator[Alert]:
+    filling = sorted(
+        (node.load.disk_full_in_s, node.name)
+        for node in nodes
+        if node.load is not None and node.load.disk_full_in_s is not None
+    )
+    if filling:
+        full_in_s, name = filling[0]
+        others = f", the first of {len(filling)}" if len(filling) > 1 else ""
+        message = (
+            f"At this rate the disk of node {name} fills in {spoken(full_in_s)}{others}. "
+            "Full disks mean busy replies: add space or lower `retention_s`."
+        )
+        severity: Severity = "page" if full_in_s < _DISK_FULL_SOON_S else "ticket"
+        yield Alert("disk_filling", severity, message, tuple(name for _, name in filling))
+    syncs = [(report.node, report.vitals.recent.sync_duration) for report in reports]
+    slow = sorted(
+        {
+            name
+            for name, s in syncs
+            if s.count_above(_SLOW_SYNC_S) > _SLOW_SYNC_SHARE * sum(s.counts)
+        }
+    )
+    if slow:
+        message = f"{_subject('Node', slow)} often waiting over {_SLOW_SYNC_S} s for the disk."
+        yield Alert("disk_slow", "ticket", message, tuple(slow))
+
+
+def _about_refusals(recent: Tally) -> Iterator[Alert]:
+    for code in TURNED_AWAY:
+        count = recent.requests_refused.get(code, 0)
+        if count > _REFUSED_SHARE * recent.jobs_accepted:
+            message = (
+                f"In the last minute {_counted(count, 'request')} got `{code}`, and "
+                f"{_counted(recent.jobs_accepted, 'job')} were accepted."
+            )
+            yield Alert("requests_refused", "page", message, (code,))
+    if count := recent.requests_refused.get("internal", 0):
+        message = f"In the last minute {_counted(count, 'request')} got 500. The logs have traces."
+        yield Alert("internal_errors", "ticket", message)
+
+
+def _about_jobs(recent: Tally) -> Iterator[Alert]:
+    ended = recent.jobs_completed + sum(recent.jobs_failed.values())
+    for code, count in recent.jobs_failed.items():
+        if code != "cancelled" and count > _FAILED_SHARE * ended:
+            message = (
+                f"In the last minute {count:,} of {_counted(ended, 'job')} failed with `{code}`. "
+                "`keelhaul jobs --status failed` lists them."
+            )
+            yield Alert("jobs_failing", "page", message, (code,))
+    late = recent.jobs_completed - recent.jobs_on_time
+    if late > _LATE_SHARE * recent.jobs_completed:
+        message = (
+            f"In the last minute {late:,} of {_counted(recent.jobs_completed, 'completed job')} "
+            "missed their deadline."
+        )
+        yield Alert("jobs_late", "page", message)
+
+
+def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
+    by_state = defaultdict(list)
+    for server in servers:
+        if server.state != "up" and server.url in model.servers:
+            by_state[server.state].append(server)
+    out = sum(len(alike) for state, alike in by_state.items() if state != "draining")
+    severity: Severity = "page" if out > _SERVERS_OUT_SHARE * len(model.servers) else "ticket"
+    for state, alike in by_state.items():
+        urls = [server.url for server in alike]
+        message = (
+            f"Model {model.name} has {len(urls)} of {len(model.servers)} servers {state}: "
+            f"{_listed(urls)}."
+        )
+        is_planned = state == "draining" and len(urls) < len(model.servers)
+        yield Alert(f"servers_{state}", "notice" if is_planned else severity, message, tuple(urls))
+
+
+def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
+    scored = {load.name for load in status.models if load.scored}
+    for model in config.models:
+        has_run = any(n.load.tally.steps_committed.get(model.name) for n in status.nodes if n.load)
+        if model.quality == "none" or (has_run and model.name not in scored):
+            message = (
+                f"Model {model.name} has no quality signal, so routing relies on the configured "
+                "order and on feedback. Its `quality` setting chooses a signal."
+            )
+            yield Alert("no_quality_signal", "notice", message, (model.name,))
+
+
+def _subject(noun: str, names: Sequence[str]) -> str:
+    return f"{noun} {names[0]} is" if len(names) == 1 else f"{noun}s {_listed(names)} are"
+
+
+def _listed(names: Sequence[str]) -> str:
+    more = f" and {len(names) - _NAMES_SHOWN} more" if len(names) > _NAMES_SHOWN else ""
+    return ", ".join(names[:_NAMES_SHOWN]) + more
+
+
+def _counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
