@@ -113,7 +113,7 @@ def test_accepted_addresses(load, content):
         (MINIMAL.replace("v1/", "v1/chat/completions"), 'must stop before "/chat/completions"'),
         (MINIMAL + 'draining = ["http://127.0.0.1:1"]', "models[0].draining[0]"),
         (MINIMAL + 'quality = "url"', "models[0].quality_url: is required"),
-        (MINIMAL + WORKFLOW + 'min_model = "big"', '"big" is not one of the models: small'),
+        (MINIMAL + WORKFLOW + 'min_model = "big"', "is 'big', but the models are: small"),
     ],
 )
 def test_an_error_names_the_file_the_key_and_the_cause(load, tmp_path, content, expected):

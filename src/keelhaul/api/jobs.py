@@ -2,7 +2,6 @@
 
 from typing import Any
 
-import msgspec
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
@@ -12,16 +11,16 @@ from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_body, decode_query, invalid
 from keelhaul.api.shapes import Feedback, JobPage, JobQuery, ListQuery
 from keelhaul.api.workflows import find_workflow, job_fields, known_workflows
+from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import Config
 from keelhaul.jobs.history import digest_overrides
-from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import DEFAULT_TENANT, JobBody, JobRequest
 
 
 async def submit(call: Call) -> web.Response:
     key, config = call.idempotency_key(), call.service.config
     request = _decode_job(await call.body(), config)
-    _check_min_models(request, config)
+    _check_steps(request, config)
     tenant = acting_for(call.tenant, request.tenant) or DEFAULT_TENANT
     request = replace(request, tenant=tenant, metadata=request.metadata or {})
     job, created = await call.service.submit(request, key)
@@ -31,30 +30,31 @@ async def submit(call: Call) -> web.Response:
 
 
 def _decode_job(body: bytes, config: Config) -> JobRequest:
-    try:
-        return JobRequest(**asdict(decode_body(body, JobBody)))
-    except Problem as problem:
-        if problem.detail != "`steps` is required.":
-            raise
-    # Only a job that leaves its steps to a named workflow pays for a second decoding.
-    given = decode_body(body, dict[str, Any])
-    workflow = find_workflow(config, given.get("workflow"))
+    job = decode_body(body, JobBody)
+    if job.input and job.messages:
+        raise invalid("`input` and `messages` cannot both be given.")
+    if job.steps and (job.input or job.messages):
+        return JobRequest(**asdict(job))
+    # Only a job that leaves something out pays for a second decoding, to see what it gave.
+    given = decode_body(body, dict[str, Any]).keys()
+    if "input" not in given and not job.messages:
+        raise invalid("`input` is required, or `messages` in its place.")
+    if job.steps:
+        return JobRequest(**asdict(job))
+    workflow = find_workflow(config, job.workflow)
     if workflow is None:
         raise invalid(
             f"`steps` is required, unless `workflow` names one. {known_workflows(config)}"
         )
-    job = asdict(decode_body(msgspec.json.encode(job_fields(workflow) | given), JobBody))
-    overrides = {name: job[name] for name in given.keys() & {"deadline_s", "timeout_s"}}
-    return JobRequest(**job, overrides_digest=digest_overrides(overrides))
+    overrides = {name: getattr(job, name) for name in given & {"deadline_s", "timeout_s", "prefer"}}
+    fields = asdict(job) | job_fields(workflow) | overrides
+    return JobRequest(**fields, overrides_digest=digest_overrides(overrides))
 
 
-def _check_min_models(request: JobRequest, config: Config) -> None:
+def _check_steps(request: JobRequest, config: Config) -> None:
     for index, step in enumerate(request.steps):
-        if step.min_model is not None and all(m.name != step.min_model for m in config.models):
-            names = ", ".join(model.name for model in config.models)
-            raise invalid(
-                f"`steps[{index}].min_model` is {step.min_model!r}, but the models are: {names}."
-            )
+        if objection := step_objection(step, config.models):
+            raise invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
 
 
 async def read(call: Call) -> web.Response:

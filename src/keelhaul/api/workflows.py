@@ -16,6 +16,7 @@ def job_fields(workflow: Workflow) -> dict[str, Any]:
         "steps": workflow.steps,
         "deadline_s": workflow.deadline_s,
         "timeout_s": workflow.timeout_s,
+        "prefer": workflow.prefer,
     }
     return {name: value for name, value in fields.items() if value is not None}
 

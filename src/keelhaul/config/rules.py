@@ -7,8 +7,10 @@ from collections.abc import Iterable
 from urllib.parse import urlsplit
 
 from keelhaul.config.error import ConfigError
+from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import Config, Model, Workflow, split_address
 from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
+from keelhaul.jobs.sampling import RESERVED_OPTIONS
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
@@ -37,7 +39,7 @@ def check_rules(config: Config) -> None:
         for j, url in enumerate(model.servers)
     )
     for index, workflow in enumerate(config.workflows):
-        _check_workflow(workflow, f"workflows[{index}]", [model.name for model in config.models])
+        _check_workflow(workflow, f"workflows[{index}]", config.models)
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
 
 
@@ -156,6 +158,9 @@ def _check_model(model: Model, key: str) -> None:
     if model.reasoning_tag is not None:
         holds = bool(_TAG.fullmatch(model.reasoning_tag))
         _require(holds, f"{key}.reasoning_tag", 'must be the name alone, such as "think"')
+    for index, option in enumerate(model.extra_sampling):
+        cause = f'"{option}" is set by keelhaul itself'
+        _require(option not in RESERVED_OPTIONS, f"{key}.extra_sampling[{index}]", cause)
     if model.quality_url is None:
         _require(model.quality != "url", f"{key}.quality_url", 'is required by quality = "url"')
     else:
@@ -176,12 +181,12 @@ def _check_url(url: str, key: str) -> None:
     _require(bool(_VISIBLE_ASCII.fullmatch(url)), key, cause)
 
 
-def _check_workflow(workflow: Workflow, key: str, models: list[str]) -> None:
+def _check_workflow(workflow: Workflow, key: str, models: tuple[Model, ...]) -> None:
     _require_label(workflow.name, f"{key}.name")
     _require(1 <= len(workflow.steps) <= MAX_STEPS, f"{key}.steps", f"needs 1 to {MAX_STEPS} steps")
     for name, seconds in (("deadline_s", workflow.deadline_s), ("timeout_s", workflow.timeout_s)):
         holds = seconds is None or 0 < seconds <= MAX_TIMEOUT_S
         _require(holds, f"{key}.{name}", f"must be above 0 and at most {MAX_TIMEOUT_S}")
     for index, step in enumerate(workflow.steps):
-        cause = f'"{step.min_model}" is not one of the models: {", ".join(models)}'
-        _require(step.min_model in (None, *models), f"{key}.steps[{index}].min_model", cause)
+        if objection := step_objection(step, models):
+            raise ConfigError(f"{key}.steps[{index}].{objection.field}: {objection.cause}")

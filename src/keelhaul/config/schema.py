@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import Preference, StepRequest
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -46,6 +46,8 @@ class Model(Section, frozen=True):
     quality_url: str | None = None
     # Such as "think", for a server that leaves <think>...</think> in the content.
     reasoning_tag: str | None = None
+    # Options that a step's `sampling` may send to this model, beside the standard ones.
+    extra_sampling: tuple[str, ...] = ()
 
 
 class Workflow(Section, frozen=True):
@@ -53,6 +55,7 @@ class Workflow(Section, frozen=True):
     steps: tuple[StepRequest, ...]
     deadline_s: float | None = None
     timeout_s: float | None = None
+    prefer: Preference | None = None
 
 
 class Tls(Section, frozen=True):

@@ -65,9 +65,8 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
     second = replace(second, overrides_digest=first.overrides_digest)
     if second_digest is not None and second_digest == first.overrides_digest:
         # Any difference in these comes from an edit of the workflow.
-        second = replace(
-            second, steps=first.steps, deadline_s=first.deadline_s, timeout_s=first.timeout_s
-        )
+        settled = ("steps", "deadline_s", "timeout_s", "prefer")
+        second = replace(second, **{name: getattr(first, name) for name in settled})
     # Not ==, to which true and 1 are the same.
     return _to_sorted_json(first) == _to_sorted_json(second)
 

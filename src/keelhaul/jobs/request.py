@@ -1,11 +1,15 @@
 """A job as a client submits it."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
 
+from keelhaul.jobs.messages import Message, last_user_text
+from keelhaul.jobs.sampling import extra_options
+
 MAX_STEPS = 32
+MAX_MESSAGES = 10_000
 MAX_LABEL_CHARS = 256
 MAX_TIMEOUT_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 60.0
@@ -15,6 +19,8 @@ DEFAULT_TENANT = "default"
 Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
 Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
+Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
+Preference = Literal["balanced", "speed", "quality"]
 
 
 class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -25,22 +31,53 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     # Passed to the model server as they are: temperature, top_p, stop, seed and the like.
     sampling: dict[str, Any] | None = None
     response_format: dict[str, Any] | None = None
+    max_model: Label | None = None
+    # The start of the system message.
+    system: str = ""
+
+    @property
+    def is_restricted(self) -> bool:
+        """Whether the step may rule some models out."""
+        is_bounded = self.min_model is not None or self.max_model is not None
+        return is_bounded or bool(self.sampling and extra_options(self.sampling))
 
 
 class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The fields that a client may send."""
 
-    input: str
-    steps: Annotated[tuple[StepRequest, ...], Meta(min_length=1, max_length=MAX_STEPS)]
+    # Empty when the job has `messages`. `input_text` serves for both kinds of job.
+    input: str = ""
+    steps: Annotated[tuple[StepRequest, ...], Meta(min_length=1, max_length=MAX_STEPS)] = ()
     workflow: Label | None = None
     tenant: Label | None = None
     deadline_s: Seconds | None = None
     timeout_s: Seconds | None = None
     metadata: dict[str, Any] | None = {}
+    messages: Messages | None = None
+    prefer: Preference = "balanced"
+    # Jobs of one tenant that share it probably share the start of their prompts.
+    prompt_cache_key: Label | None = None
+
+    @property
+    def input_text(self) -> str:
+        """The input, or the last user message's text."""
+        return self.input if self.messages is None else last_user_text(self.messages)
+
+    @property
+    def input_chars(self) -> int:
+        """The size of the input, or of all the messages."""
+        if self.messages is None:
+            return len(self.input)
+        return sum(message.chars for message in self.messages)
+
+    def prompt_chars(self, step_index: int) -> int:
+        """The size of a step's prompt, apart from the earlier outputs."""
+        step = self.steps[step_index]
+        return self.input_chars + len(step.system) + len(step.instruction)
 
 
 class JobRequest(JobBody, frozen=True):
-    """Past the API, `tenant` and `metadata` are set and every `min_model` was a configured name."""
+    """Past the API, `steps`, `tenant` and `metadata` are set, and some model suited each step."""
 
     # Set if a configured workflow filled the job in. It stands for what the client itself said
     # about steps and times, so that a repeat is known as one after the workflow has changed.

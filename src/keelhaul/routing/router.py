@@ -74,7 +74,7 @@ class CellRouter:
             return
         if done := len(job.step_tokens) - (len(request.steps) - index):
             self.cell.backlog.revise(job, job.step_tokens[done:])
-        prompt_chars = len(request.input) + len(request.steps[index].instruction)
+        prompt_chars = request.prompt_chars(index)
         prompt_chars += sum([len(result.output) + 2 for result in task.results])
         spent = 0 if job.last_server else task.inherited_failures
         job.step = Step(

@@ -35,8 +35,8 @@ class FeatureReader:
 
     def read(self, request: JobRequest) -> Features:
         """Only the two ends of a long input are read."""
-        text = request.input
-        size_band = (len(text) ** 2).bit_length()
+        text = request.input_text
+        size_band = (request.input_chars**2).bit_length()
         if len(text) > HEAD_CHARS + TAIL_CHARS:
             text = f"{text[:HEAD_CHARS]} {text[-TAIL_CHARS:]}"
         # Not a set, whose order differs between processes, and with it the rounding of every sum.

@@ -33,7 +33,7 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
 def _restricted_wait_s(job: Job, cell: Cell) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     return sum(
-        cell.backlog.shortest_queue_s(fitting.strong_enough(step, cell.tiers))
+        cell.backlog.shortest_queue_s(fitting.permitted_tiers(step, cell.tiers))
         for step in job.task.request.steps
-        if step.min_model is not None
+        if step.is_restricted
     )

@@ -6,6 +6,7 @@ refusal or its count of the prompt corrects.
 
 from collections.abc import Sequence
 
+from keelhaul.config.permitted import permitted_ranks
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.tier import Tier
@@ -32,11 +33,11 @@ def room(step: Step, tier: Tier) -> int:
     return tier.model.context_tokens - int(prompt_tokens) - TEMPLATE_TOKENS
 
 
-def strong_enough(request: StepRequest, tiers: Sequence[Tier]) -> Sequence[Tier]:
-    if request.min_model is None:
+def permitted_tiers(request: StepRequest, tiers: Sequence[Tier]) -> Sequence[Tier]:
+    """The models that the step's own fields leave it."""
+    if not request.is_restricted:
         return tiers
-    # If that model has left the configuration, only the strongest is sure to be as good.
-    return tiers[next((tier.rank for tier in tiers if tier.name == request.min_model), -1) :]
+    return [tiers[rank] for rank in permitted_ranks(request, [tier.model for tier in tiers])]
 
 
 def allowed_tiers(step: Step, tiers: Sequence[Tier]) -> list[Tier]:
@@ -44,7 +45,7 @@ def allowed_tiers(step: Step, tiers: Sequence[Tier]) -> list[Tier]:
     least_context = step.prompt_chars / MOST_CHARS_PER_TOKEN
     return [
         tier
-        for tier in strong_enough(step.request, tiers)
+        for tier in permitted_tiers(step.request, tiers)
         if tier.model.context_tokens > least_context and tier not in step.barred
     ]
 
