@@ -23,7 +23,7 @@ class End:
     def __init__(self, number, ports, secret):
         self.abandoned = asyncio.Event()
         self.calls = Calls(self.serve)
-        other = {1 - number: ("127.0.0.1", ports[1 - number])}
+        self.addresses = other = {1 - number: ("127.0.0.1", ports[1 - number])}
         greeting = f"private greeting {number}".encode()
         self.mesh = Mesh(lambda: other, greeting, Security(lambda: [secret]), self)
         self.task = asyncio.create_task(self.mesh.run("127.0.0.1", ports[number]))
@@ -165,3 +165,12 @@ async def test_a_peer_that_falls_silent_loses_its_connection(monkeypatch):
         link = first.mesh.outgoing[1]
         link._transport.pause_reading()
         await until(lambda: link.closed)
+
+
+async def test_dialling_follows_the_addresses_as_they_change():
+    async with pair() as (first, _, _):
+        await until(lambda: first.mesh.outgoing)
+        address = first.addresses.pop(1)
+        await until(lambda: not first.mesh.outgoing)
+        first.addresses[1] = address
+        assert await first.ask("again") == "AGAIN"

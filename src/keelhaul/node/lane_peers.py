@@ -50,6 +50,10 @@ class LanePeers:
     async def run(self) -> None:
         await self.mesh.run(*peer_address(self._config(), self._identity.name, self._lane))
 
+    def members(self) -> dict[str, str]:
+        """The peer address of every member of the cluster, by name."""
+        return {node.name: node.peer for node in self._config().nodes}
+
     def sibling(self, lane: int) -> Link | None:
         return self.mesh.outgoing.get(len(self._identity.nodes) + lane)
 

@@ -48,11 +48,13 @@ class Mesh:
         security: Security,
         listener: Listener,
     ) -> None:
+        """`addresses` says whom to dial, and may change at any time."""
+        # For new connections. The owner may replace it.
+        self.greeting = greeting
         self.outgoing: dict[int, Link] = {}
         # By peer: why the last connection to it was refused, by either end.
         self.refusals: dict[int, str] = {}
         self._addresses = addresses
-        self._greeting = greeting
         self._security = security
         self._listener = listener
         self._incoming: dict[int, Link] = {}
@@ -70,16 +72,27 @@ class Mesh:
             ssl_handshake_timeout=SILENCE_S if tls else None,
         )
         try:
+            await self.dial()
+        finally:
+            server.close()
+
+    async def dial(self) -> None:
+        """Keep a connection to each address until cancelled, without listening."""
+        dialling: dict[int, asyncio.Task[None]] = {}
+        try:
             async with asyncio.TaskGroup() as tasks:
-                for peer in self._addresses():
-                    tasks.create_task(self._keep_dialling(peer))
                 while True:
+                    wanted = self._addresses().keys()
+                    for peer in dialling.keys() - wanted:
+                        dialling.pop(peer).cancel()
+                        self._drop(peer)
+                    for peer in wanted - dialling.keys():
+                        dialling[peer] = tasks.create_task(self._keep_dialling(peer))
                     await asyncio.sleep(ROUND_S)
                     self.pulse()
                     for link in self._links:
                         link.listen()
         finally:
-            server.close()
             for link in list(self._links):
                 link.close()
 
@@ -99,7 +112,7 @@ class Mesh:
     def _link(self, *, dialled: bool, on_close: Callable[[Link], None]) -> Link:
         return Link(
             self._security.secrets(),
-            self._greeting,
+            self.greeting,
             dialled=dialled,
             on_open=self._opened,
             on_greeting=self._greeted,
@@ -108,11 +121,17 @@ class Mesh:
 
     async def _keep_dialling(self, peer: int) -> None:
         while True:
-            with contextlib.suppress(OSError):
-                self._note_refusal(peer, await self._dial(peer))
+            if (address := self._addresses().get(peer)) is not None:
+                with contextlib.suppress(OSError):
+                    self._note_refusal(peer, address, await self._connect(*address))
             await asyncio.sleep(_REDIAL_S * random.uniform(0.7, 1.3))
 
-    async def _dial(self, peer: int) -> str:
+    def _drop(self, peer: int) -> None:
+        self.refusals.pop(peer, None)
+        for link in [link for link in self._links if link.peer == peer]:
+            link.close()
+
+    async def _connect(self, host: str, port: int) -> str:
         """Hold one connection until it ends, and return why it was refused, if it was."""
         ended = asyncio.Event()
 
@@ -120,7 +139,6 @@ class Mesh:
             self._closed(link)
             ended.set()
 
-        host, port = self._addresses()[peer]
         try:
             async with asyncio.timeout(SILENCE_S / 2):
                 _, link = await asyncio.get_running_loop().create_connection(
@@ -138,9 +156,9 @@ class Mesh:
             return link.refusal or "it hung up on the proof; check that the cluster secrets match"
         return link.refusal
 
-    def _note_refusal(self, peer: int, refusal: str) -> None:
+    def _note_refusal(self, peer: int, address: tuple[str, int], refusal: str) -> None:
         if refusal and refusal != self.refusals.get(peer):
-            host, port = self._addresses()[peer]
+            host, port = address
             _log.warning("cannot join a peer", extra={"peer": f"{host}:{port}", "cause": refusal})
         self.refusals[peer] = refusal
 
