@@ -1,7 +1,9 @@
 # Needs only make and Python 3.11 or later. Everything is installed under .venv.
 PYTHON ?= python3
-BIN := .venv/bin
-INSTALLED := .venv/.installed
+# To test another Python beside it: make test VENV=.venv-3.15 UV_PYTHON=python3.15
+VENV ?= .venv
+BIN := $(VENV)/bin
+INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
 .PHONY: demo test lint format model-check simulate install
@@ -32,7 +34,7 @@ simulate: install
 install: $(INSTALLED)
 
 $(INSTALLED): pyproject.toml uv.lock | $(UV)
-	$(UV) sync --frozen --inexact
+	UV_PROJECT_ENVIRONMENT=$(VENV) $(UV) sync --frozen --inexact
 	touch $@
 
 # Without uv, fetch a private copy: it is what reads the lock file. Debian's Python has no

@@ -7,6 +7,7 @@ from support.scripted_api import JOB, SERVERS, report, scripted_api
 from keelhaul.config.schema import Key
 from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.vitals import Vitals
 
 CHROMIUM = shutil.which("chromium")
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -55,3 +56,17 @@ async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
         await browser.close()
     assert errors == []
     assert all(url.startswith(api.url) for url in requests)
+
+
+async def test_a_fresh_page_shows_the_last_minute_with_true_times_and_refusals():
+    async with scripted_api() as api, async_playwright() as playwright:
+        recent = Tally(jobs_accepted=1, jobs_completed=1, requests_refused={"unavailable": 3})
+        recent.job_duration.observe(125.0)
+        api.service.worker_reports[0] = report("a", vitals=Vitals(recent, 60.0))
+        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
+        page = await browser.new_page()
+        await page.goto(api.url)
+        await expect(page.locator("#tiles")).to_contain_text("p99 about 125 s")
+        await expect(page.locator("#tiles")).to_contain_text("Refused75.0%")
+        await expect(page.locator("#warnings")).to_contain_text("3 requests got `unavailable`")
+        await browser.close()

@@ -4,7 +4,7 @@ import socket
 import ssl
 
 from support.certificates import self_signed, signed_by
-from support.local_cluster import running_cluster
+from support.local_cluster import eventually, running_cluster
 
 from keelhaul.client import Client
 from keelhaul.config.schema import Tls, split_address
@@ -54,3 +54,28 @@ def test_an_authority_admits_only_the_nodes_that_it_signed(tmp_path):
         cluster.start("n3")
         cluster.wait_ready()
         run_everywhere(cluster, authority[0])
+
+
+def served_certificates(cluster):
+    addresses = [address for node in cluster.config.nodes for address in (node.api, node.peer)]
+    return {ssl.get_server_certificate(split_address(address)) for address in addresses}
+
+
+def test_a_reload_renews_the_certificate_unless_it_is_half_written(tmp_path):
+    certificate, key = self_signed(tmp_path)
+    old = certificate.read_text()
+    tls = Tls(certificate="node.pem", private_key="node.key")
+    with running_cluster(tmp_path, settings={"tls": tls}) as (cluster, _):
+        new_certificate, new_key = self_signed(tmp_path, "renewed")
+        certificate.write_text(new_certificate.read_text())
+        cluster.reload()
+        eventually(lambda: all("are refused" in cluster.log(n).read_text() for n in cluster.names))
+        assert served_certificates(cluster) == {old}
+
+        key.write_text(new_key.read_text())
+        cluster.reload()
+        eventually(lambda: served_certificates(cluster) == {certificate.read_text()})
+        # The others dial a restarted node, which trusts only the new certificate.
+        cluster.restart("n3")
+        cluster.wait_ready()
+        run_everywhere(cluster, certificate)

@@ -14,7 +14,7 @@ STEPS = [{"instruction": "Answer.", "max_tokens": 20}] * 2
 SECRET = Cluster(secret="sixteen-or-more-characters")
 
 
-def apply(cluster, **changes):
+def apply(cluster, /, **changes):
     write_config(cluster.config_path, replace(cluster.config, **changes))
     cluster.reload()
 
@@ -72,3 +72,17 @@ def test_keys_rotate_and_a_bad_file_changes_nothing(tmp_path):
         cluster.reload()
         eventually(lambda: all("tokn" in cluster.log(n).read_text() for n in cluster.names))
         assert (statuses(old), statuses(new)) == ({401}, {200})
+
+
+def test_the_cluster_secret_rotates_by_reloads(tmp_path):
+    old, new = SECRET.secret, "the-secret-that-comes-next"
+    with running_cluster(tmp_path, settings={"cluster": SECRET}) as (cluster, pool):
+        for reloads, secret in enumerate([(old, new), (new, old), new], 1):
+            apply(cluster, cluster=Cluster(secret=secret))
+            for name in cluster.names:
+                log = cluster.log(name)
+                eventually(lambda n=reloads, log=log: log.read_text().count("reloaded") >= n)
+            # Connections are proved only when they open, so make the others open new ones.
+            cluster.restart("n3")
+            cluster.wait_ready()
+        assert servers_used(cluster, pool)

@@ -183,3 +183,19 @@ def test_a_plan_shapes_its_jobs():
     assert len(requests[0].input) == pytest.approx(100_000, rel=0.3)
     offers = sum(len(list(plan.arrivals(process))) for process in range(plan.process_count()))
     assert offers == pytest.approx(10_000, rel=0.03)
+
+
+def test_a_model_may_go_by_another_name_but_only_one_model_by_each():
+    request = Traffic(QUILLMARK, 1).next_job().request
+
+    def violation(name, model_ids):
+        job = finished_job(request)
+        for step in job["steps"]:
+            step["model"] = name
+        return grade_job(QUILLMARK, request, msgspec.convert(job, SeenJob), model_ids).violation
+
+    learned = {}
+    assert violation("big", learned) is None and learned == {"big": "large"}
+    assert violation("small", {"small": "large"}) is None
+    assert "came from large" in violation("big", {"big": "small"})
+    assert "came from large" in violation("small", {})

@@ -88,14 +88,16 @@ def _about_nodes(nodes: list[NodeStatus]) -> Iterator[Alert]:
 
 def _about_settings(reports: Sequence[WorkerReport]) -> Iterator[Alert]:
     """Two processes have differed for at least as long as both have had their versions."""
-    sections: dict[str, dict[bytes, set[str]]] = defaultdict(lambda: defaultdict(set))
+    sections = defaultdict(list)
     for report in reports:
         for section, version in report.vitals.settings.items():
-            if version.age_s >= _SETTINGS_MAY_DIFFER_S:
-                sections[section][version.digest].add(report.node)
+            sections[section].append((report.node, version))
     for section, versions in sections.items():
-        if len(versions) > 1:
-            usual, *others = sorted(map(sorted, versions.values()), key=lambda n: (-len(n), n))
+        if len({v.digest for _, v in versions if v.age_s >= _SETTINGS_MAY_DIFFER_S}) > 1:
+            groups = defaultdict(set)
+            for name, version in versions:
+                groups[version.digest].add(name)
+            usual, *others = sorted(map(sorted, groups.values()), key=lambda n: (-len(n), n))
             odd = sorted({name for names in others for name in names})
             message = (
                 f"{_subject('Node', odd)} running with other {section} than {_listed(usual)}. "

@@ -67,6 +67,7 @@ def _target(path: Path | None, urls: tuple[str, ...], token: str | None) -> dict
             "urls": target["urls"] or [api_url(config, node) for node in config.nodes],
             "token": token or next(operators, None),
             "authority": config.tls.authority if config.tls else None,
+            "model_ids": {model.name: model.model or model.name for model in config.models},
         }
     if not target["urls"]:
         raise click.UsageError("Name the cluster with --config or --url.")

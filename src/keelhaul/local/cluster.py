@@ -12,7 +12,7 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.local.fetch import fetch
 from keelhaul.local.ports import join_address
-from keelhaul.local.processes import KEELHAUL, Child, kill_all, stop_all
+from keelhaul.local.processes import KEELHAUL, STOP_S, Child, kill_all, stop_all
 
 _WILDCARDS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
@@ -91,7 +91,7 @@ class LocalCluster:
     def kill(self, *names: str) -> None:
         kill_all(self._started(names))
 
-    def stop(self, *names: str, timeout_s: float = 20.0) -> list[int]:
+    def stop(self, *names: str, timeout_s: float = STOP_S) -> list[int]:
         """SIGTERM. Returns the exit codes."""
         return stop_all(self._started(names), timeout_s)
 

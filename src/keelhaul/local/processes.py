@@ -22,7 +22,7 @@ KEELHAUL = (*PYTHON_MODULE, "keelhaul")
 _REPORT_AND_RUN = 'echo "+$$" >&0; exec "$@" </dev/null'
 _MOST_OPEN_FILES = 1 << 20
 # A node may take 30 s to let its running steps finish.
-_STOP_S = 32.0
+STOP_S = 32.0
 
 
 class StartError(Exception):
@@ -74,7 +74,7 @@ class Child:
     def kill(self) -> None:
         kill_all([self])
 
-    def stop(self, timeout_s: float = _STOP_S) -> int:
+    def stop(self, timeout_s: float = STOP_S) -> int:
         """SIGTERM, then SIGKILL if that is not enough. Returns the exit code."""
         return stop_all([self], timeout_s)[0]
 
@@ -123,7 +123,7 @@ def kill_all(children: Iterable[Child]) -> None:
         child.wait(0)
 
 
-def stop_all(children: Iterable[Child], timeout_s: float = _STOP_S) -> list[int]:
+def stop_all(children: Iterable[Child], timeout_s: float = STOP_S) -> list[int]:
     stopping = list(children)
     for child in stopping:
         child.resume()

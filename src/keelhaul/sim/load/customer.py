@@ -45,6 +45,7 @@ class Customer:
     def __init__(self, plan: LoadPlan, nodes: Nodes, ledger: Ledger, started_at: float) -> None:
         self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
+        self._model_ids = dict(plan.model_ids)
         self._limit_s = plan.duration_s + plan.drain_s
         self._read = self._read_events if plan.follow == "events" else self._poll
 
@@ -158,7 +159,7 @@ class Customer:
 
     def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> None:
         after_s = self._since(due_s)
-        grade = grade_job(self._world, request, job)
+        grade = grade_job(self._world, request, job, self._model_ids)
         event = Event.COMPLETED
         if grade.violation:
             event = Event.BROKEN

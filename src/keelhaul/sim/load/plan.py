@@ -29,6 +29,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     # These two must be those of the simulated servers.
     world_name: str = QUILLMARK.name
     speed: float = 1.0
+    # By the name that the cluster calls a model: the id that it sends to the servers.
+    model_ids: dict[str, str] = {}
     seed: int = 1
     # How long to wait for jobs after the last offer. By default, until every one has timed out.
     drain_s: float = 920.0

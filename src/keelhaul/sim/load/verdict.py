@@ -5,7 +5,7 @@ import itertools
 import msgspec
 
 from keelhaul.jobs.request import JobRequest
-from keelhaul.sim.world import Grade, World, grade
+from keelhaul.sim.world import Grade, World, grade, markers
 
 
 class SeenAttempt(msgspec.Struct, gc=False):
@@ -53,8 +53,14 @@ class SeenJob(msgspec.Struct, gc=False):
 decode_job = msgspec.json.Decoder(SeenJob).decode
 
 
-def grade_job(world: World, request: JobRequest, job: SeenJob) -> Grade:
-    """A job may be right or wrong by the models' luck. A `violation` is the scheduler's fault."""
+def grade_job(
+    world: World, request: JobRequest, job: SeenJob, model_ids: dict[str, str] | None = None
+) -> Grade:
+    """A job may be right or wrong by the models' luck. A `violation` is the scheduler's fault.
+
+    `model_ids` says which simulated model each of the cluster's names stands for. A name that is
+    neither in it nor a simulated model's own is added, and from then on held to that one model.
+    """
     done = job.committed
     if len(job.steps) != len(request.steps) or done != job.steps[: len(done)]:
         return Grade(False, "its steps are not the submitted ones, committed in order")
@@ -62,5 +68,11 @@ def grade_job(world: World, request: JobRequest, job: SeenJob) -> Grade:
         return Grade(False, "it completed without its last step's output")
     if job.status == "failed" and job.error is None:
         return Grade(False, "it failed without a reason")
-    result = grade(world, request, [step.output for step in done], [step.model for step in done])
+    ids = {} if model_ids is None else model_ids
+    for step in done:
+        is_known = step.model in ids or step.model in world.tier_index
+        if not is_known and (fields := markers.OUTPUT.last_in(step.output)):
+            ids[step.model] = world.tiers[fields[1]].name
+    models = [ids.get(step.model, step.model) for step in done]
+    result = grade(world, request, [step.output for step in done], models)
     return Grade(result.right and job.status == "completed", result.violation)
