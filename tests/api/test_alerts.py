@@ -76,3 +76,13 @@ def test_vitals_cover_a_minute_and_age_each_section_from_its_own_change():
     vitals = recorder.report(200)
     assert 60 <= vitals.recent_s == vitals.recent.jobs_accepted <= 66
     assert (vitals.settings["keys"].age_s, vitals.settings["models"].age_s) == (50, 200)
+
+
+async def test_servers_are_named_with_their_cause_and_a_changed_model_id(api):
+    api.service.worker_reports = [
+        report("a", [ServerLoad(SERVERS[0], "small", "failing", 0, 0, "HTTP 402"), *HEALTHY[1:]]),
+        report("c", [ServerLoad(SERVERS[2], "large", "up", 0, 0, changed_id=("v1", "v2"))]),
+    ]
+    warnings = " ".join((await api.ask("GET", "/v1/status")).data["warnings"])
+    assert f"1 of 2 servers failing: {SERVERS[0]}. At 1 of them: HTTP 402." in warnings
+    assert f"large answered as 'v1' and now answer as 'v2': {SERVERS[2]}" in warnings

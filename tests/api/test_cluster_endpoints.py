@@ -25,7 +25,7 @@ async def test_the_pool_lists_every_server_once(api):
         report("c", [small(0, "up", 1, 50)]),
     ]
     pool = (await api.ask("GET", "/v1/pool")).data
-    assert [tuple(server.values()) for server in pool["servers"]] == [
+    assert [tuple(server.values())[:5] for server in pool["servers"]] == [
         (SERVERS[0], "small", "up", 3, 350),
         (SERVERS[1], "small", "down", 0, 0),
         (SERVERS[2], "large", "unknown", 0, 0),

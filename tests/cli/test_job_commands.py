@@ -102,7 +102,7 @@ def test_files_as_people_save_them(text):
     [
         (b" \n", "no jobs"),
         (LINE.encode("utf-16"), "save the file as UTF-8"),
-        (b'{"input": "x",\n "steps": [{}],\n}', "line 3, column 1"),
+        (b'{"input": "x",\n "steps": [{}],\n]', "line 3, column 1"),
         (b'{"input": "x", "input": "y"}', "`input` is given twice"),
         (b'{"deadline_s": NaN}', "NaN is not JSON"),
         (b'{"input": "\\ud800"}', "surrogate"),

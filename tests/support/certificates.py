@@ -7,7 +7,8 @@ LOOPBACK = "IP:127.0.0.1,DNS:localhost"
 
 def self_signed(folder, name="node", names=LOOPBACK):
     """Returns the certificate's path and the key's. It can also serve as an authority."""
-    return _certificate(folder, name, names)
+    # Python 3.13 and later refuse an authority whose certificate does not state this use.
+    return _certificate(folder, name, names, "-addext", "keyUsage=digitalSignature,keyCertSign")
 
 
 def signed_by(authority, folder, name="node"):

@@ -3,7 +3,7 @@
 `keelhaul status`, the dashboard's banner and the `keelhaul_alert` metric all show this list.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import get_args
 
@@ -28,6 +28,7 @@ _DISK_FULL_SOON_S = 6 * 3600
 # A start or a fail-over moves each shard once or twice.
 _ELECTIONS_A_SHARD = 4
 _NAMES_SHOWN = 60
+_CAUSES_SHOWN = 3
 
 
 def find_alerts(
@@ -179,8 +180,17 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
             f"Model {model.name} has {len(urls)} of {len(model.servers)} servers {state}: "
             f"{_listed(urls)}."
         )
+        for cause, count in Counter(s.cause for s in alike if s.cause).most_common(_CAUSES_SHOWN):
+            message += f" At {count} of them: {cause.rstrip('.')}."
         is_planned = state == "draining" and len(urls) < len(model.servers)
         yield Alert(f"servers_{state}", "notice" if is_planned else severity, message, tuple(urls))
+    for old, new in dict.fromkeys(server.changed_id for server in servers if server.changed_id):
+        urls = [server.url for server in servers if server.changed_id == (old, new)]
+        message = (
+            f"Servers of model {model.name} answered as {old!r} and now answer as {new!r}: "
+            f"{_listed(urls)}. If that is intended, reload the nodes."
+        )
+        yield Alert("model_id_changed", "ticket", message, tuple(urls))
 
 
 def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:

@@ -19,16 +19,20 @@ def server_totals(config: Config, reports: Sequence[WorkerReport]) -> list[Serve
         for server in report.servers:
             if server.running or (server.url, server.model) in parts:
                 parts.setdefault((server.url, server.model), []).append(server)
-    return [
-        ServerLoad(
-            url=url,
-            model=model,
-            state=_agreed_state([part.state for part in found]),
-            running=sum(part.running for part in found),
-            reserved_tokens=sum(part.reserved_tokens for part in found),
-        )
-        for (url, model), found in parts.items()
-    ]
+    return [_server_total(url, model, found) for (url, model), found in parts.items()]
+
+
+def _server_total(url: str, model: str, parts: list[ServerLoad]) -> ServerLoad:
+    state = _agreed_state([part.state for part in parts])
+    return ServerLoad(
+        url=url,
+        model=model,
+        state=state,
+        running=sum(part.running for part in parts),
+        reserved_tokens=sum(part.reserved_tokens for part in parts),
+        cause=next((part.cause for part in parts if part.cause and part.state == state), ""),
+        changed_id=next((part.changed_id for part in parts if part.changed_id), None),
+    )
 
 
 def _agreed_state(states: list[str]) -> str:
