@@ -30,7 +30,7 @@ class ScriptedServer:
     chars_per_token: float = 4.0
     chunk_tokens: int = 1
     # Set to refuse every request with it.
-    fault: Fault | None = None
+    fault: Fault | Failure | None = None
     dead: bool = False
     hung: bool = False
     # Answers probes but generates nothing.
@@ -70,7 +70,7 @@ class ScriptedPool:
         self.sent, self.closed, self.probes = [], [], []
         self.completed, self.failures, self.refusals = [], {}, []
         self.spent = Counter()
-        self.ended_at = {}
+        self.ended_at, self.messages = {}, {}
         self._probes_due = []
         self._ids = itertools.count()
         self.router.hold(self.now, self.models, {u: s.model.slots for u, s in self.servers.items()})
@@ -112,6 +112,10 @@ class ScriptedPool:
         held = any(load.running or load.reserved_tokens for load in loads)
         return not held and not any(server.streams for server in self.servers.values())
 
+    def break_off(self, attempt):
+        del self.servers[attempt.server].streams[attempt]
+        self.router.failed(self.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
+
     def perform(self):
         while actions := self.router.take_actions():
             for action in actions:
@@ -130,8 +134,8 @@ class ScriptedPool:
                     self.completed.append(task)
                     self.ended_at[task] = self.now
                 self.router.advance(self.now, task)
-            case Fail(task, code, _):
-                self.failures[task] = code
+            case Fail(task, code, message):
+                self.failures[task], self.messages[task] = code, message
                 self.ended_at[task] = self.now
             case SpendRetry(task):
                 self.spent[task] += 1
@@ -151,14 +155,14 @@ class ScriptedPool:
         if prompt_tokens + attempt.max_tokens > server.model.context_tokens:
             fault = fault or Fault.CONTEXT
         if fault:
-            self.router.failed(self.now, attempt, Failure(fault, "no"))
+            failure = fault if isinstance(fault, Failure) else Failure(fault, "no")
+            self.router.failed(self.now, attempt, failure)
         else:
             server.streams[attempt] = Stream(self.length(attempt), prompt_tokens)
 
     def _stream(self, server, attempt, stream):
         if server.dead:
-            del server.streams[attempt]
-            self.router.failed(self.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
+            self.break_off(attempt)
         elif not (server.hung or server.stuck):
             stream.worked_s += TICK_S
             tokens = int((stream.worked_s - server.prefill_s) * server.tokens_per_s)

@@ -1,6 +1,7 @@
 """The jobs in flight, their predicted work, and whose they are."""
 
 import math
+from collections import Counter
 from collections.abc import Sequence
 
 from keelhaul.routing.interface import Task
@@ -27,6 +28,9 @@ class Backlog:
         self._tiers = tiers
         self._predictor = predictor
         self.jobs: dict[Task, Job] = {}
+        # Parked jobs, by tenant. They compete for no slot, so the sums below leave them out.
+        self.parked = Counter[str]()
+        self._active = 0
         self._tokens = 0.0
         self._steps = 0
         # As last gauged: the whole pool's pace, and one slot's.
@@ -46,26 +50,39 @@ class Backlog:
         if self._last_tenant not in (None, job.tenant):
             self._tenant_changed_at = max(self._tenant_changed_at, job.task.accepted_at)
         self._last_tenant = job.tenant
-        self._tokens += job.remaining_tokens
-        self._urgency += job.remaining_tokens / job.deadline_s
-        self._steps += len(job.step_tokens)
+        self._add(job, 1)
         self._count(job.tenant, 1)
 
     def revise(self, job: Job, step_tokens: list[float]) -> None:
         tokens = sum(step_tokens)
-        self._tokens += tokens - job.remaining_tokens
-        self._urgency += (tokens - job.remaining_tokens) / job.deadline_s
-        self._steps += len(step_tokens) - len(job.step_tokens)
+        if not job.is_parked:
+            self._tokens += tokens - job.remaining_tokens
+            self._urgency += (tokens - job.remaining_tokens) / job.deadline_s
+            self._steps += len(step_tokens) - len(job.step_tokens)
         job.step_tokens, job.remaining_tokens = step_tokens, tokens
         if tokens > job.most_remaining_tokens:
             job.most_remaining_tokens = tokens
 
     def leave(self, job: Job) -> None:
         del self.jobs[job.task]
-        self._tokens = self._tokens - job.remaining_tokens if self.jobs else 0.0
-        self._urgency = self._urgency - job.remaining_tokens / job.deadline_s if self.jobs else 0.0
-        self._steps -= len(job.step_tokens)
+        self._add(job, -1)
         self._count(job.tenant, -1)
+
+    def park(self, job: Job) -> None:
+        job.is_parked = True
+        self.parked[job.tenant] += 1
+        self._add(job, -1)
+
+    def unpark(self, job: Job) -> None:
+        if job.is_parked:
+            job.is_parked = False
+            self.parked[job.tenant] -= 1
+            if not self.parked[job.tenant]:
+                del self.parked[job.tenant]
+            self._add(job, 1)
+
+    def jobs_of(self, tenant: str) -> int:
+        return self._by_tenant.get(tenant, 0)
 
     def note_commit(self, drafts: int) -> None:
         self.drafts_per_step += DRAFTS_RATE * ((drafts or 1) - self.drafts_per_step)
@@ -109,7 +126,7 @@ class Backlog:
 
     @property
     def is_crowded(self) -> bool:
-        return len(self.jobs) >= CROWDED * self.slots
+        return self._active >= CROWDED * self.slots
 
     def gauge(self) -> None:
         """Measure the pool afresh. Its pace changes far more slowly than it is asked for."""
@@ -126,11 +143,11 @@ class Backlog:
 
     def wait_s(self, passed_jobs: int = 0, passed_tokens: float = 0.0) -> float:
         """How long a new job that may use any model would queue in all, over its steps."""
-        jobs, slots = len(self.jobs) - passed_jobs, self.slots
+        jobs, slots = self._active - passed_jobs, self.slots
         if jobs < slots or not slots:
             return 0.0
         tiers = [tier for tier in self._tiers if tier.slots]
-        job_steps = self._steps / len(self.jobs)
+        job_steps = self._steps / self._active
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
         steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in tiers])
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
@@ -143,7 +160,7 @@ class Backlog:
     def shortest_queue_s(self, tiers: Sequence[Tier]) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""
         slots = self.slots
-        coming = len(self.jobs) - sum([tier.running + len(tier.waiting) for tier in self._tiers])
+        coming = self._active - sum([tier.running + len(tier.waiting) for tier in self._tiers])
         waits = [
             ((tier.running + len(tier.waiting) + 1) / tier.slots + max(coming, 0) / slots - 1)
             * tier.speed.least_step_s
@@ -151,6 +168,15 @@ class Backlog:
             if tier.slots
         ]
         return max(min(waits, default=0.0), 0.0)
+
+    def _add(self, job: Job, sign: int) -> None:
+        self._active += sign
+        self._steps += sign * len(job.step_tokens)
+        if self._active:
+            self._tokens += sign * job.remaining_tokens
+            self._urgency += sign * job.remaining_tokens / job.deadline_s
+        else:
+            self._tokens = self._urgency = 0.0
 
     def _count(self, tenant: str, change: int) -> None:
         before = self._by_tenant.pop(tenant, 0)

@@ -12,6 +12,7 @@ from keelhaul.routing.learning.quality import ordered_margin
 from keelhaul.routing.pool.line import Line
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Step
 
 FIRST_PROBES_S = 2.0
 
@@ -28,6 +29,8 @@ class Cell:
         self.backlog = Backlog(self.tiers, self.predictor)
         # Steps that wait for any model, while every slot is taken.
         self.lobby = Line()
+        # Steps that no healthy server may run.
+        self.stranded: dict[Step, None] = {}
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
 

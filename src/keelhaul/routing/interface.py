@@ -29,6 +29,8 @@ class Task:
     results: list[StepResult] = field(default_factory=list)
     # Failed attempts at the current step under earlier owners, so the budget survives a fail-over.
     inherited_failures: int = 0
+    # What last held the current step up, written by the router for the message of a time-out.
+    obstacle: str = field(default="", kw_only=True)
 
 
 @dataclass(slots=True, eq=False)

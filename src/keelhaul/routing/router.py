@@ -15,13 +15,13 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
-from keelhaul.routing.mechanics import admission, attempts, fitting, record
+from keelhaul.routing.mechanics import admission, attempts, blame, fitting, record
 from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.tier import Tier
-from keelhaul.routing.pool.work import SILENCE_S, Job, Run, Step
+from keelhaul.routing.pool.work import Job, Run, Step
 
 
 class CellRouter:
@@ -51,9 +51,7 @@ class CellRouter:
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         job = self._new_job(task)
-        refusal = admission.refusal(
-            now, job, self.cell, self.policy, self._dispatcher.is_stranded(now)
-        )
+        refusal = admission.refusal(now, job, self.cell, self.policy)
         if refusal is None:
             self.cell.backlog.enter(job)
         return refusal
@@ -80,7 +78,7 @@ class CellRouter:
         job.step = Step(
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
         )
-        job.step.attempts = spent
+        job.step.attempts, task.obstacle = spent, ""
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
@@ -92,7 +90,7 @@ class CellRouter:
             return
         run, step, tier = attempt, attempt.step, attempt.choice.tier
         attempts.release(now, run)
-        run.host.succeed(now)
+        blame.note_answer(self.cell, now, run)
         self._watch.notice_own_stall(now)
         draft = self.cell.predictor.read(now, run, completion, self._watch.woke_at)
         self.cell.backlog.note_output(tier)
@@ -103,12 +101,6 @@ class CellRouter:
         else:
             self.cell.predictor.judge.keep(step, draft)
         for other in step.runs[:]:
-            if (
-                other.stalled
-                and other.host.down_at is None
-                and now - other.host.heard_at > SILENCE_S
-            ):
-                other.host.strike(now, other.task.id, self.cell.rng)
             attempts.close(self.cell, now, other)
         self._dispatcher.route(now, step)
         self._dispatcher.refill(now, tier)
@@ -143,7 +135,7 @@ class CellRouter:
     def server_loads(self, now: float) -> list[ServerLoad]:
         leaving = [server for server in self.cell.leaving.values() if server.runs]
         return [
-            ServerLoad(s.url, s.tier.name, s.state, len(s.runs), s.reserved_tokens(now))
+            ServerLoad(s.url, s.tier.name, s.state, len(s.runs), s.reserved_tokens(now), s.cause)
             for s in (*self.cell.servers.values(), *leaving)
         ]
 

@@ -148,7 +148,8 @@ class Cell:
         for run in self.runs.values():
             self._note_time_out(run)
             if now - run.accepted_at > run.timeout_s:
-                self.fail(now, run, "timed_out", f"The job did not end within {run.timeout_s:g} s.")
+                message = f"The job did not end within {run.timeout_s:g} s. {run.obstacle}"
+                self.fail(now, run, "timed_out", message.rstrip())
 
     def _note_time_out(self, run: Run) -> None:
         self._first_time_out_at = min(self._first_time_out_at, run.accepted_at + run.timeout_s)

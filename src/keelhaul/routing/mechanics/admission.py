@@ -1,5 +1,8 @@
 """Refuses the jobs that would queue too long. A tenant with few jobs in flight queues less."""
 
+import itertools
+
+from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Refusal
 from keelhaul.routing.mechanics import fitting
@@ -8,19 +11,25 @@ from keelhaul.routing.pool.work import Job
 
 MAX_JOBS = 50_000
 MAX_JOBS_WITHOUT_SERVERS = 256
+# A tenant's jobs that may wait for a model with no working server, while other models work.
+MAX_STRANDED_JOBS = 1000
+# Past a limit on jobs, this part more is kept for tenants that hold under a quarter of that part.
+RESERVE = 0.25
+# While every server fails, a tenant's jobs are still taken for this long, and up to this many.
+OUTAGE_DOUBT_S = 1.0
+OUTAGE_JOBS = 32
 
 
-def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool) -> Refusal | None:
+def refusal(now: float, job: Job, cell: Cell, policy: Policy) -> Refusal | None:
     backlog = cell.backlog
     over_share = backlog.is_over_share(now, job.tenant)
-    if len(backlog.jobs) >= MAX_JOBS:
+    if _is_full(backlog, job.tenant, MAX_JOBS):
         return Refusal("Too many jobs are in flight.", 5.0, over_share)
     if not backlog.slots:
-        # Servers that are not there may be starting. Those that refuse work have asked for less,
-        # but without a step to try them on they could never show that they are well.
-        are_absent = all(server.down_at is not None for server in cell.servers.values())
-        is_full = len(backlog.jobs) >= MAX_JOBS_WITHOUT_SERVERS if are_absent else is_stranded
-        return Refusal("No model server is working.", 2.0) if is_full else None
+        is_refused = _is_refused_in_outage(now, job.tenant, cell)
+        return Refusal("No model server is working.", 2.0) if is_refused else None
+    if backlog.parked[job.tenant] >= MAX_STRANDED_JOBS and _needs_absent_model(job, cell):
+        return Refusal("No server of a model that the job needs is working.", 2.0, over_share)
     policy.note_offer(job)
     restricted_s = backlog.exposure(job.tenant) * _restricted_wait_s(job, cell)
     wait_s = max(policy.queueing_s(now, job), restricted_s)
@@ -28,6 +37,32 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy, is_stranded: bool)
         cause = f"The job would queue for about {wait_s:.0f} s."
         return Refusal(cause, min(max(wait_s - patience_s, 1.0), 30.0), over_share)
     return None
+
+
+def _is_full(backlog: Backlog, tenant: str, limit: int) -> bool:
+    is_light = backlog.jobs_of(tenant) < RESERVE * limit / 4
+    return len(backlog.jobs) >= (1 + RESERVE * is_light) * limit
+
+
+def _is_refused_in_outage(now: float, tenant: str, cell: Cell) -> bool:
+    backlog = cell.backlog
+    if not any(s.breaker.tripped and s.down_at is None for s in cell.servers.values()):
+        # The servers may be starting, or have said when to come back.
+        return _is_full(backlog, tenant, MAX_JOBS_WITHOUT_SERVERS)
+    if backlog.parked[tenant] >= OUTAGE_JOBS:
+        # The waiting jobs may be what fails, and only a new one can show that.
+        return now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
+    return any(
+        step.job.tenant == tenant and not step.setbacks and now - step.ready_at > OUTAGE_DOUBT_S
+        for step in itertools.islice(cell.stranded, MAX_JOBS_WITHOUT_SERVERS)
+    )
+
+
+def _needs_absent_model(job: Job, cell: Cell) -> bool:
+    return any(
+        not any(tier.slots for tier in fitting.permitted_tiers(step, cell.tiers))
+        for step in job.task.request.steps
+    )
 
 
 def _restricted_wait_s(job: Job, cell: Cell) -> float:

@@ -19,6 +19,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         tier.name,
         server.url,
         choice.max_tokens,
+        stop_loops=step.stop_loops,
         step=step,
         choice=choice,
         host=server,

@@ -2,16 +2,15 @@
 
 import heapq
 import itertools
-import math
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.mechanics import attempts, fitting, record
 from keelhaul.routing.mechanics.fitting import MaxTokens
+from keelhaul.routing.mechanics.trials import Trials
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
-from keelhaul.routing.pool.work import Choice, Draft, Job, Step, Ticket
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Step, Ticket
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8
@@ -20,9 +19,6 @@ REROUTED_PER_EVENT = 8
 QUEUE_LOOKAHEAD = 8
 # A waiting step's model is chosen again after twice its predicted wait, or this part of its time.
 RECONSIDER = 0.3
-# When no server works, new jobs are still taken for this long, and up to this many.
-OUTAGE_DOUBT_S = 1.0
-OUTAGE_STEPS = 32
 TOO_LONG = ("context_exceeded", "The prompt does not fit the context of any model allowed for it.")
 
 
@@ -31,10 +27,7 @@ class Dispatcher:
         self._cell = cell
         self._policy = policy
         self.economizes = False
-        # Servers that are out of service and due to be tried with one step.
-        self.trials: dict[Server, None] = {}
-        # Steps for which no model has a healthy server.
-        self.stranded: dict[Step, None] = {}
+        self.trials = Trials()
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[Tier] = set()
@@ -77,11 +70,15 @@ class Dispatcher:
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
             step.options = tuple(map(record.option, choices))
-        if self.trials and self._send_trial(now, step, allowed, choice):
-            return
-        if choice is None:
-            self.stranded[step] = None
-            step.ticket = Ticket(step)
+        if server := self.trials.take(now, step, allowed, choice):
+            step.reason = "trial"
+            (trial,) = self.choices(step, {server.tier: allowed[server.tier]})
+            attempts.send(self._cell, now, step, trial, server)
+        elif choice is None:
+            self._cell.stranded[step] = None
+            self._park(step)
+            if not step.setbacks:
+                step.job.task.obstacle = _lack_of_servers(allowed)
         else:
             self._place(now, step, choice)
 
@@ -99,22 +96,21 @@ class Dispatcher:
             step.reason = "low_score"
             self._place(now, step, choice)
 
-    def is_stranded(self, now: float) -> bool:
-        """Whether steps that have not failed themselves have been waiting for any server."""
-        return len(self.stranded) >= OUTAGE_STEPS or any(
-            not step.setbacks and now - step.ready_at > OUTAGE_DOUBT_S for step in self.stranded
-        )
-
     def postpone(self, step: Step, until: float) -> None:
         self.withdraw(step)
+        heapq.heappush(self._postponed, (until, next(self._order), self._park(step)))
+
+    def _park(self, step: Step) -> Ticket:
+        self._cell.backlog.park(step.job)
         step.ticket = Ticket(step)
-        heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
+        return step.ticket
 
     def withdraw(self, step: Step) -> None:
         ticket, step.ticket = step.ticket, None
         if ticket is not None:
             if ticket.choice is None:
-                self.stranded.pop(step, None)
+                self._cell.stranded.pop(step, None)
+                self._cell.backlog.unpark(step.job)
                 self._cell.lobby.leave(step)
             else:
                 ticket.choice.tier.withdraw(step)
@@ -182,15 +178,14 @@ class Dispatcher:
                 for step in list(itertools.islice(tier.waiting, REROUTED_PER_TICK)):
                     self.route(now, step)
         self._call_from_lobby(now, REROUTED_PER_TICK)
-        if self.stranded and (self.trials or any(tier.slots for tier in self._cell.tiers)):
-            self._retry_stranded(now)
+        self._retry_stranded(now)
 
     def _retry_stranded(self, now: float) -> None:
-        misses = 0
-        for step in list(itertools.islice(self.stranded, REROUTED_PER_TICK)):
+        stranded, misses = self._cell.stranded, 0
+        for step in list(itertools.islice(stranded, REROUTED_PER_TICK)):
             # One that is still stranded goes to the back.
             self.route(now, step)
-            misses += step in self.stranded
+            misses += step in stranded
             if misses >= QUEUE_LOOKAHEAD:
                 return
 
@@ -246,28 +241,27 @@ class Dispatcher:
             heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
         self.fill(now, tier)
 
-    def _send_trial(
-        self, now: float, step: Step, allowed: MaxTokens, choice: Choice | None
-    ) -> bool:
-        """Try a server that is out of service, on a step that has not suffered yet if possible."""
-        if choice is not None and (step.setbacks or step.runs):
-            return False
-        for server in self.trials:
-            tier = server.tier
-            fits = tier in allowed and (choice is None or tier is choice.tier or not tier.slots)
-            if fits and server.has_free_slot:
-                del self.trials[server]
-                server.trial_at = math.inf
-                step.reason = "trial"
-                (trial,) = self.choices(step, {tier: allowed[tier]})
-                attempts.send(self._cell, now, step, trial, server)
-                return True
-        return False
-
 
 def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
-    """Those with a healthy server, and if possible one that has not let this step down."""
+    """Those with a healthy server, and if possible those that have not let this step down."""
     usable = {tier: limit for tier, limit in allowed.items() if tier.slots}
-    if step.avoided:
-        return {t: limit for t, limit in usable.items() if t.has_server_for(now, step)} or usable
-    return usable
+    if not step.avoided:
+        return usable
+    tiers = [
+        tier
+        for tier in usable
+        if any(server.counted_slots and server.may_host(now, step) for server in tier.servers)
+    ]
+    tiers = [tier for tier in tiers if tier.has_server_for(now, step)] or tiers
+    failed = [server.tier for server in step.avoided]
+    tiers = [tier for tier in tiers if failed.count(tier) < TRIES_PER_MODEL] or tiers
+    return {tier: usable[tier] for tier in tiers}
+
+
+def _lack_of_servers(allowed: MaxTokens) -> str:
+    """Why a step cannot start. A server's words about a request may be another tenant's secret."""
+    for tier in allowed:
+        for server in tier.servers:
+            if server.down_at is None and server.cause and server.breaker.turns_work_away:
+                return f"Model {tier.name} said: {server.cause}"
+    return f"No server of {' or '.join(tier.name for tier in allowed)} was working."

@@ -1,20 +1,27 @@
-"""What a failed attempt means for its server and for its step."""
+"""What a failed attempt means for its step: another attempt, a wait, or the end of its job."""
+
+import math
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
-from keelhaul.routing.mechanics import fitting, record
+from keelhaul.routing.mechanics import attempts, blame, fitting, record
 from keelhaul.routing.mechanics.dispatch import TOO_LONG, Dispatcher
-from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES, is_poison
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Run, Step
 
 MAX_FAILURES = 8
 FIRST_BACKOFF_S = 0.1
 LONGEST_BACKOFF_S = 4.0
 # For this long, failures on servers that fail every job are not held against a step.
 OUTAGE_GRACE_S = 30.0
-REJECTIONS_PER_MODEL = 2
 SHUN_S = 5.0
+# Time for a probe to show whether the server that broke a request has crashed.
+VERDICT_S = 0.5
 MESSAGE_CHARS = 300
 
+# The faults that count toward MAX_FAILURES, with the code that the job then fails with.
 _CODES = {
     Fault.BROKEN: "attempts_exhausted",
     Fault.DISCONNECTED: "attempts_exhausted",
@@ -24,6 +31,8 @@ _CODES = {
     Fault.LOOPING: "unusable_output",
     Fault.WRONG_MODEL: "unusable_output",
 }
+# The server ran or judged the request, so asking it again later would change little.
+_CONSIDERED = (Fault.REJECTED, Fault.UNUSABLE, Fault.LOOPING, Fault.WRONG_MODEL)
 
 
 class Retries:
@@ -34,51 +43,106 @@ class Retries:
     def failed(self, now: float, run: Run, failure: Failure) -> None:
         """`run` has been released already."""
         step, fault = run.step, failure.fault
-        record.note_setback(now, run, "failed")
-        step.reason = "retry"
-        said = f"Model {run.model} said: {failure.message[:MESSAGE_CHARS]}"
+        said = _note(now, run, failure)
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, self._cell.tiers)
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
             self._dispatcher.route(now, step)
             return
-        step.setbacks += 1
-        step.avoided[run.host] = now + SHUN_S
-        step.first_setback_at = min(step.first_setback_at, now)
-        excused = run.host.failing and now - step.first_setback_at < OUTAGE_GRACE_S
-        if fault in (Fault.REJECTED, Fault.UNUSABLE):
-            self._doubt_model(now, run)
-            excused = False
-        else:
-            self._doubt_server(now, run, fault)
-        if fault in _CODES and not excused:
+        was_failing = run.host.breaker.tripped
+        blame.note_failure(self._cell, now, run, failure)
+        _note_setback(now, run, is_considered=fault in _CONSIDERED)
+        if fault is Fault.LOOPING:
+            step.stop_loops = False
+        elif fault in _CONSIDERED:
+            _doubt_model(step, run.choice.tier)
+        has_grace = fault not in _CONSIDERED and now - step.first_setback_at < OUTAGE_GRACE_S
+        is_excused = has_grace and was_failing
+        if fault is Fault.WRONG_MODEL:
+            is_excused = _has_untried_server(step, run.choice.tier)
+        if fault in _CODES and not is_excused:
             step.spent += 1
             step.problem = (_CODES[fault], f"Gave up after {step.spent} failed attempts. {said}")
             self._cell.actions.append(SpendRetry(run.task))
-            if step.spent >= MAX_FAILURES:
+            # When an outage begins, servers are found to be failing only after the fact.
+            refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
+            if step.spent - refunded >= MAX_FAILURES:
                 self._dispatcher.give_up(now, step, *step.problem)
                 return
+        self._retry(now, step)
+
+    def fell_silent(self, now: float, run: Run) -> None:
+        """`run` was closed for silence. It may only have been slow, so this is not counted."""
+        failure = blame.silence(now, run)
+        _note(now, run, failure)
+        run.host.strike(now, run, failure, self._cell.rng)
+        _note_setback(now, run, is_considered=False)
+        self._retry(now, run.step)
+
+    def crashed(self, now: float, server: Server, probed_at: float) -> None:
+        for step in blame.note_crash(now, server, probed_at):
+            if is_poison(step.crashes):
+                self._stop(now, step)
+
+    def _stop(self, now: float, step: Step) -> None:
+        for run in step.runs[:]:
+            attempts.close(self._cell, now, run)
+        message = f"{len(step.crashes)} servers crashed while running it, so it is not sent again."
+        self._dispatcher.give_up(now, step, _CODES[Fault.DISCONNECTED], message)
+
+    def _retry(self, now: float, step: Step) -> None:
         if step.ticket is not None or any(not other.stalled for other in step.runs):
             return
-        if step.setbacks == 1 or step.drafts:
-            self._dispatcher.route(now, step)
+        until = now if step.setbacks == 1 or step.drafts else self._backoff_until(now, step)
+        until = max(until, _verdicts_at(now, step))
+        if until > now:
+            self._dispatcher.postpone(step, until)
         else:
-            backoff_s = min(FIRST_BACKOFF_S * 2 ** min(step.setbacks - 2, 10), LONGEST_BACKOFF_S)
-            self._dispatcher.postpone(step, now + backoff_s * self._cell.rng.uniform(0.5, 1.5))
+            self._dispatcher.route(now, step)
 
-    def _doubt_model(self, now: float, run: Run) -> None:
-        step, tier = run.step, run.choice.tier
-        tried = sum(server.tier is tier for server in step.avoided)
-        if tried >= REJECTIONS_PER_MODEL or not tier.has_server_for(now, step):
-            step.barred.add(tier)
+    def _backoff_until(self, now: float, step: Step) -> float:
+        """The time since the first failure doubles, so a slow attempt has done its own waiting."""
+        due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
+        backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
+        return now + backoff_s * self._cell.rng.uniform(0.5, 1.5)
 
-    def _doubt_server(self, now: float, run: Run, fault: Fault) -> None:
-        server, witness = run.host, object()
-        if fault in (Fault.BROKEN, Fault.DISCONNECTED, Fault.UNREACHABLE):
-            server.probe_soon(now)
-        if fault in (Fault.BROKEN, Fault.DISCONNECTED, Fault.DENIED):
-            # This can be the job's own doing, and probably is if it has failed before.
-            witness = run.task.id
-            if run.step.setbacks > 1 and now - server.heard_at < SILENCE_S:
-                return
-        server.strike(now, witness, self._cell.rng, in_stream=run.last_heard_at is not None)
+
+def _note(now: float, run: Run, failure: Failure) -> str:
+    record.note_setback(now, run, "failed")
+    run.step.reason = "retry"
+    run.task.obstacle = f"Model {run.model} said: {failure.message[:MESSAGE_CHARS]}"
+    return run.task.obstacle
+
+
+def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
+    step = run.step
+    step.setbacks += 1
+    step.first_setback_at = min(step.first_setback_at, now)
+    step.avoided[run.host] = math.inf if is_considered else now + SHUN_S
+    step.awaits_recovery = not is_considered
+
+
+def _doubt_model(step: Step, tier: Tier) -> None:
+    """Give up on a model once all of its servers have failed the step, and a lone one twice."""
+    step.tries[tier] = step.tries.get(tier, 0) + 1
+    if step.tries[tier] >= TRIES_PER_MODEL and not _has_untried_server(step, tier):
+        step.barred.add(tier)
+
+
+def _has_untried_server(step: Step, tier: Tier) -> bool:
+    return any(
+        server.slots
+        and server.down_at is None
+        and not (server.breaker.tripped and tier.slots)
+        and server not in step.avoided
+        for server in tier.servers
+    )
+
+
+def _verdicts_at(now: float, step: Step) -> float:
+    """A step that may be crashing servers waits to see what became of those that broke it off."""
+    lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
+    pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
+    if pending and len(pending) + len(step.crashes) >= MAX_CRASHES:
+        return max(pending) + CRASH_WINDOW_S
+    return now + VERDICT_S if pending and step.crashes else now

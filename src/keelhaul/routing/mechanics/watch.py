@@ -3,10 +3,10 @@
 import math
 
 from keelhaul.routing.cell import Cell
-from keelhaul.routing.interface import Failure, Fault, Probe
-from keelhaul.routing.mechanics import attempts
+from keelhaul.routing.mechanics import attempts, blame
 from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import SILENCE_S, Run
 
@@ -17,7 +17,6 @@ SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
 # Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
 QUIET_S = (1.4, 2.0)
 IDLE_FADE = 0.9
-LOST_PROBE_S = 6.0
 # A gap between calls that means this process was not running.
 OWN_STALL_S = 1.0
 # A server that ignores probes may still run steps, so one is tried now and then.
@@ -25,9 +24,11 @@ SILENT_TRIAL_S = 10.0
 UNMEASURED_PREFILL_S = 12.0
 MAX_LIVE_ATTEMPTS = 3
 SECOND_PATIENCE = 3
-# A request is closed for silence only after this many times its patience, and never sooner than:
+# A request is closed for silence only after this many times its patience. A live server gets
+# longer, because it may be thinking unseen or held up by a neighbour's prefill.
 ABANDON_FACTOR = 10
-ABANDON_PREFILL_S = 120.0
+ABANDON_LIVE_S = 120.0
+ABANDON_THINKING_S = 300.0
 
 
 class Watch:
@@ -44,7 +45,7 @@ class Watch:
     def regroup(self) -> None:
         servers = [*self._cell.servers.values(), *self._cell.leaving.values()]
         self._groups = [servers[turn::TICKS_PER_ROUND] for turn in range(TICKS_PER_ROUND)]
-        self._dispatcher.trials.clear()
+        self._dispatcher.trials.servers.clear()
 
     def notice_own_stall(self, now: float) -> None:
         if now - self._awake_at > OWN_STALL_S:
@@ -54,6 +55,7 @@ class Watch:
     def tick(self, now: float) -> None:
         self.notice_own_stall(now)
         self._turn = (self._turn + 1) % TICKS_PER_ROUND
+        trials = self._dispatcher.trials.servers
         for server in self._groups[self._turn]:
             is_due = now >= server.inspect_at or now >= server.probe_at or not server.healthy
             if server.runs and is_due:
@@ -62,8 +64,8 @@ class Watch:
                 self._probe(now, server)
             if not server.healthy:
                 self._offer_trial(now, server)
-            elif self._dispatcher.trials:
-                self._dispatcher.trials.pop(server, None)
+            elif trials:
+                trials.pop(server, None)
 
     def probed(self, now: float, server: Server, alive: bool) -> None:
         self.notice_own_stall(now)
@@ -75,6 +77,10 @@ class Watch:
             # It is idle, perhaps for having been slow, and only a request can tell if it still is.
             server.slowness **= IDLE_FADE
             server.show_life(now)
+            server.survive(sent_at - CRASH_WINDOW_S)
+            if server.lost:
+                # A crashing process may go on answering probes for a moment.
+                server.probe_at = now
             return
         if sent_at < self.woke_at:
             server.probe_at = now
@@ -85,30 +91,30 @@ class Watch:
             return
         if server.down_at is None:
             server.down_at = now
-            server.trial_at = now + SILENT_TRIAL_S
+            server.breaker.trial_at = now + SILENT_TRIAL_S
             server.tier.recount(server)
+            self._retries.crashed(now, server, sent_at)
             self._inspect_runs(now, server)
         if now - sent_at < 1.0:
             # It was refused, not ignored, so a step would be refused too.
-            server.trial_at = now + SILENT_TRIAL_S
+            server.breaker.trial_at = now + SILENT_TRIAL_S
 
     def _probe(self, now: float, server: Server) -> None:
         if server.url not in self._cell.servers:
             server.probe_at = now + QUIET_S[1]
-        elif now - server.alive_at < QUIET_S[0] and not server.strikes:
+        elif now - server.alive_at < QUIET_S[0] and not (server.breaker.strikes or server.lost):
             server.probe_at = server.alive_at + self._cell.rng.uniform(*QUIET_S)
         else:
-            server.probed_at, server.probe_at = now, now + LOST_PROBE_S
-            self._cell.actions.append(Probe(server.tier.name, server.url))
+            blame.probe(self._cell, now, server)
 
     def _offer_trial(self, now: float, server: Server) -> None:
-        if now >= server.trial_at and server.has_free_slot:
-            self._dispatcher.trials[server] = None
-            return
-        self._dispatcher.trials.pop(server, None)
-        if server.trial_at == math.inf and not server.runs:
+        breaker = server.breaker
+        server.end_throttling(now)
+        self._dispatcher.trials.servers[server] = None
+        is_out = breaker.tripped or server.down_at is not None
+        if is_out and breaker.trial_at == math.inf and not server.runs:
             # The last trial ended with no verdict.
-            server.trial_at = now + (SILENCE_S if server.down_at is None else SILENT_TRIAL_S)
+            breaker.trial_at = now + (SILENCE_S if server.down_at is None else SILENT_TRIAL_S)
 
     def _inspect_runs(self, now: float, server: Server) -> None:
         speed, tokens, last_heard_at, quiet = server.tier.speed, 0.0, -math.inf, []
@@ -162,8 +168,9 @@ class Watch:
                 step.reason = "stalled"
                 self._dispatcher.route(now, step)
         elif silent_s > _abandon_s(run):
+            step.silences += run is step.runs[0]
             attempts.abandon(self._cell, now, run)
-            self._retries.failed(now, run, Failure(Fault.BROKEN, f"nothing, for {silent_s:.0f} s"))
+            self._retries.fell_silent(now, run)
 
     def _resume(self, now: float, run: Run) -> None:
         """A stalled request is streaming again, so a second one that has not begun is needless."""
@@ -190,5 +197,15 @@ def _patience_s(run: Run) -> float:
 
 
 def _abandon_s(run: Run) -> float:
-    is_prefill = run.last_heard_at is None and run.host.down_at is None
-    return max(ABANDON_FACTOR * _patience_s(run), ABANDON_PREFILL_S if is_prefill else 0.0)
+    """The silence after which a request is closed, to free its slot for another attempt."""
+    step, server, least_s = run.step, run.host, 0.0
+    if server.down_at is None:
+        is_oldest = run is step.runs[0]
+        if is_oldest and (len(step.runs) > 1 or step.ticket is None):
+            # Later attempts cover the case that it is lost, and it is the nearest to an answer.
+            return math.inf
+        if run.last_heard_at is None:
+            least_s = ABANDON_THINKING_S if is_oldest else ABANDON_LIVE_S
+        elif is_oldest and server.tier.model.slots > 1:
+            least_s = ABANDON_LIVE_S
+    return max(ABANDON_FACTOR * _patience_s(run), least_s) * 2.0 ** min(step.silences, 10)

@@ -7,17 +7,18 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING
 
-from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.interface import Failure, Fault
+from keelhaul.routing.pool.breaker import Breaker
+from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, Loss
+from keelhaul.routing.pool.work import SILENCE_S, Job, Run, Step
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.tier import Tier
 
-# Failures in a row, of different jobs, that take a server out of service.
-STRIKES = 3
 FAILURE_SLOWNESS = 1.3
 MOST_SLOWNESS = 10.0
-FIRST_TRIAL_S = 0.5
-LONGEST_TRIAL_S = 3.0
+# Output that a server sent just before it died may be noticed this much after a broken request.
+DYING_S = 0.6
 # Longer than a live server goes between probes, and under the promised 5 s.
 LIFELESS_S = 4.5
 
@@ -46,11 +47,11 @@ class Server:
     down_at: float | None = None
     inspect_at: float = -math.inf
     probed_at: float | None = None
-    # Who has failed here since the last success, and after when output clears one of them.
-    strikes: set[object] = field(default_factory=set)
-    clearable_at: float = math.inf
-    trial_at: float = math.inf
-    trial_gap_s: float = FIRST_TRIAL_S
+    breaker: Breaker = field(default_factory=Breaker)
+    # Set while it is left alone because it sent a Retry-After.
+    throttled_until: float | None = None
+    # The steps whose requests it has just broken off, until it is known whether it crashed.
+    lost: dict[Step, Loss] = field(default_factory=dict)
     # What its tier last counted for it.
     counted_slots: int = 0
     is_open: bool = False
@@ -60,18 +61,37 @@ class Server:
         return len(self.runs) + self.closing + self.occupied < self.slots
 
     @property
-    def failing(self) -> bool:
-        return len(self.strikes) >= STRIKES
-
-    @property
     def healthy(self) -> bool:
-        return self.down_at is None and len(self.strikes) < STRIKES
+        return self.down_at is None and not self.breaker.tripped and self.throttled_until is None
 
     @property
     def state(self) -> str:
         if self.down_at is not None:
             return "down"
-        return "failing" if self.failing else "draining" if self.draining else "up"
+        if self.breaker.tripped:
+            return "failing"
+        if self.throttled_until is not None:
+            return "throttled"
+        return "draining" if self.draining else "up"
+
+    @property
+    def cause(self) -> str:
+        """Why it is out of service, for the operator."""
+        if self.down_at is not None:
+            return "it does not answer"
+        failure = self.breaker.failure
+        return "" if self.healthy or failure is None else failure.message
+
+    def suspects_beside(self, now: float, step: Step) -> list[Step]:
+        """The other steps here that may have crashed a server."""
+        return [r.step for r in self.runs if r.step.suspected_until > now and r.step is not step]
+
+    def may_host(self, now: float, step: Step) -> bool:
+        """False if a crash here could not be told to be one suspect's doing or another's."""
+        return step.suspected_until <= now or all(
+            max(len(step.crashes), len(other.crashes)) < ISOLATING_CRASHES
+            for other in self.suspects_beside(now, step)
+        )
 
     def last_output_at(self) -> float:
         return max([self.heard_at, *[run.last_heard_at or -math.inf for run in self.runs]])
@@ -89,21 +109,36 @@ class Server:
         heard = [run.predicted_rest for run in self.runs if run.silent_s(now) < SILENCE_S]
         return math.ceil(sum(heard))
 
-    def strike(self, now: float, witness: object, rng: Random, *, in_stream: bool = False) -> None:
-        """Count a failure. One job is one witness, so a bad job cannot condemn a server."""
-        if not self.failing:
-            self.strikes.add(witness)
+    def strike(
+        self, now: float, run: Run, failure: Failure, rng: Random, witness: object = None
+    ) -> None:
+        """Count a failure of `run`'s request here. The witness is its job, unless one is given."""
+        breaker, streaming = self.breaker, None
+        if failure.fault not in (Fault.UNREACHABLE, Fault.WRONG_MODEL):
+            heard = [other for other in self.runs if other.last_heard_at is not None]
+            streaming = {r.step.job.tenant for r in heard if r.silent_s(now) < SILENCE_S}
+        breaker.failure, was_tripped = failure, breaker.tripped
+        is_held = breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
+        if is_held and not was_tripped:
             self.slowness = min(self.slowness * FAILURE_SLOWNESS, MOST_SLOWNESS)
-        # A server that breaks its streams is not cleared by starting another.
-        self.clearable_at = math.inf if in_stream else now + self.trial_gap_s
-        if self.failing and self.trial_at == math.inf:
-            self.trial_at = now + self.trial_gap_s * rng.uniform(0.7, 1.3)
-            self.trial_gap_s = min(2 * self.trial_gap_s, LONGEST_TRIAL_S)
+        # A server whose streams end badly is not cleared by starting another.
+        is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
+        breaker.clearable_at = now + breaker.trial_gap_s if is_refusal else math.inf
         self.tier.recount(self)
 
-    def probe_soon(self, now: float) -> None:
-        if self.probed_at is None and now - self.alive_at > 0.5:
-            self.probe_at = now
+    def forgive(self, job: Job) -> None:
+        self.breaker.forgive(job.tenant, job.task.id)
+        self._restore()
+
+    def throttle(self, until: float, failure: Failure) -> None:
+        self.throttled_until = max(until, self.throttled_until or until)
+        self.breaker.failure = failure
+        self.tier.recount(self)
+
+    def end_throttling(self, now: float) -> None:
+        if self.throttled_until is not None and now >= self.throttled_until:
+            self.throttled_until = None
+            self._restore()
 
     def hear(self, at: float) -> None:
         """Output arrived."""
@@ -111,28 +146,32 @@ class Server:
             self.heard_at = at
             self.awaited_at = at if self.runs else math.inf
             self.show_life(at)
-            if self.failing and at > self.clearable_at:
-                self._reprieve()
+            if self.lost:
+                self.survive(at - DYING_S)
+            if self.breaker.tripped and at > self.breaker.clearable_at:
+                self.breaker.reset()
+                self._restore()
 
     def show_life(self, at: float) -> None:
         if at > self.alive_at:
             self.alive_at = at
         if self.down_at is not None and at >= self.down_at:
             self.down_at = None
-            self._reprieve()
+            self.breaker.reset()
+            self._restore()
 
-    def succeed(self, now: float) -> None:
+    def survive(self, until: float) -> None:
+        """The requests that it broke off before this time did not crash it."""
+        self.lost = {step: loss for step, loss in self.lost.items() if loss.at > until}
+
+    def succeed(self, now: float, run: Run) -> None:
         self.hear(now)
-        if self.strikes:
-            self.strikes.clear()
-            self.trial_gap_s = FIRST_TRIAL_S
-            self._reprieve()
-
-    def _reprieve(self) -> None:
-        """Back in service. Unless it has finished a request, one more failure ends that."""
-        if self.failing:
-            self.strikes = {object() for _ in range(STRIKES - 1)}
+        self.breaker.succeed(now, run.step.job.tenant, run.started_at)
         if not self.counted_slots:
+            self._restore()
+
+    def _restore(self) -> None:
+        """If it is back in service, it starts afresh."""
+        if self.healthy and not self.counted_slots:
             self.slowness = 1.0
-        self.trial_at = math.inf
-        self.tier.recount(self)
+            self.tier.recount(self)

@@ -15,7 +15,8 @@ SERVERS_COMPARED = 4
 # A server this close to its model's usual speed counts as equal, so that equals share the work.
 SPEED_TOLERANCE = 1.25
 TOO_SLOW_FOR_HASTE = 1.6
-SILENT_PENALTY = 4.0
+# For a server that has gone silent, or that keeps failing the step's tenant.
+SUSPICION_PENALTY = 4.0
 WARM_CACHE_SAVING = 0.15
 
 
@@ -62,9 +63,8 @@ class Tier:
 
     def pick(self, now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
         """The free server whose predicted tokens in flight will slow this step least."""
-        servers, tokens = self.open, choice.tokens
-        if step.avoided and self.has_server_for(now, step):
-            servers = [server for server in servers if step.avoided.get(server, now) <= now]
+        servers = self._open_for_retry(now, step) if step.avoided else self.open
+        tokens = choice.tokens
         if not servers:
             return None
         # Starting anywhere breaks ties fairly. A large pool is sampled, which does nearly as well.
@@ -86,7 +86,9 @@ class Tier:
             if server.slowness > SPEED_TOLERANCE:
                 cost *= server.slowness / SPEED_TOLERANCE
             if server.awaited_at < silent_since and (server.runs or step.runs):
-                cost *= SILENT_PENALTY
+                cost *= SUSPICION_PENALTY
+            if server.breaker.strikes and server.breaker.is_failing_for(now, step.job.tenant):
+                cost *= SUSPICION_PENALTY
             if cost < least:
                 best, least = server, cost
         if best.slowness > TOO_SLOW_FOR_HASTE and len(self.servers) > 1:
@@ -95,6 +97,19 @@ class Tier:
             if extra_s > step.spare_s and now - step.ready_at < extra_s / 2:
                 return None
         return best
+
+    def _open_for_retry(self, now: float, step: Step) -> list[Server]:
+        """The free servers that have not failed the step, with the fewest suspects of a crash."""
+        servers = self.open
+        if self.has_server_for(now, step):
+            servers = [server for server in servers if step.avoided.get(server, now) <= now]
+        if step.suspected_until > now:
+            counts = {
+                s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)
+            }
+            fewest = min(counts.values(), default=0)
+            servers = [server for server, count in counts.items() if count == fewest]
+        return servers
 
     def has_server_for(self, now: float, step: Step) -> bool:
         """Whether it has a healthy server that has not lately let this step down."""

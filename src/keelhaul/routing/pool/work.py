@@ -12,7 +12,8 @@ from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TI
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect, judged
-from keelhaul.routing.interface import Attempt, Completion, Task
+from keelhaul.routing.interface import Attempt, Completion, Failure, Task
+from keelhaul.routing.pool.crashes import Loss
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
@@ -26,6 +27,8 @@ DEFAULT_MAX_TOKENS = 8192
 SILENCE_S = 3.0
 # A request's rest is predicted again after about half of it, at four characters a token.
 REVISION_CHARS = 2.0
+# After failing this often on one model, a step prefers another.
+TRIES_PER_MODEL = 2
 
 
 @dataclass(slots=True, eq=False)
@@ -46,6 +49,8 @@ class Job:
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
+    # Whether its step is backing off or has no server, and so holds up no other job.
+    is_parked: bool = False
     # How much longer than usual its last request took, and its prompt alone.
     extra_s: float = 0.0
     extra_prefill_s: float = 0.0
@@ -75,6 +80,20 @@ class Step(msgspec.Struct, eq=False):
     setbacks: int = 0
     first_setback_at: float = math.inf
     attempts: int = 0
+    # How often its oldest request was closed for silence. Each doubles the next one's time.
+    silences: int = 0
+    stop_loops: bool = True
+    # Whether its last failure was of a kind that passes, such as a 500, and so worth waiting out.
+    awaits_recovery: bool = False
+    # Set once a server that serves others has failed it, after which it counts against no server.
+    fails_everywhere: bool = False
+    # By model: how often it was rejected or its output was unusable.
+    tries: dict[Tier, int] = {}
+    # The servers that rejected it, when and how. They are to blame only if another accepts it.
+    rejections: dict[Server, tuple[float, Failure]] = {}
+    # The crashes of servers that it was running on, and until when it may be their cause.
+    crashes: list[Loss] = []
+    suspected_until: float = -math.inf
     # Its place in any queue. It is kept if the step moves to another model.
     priority: float | None = None
     # The delay that it can bear, and the doubt in an output, if its policy says.
@@ -164,6 +183,8 @@ class Run(Attempt):
     revise_at_chars: float
     longest_pause_s: float = 0.0
     stalled: bool = False
+    # Whether its server has gone down under it.
+    has_crashed: bool = False
     live: bool = True
 
     def silent_s(self, now: float) -> float:

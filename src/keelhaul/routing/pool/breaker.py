@@ -1,0 +1,108 @@
+"""A server's circuit breaker: whether its failures show that it fails everyone.
+
+A failure may be the request's own doing, so failures are counted by witness. One job is one
+witness. While the server is serving other tenants, a whole tenant is only one.
+"""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from random import Random
+
+from keelhaul.routing.interface import Failure, Fault
+
+WITNESSES = 3
+# A tenant that was served this recently, and has not failed since, speaks for the server.
+VOUCHING_S = 30.0
+TENANTS_REMEMBERED = 4
+FIRST_TRIAL_S = 0.5
+LONGEST_TRIAL_S = 3.0
+
+
+@dataclass(slots=True)
+class Breaker:
+    # A tripped breaker lets only trial steps through.
+    tripped: bool = False
+    # The jobs that have failed since the last success, by tenant, and the latest failure.
+    strikes: dict[str, set[object]] = field(default_factory=dict)
+    failure: Failure | None = None
+    struck_at: float = -math.inf
+    # When the last few tenants were served, oldest first.
+    served: dict[str, float] = field(default_factory=dict)
+    # When the latest request that it answered was sent.
+    worked_at: float = -math.inf
+    trial_at: float = math.inf
+    trial_gap_s: float = FIRST_TRIAL_S
+    # Output that arrives after this time resets the breaker before any request has finished.
+    clearable_at: float = math.inf
+
+    def strike(
+        self, now: float, tenant: str, job: object, streaming: Collection[str] | None, rng: Random
+    ) -> bool:
+        """Count a failure, and say whether it is held against the server and not the tenant.
+
+        `streaming` holds the tenants that are getting output. It is None for a failure that no
+        request can cause, for which nobody else's success is an excuse.
+        """
+        self.struck_at = now
+        if len(self.strikes) < WITNESSES or tenant in self.strikes:
+            jobs = self.strikes.setdefault(tenant, set())
+            if len(jobs) < WITNESSES:
+                jobs.add(job)
+        vouched = streaming is not None and any(
+            other not in self.strikes
+            for other in (
+                *streaming,
+                *[t for t, at in self.served.items() if now - at < VOUCHING_S],
+            )
+        )
+        self.tripped |= (len(self.strikes) if vouched else self._failed_jobs()) >= WITNESSES
+        if self.tripped and self.trial_at == math.inf:
+            self.trial_at = now + self.trial_gap_s * rng.uniform(0.7, 1.3)
+            self.trial_gap_s = min(2 * self.trial_gap_s, LONGEST_TRIAL_S)
+        return not vouched
+
+    def forgive(self, tenant: str, job: object) -> None:
+        """The job has failed on a working server too, so its failure here showed nothing."""
+        if job in (jobs := self.strikes.get(tenant, set())):
+            jobs.remove(job)
+            if not jobs:
+                del self.strikes[tenant]
+            if self._failed_jobs() < WITNESSES:
+                self.reset()
+
+    def succeed(self, now: float, tenant: str, started_at: float) -> None:
+        served = self.served
+        if served.pop(tenant, None) is None and len(served) >= TENANTS_REMEMBERED:
+            del served[next(iter(served))]
+        served[tenant] = now
+        if started_at > self.worked_at:
+            self.worked_at = started_at
+        if self.strikes:
+            self.strikes.clear()
+            self.trial_gap_s = FIRST_TRIAL_S
+            self.reset()
+
+    def reset(self) -> None:
+        """Let steps through again. Until one finishes, the strikes stand and can trip it anew."""
+        self.tripped, self.trial_at = False, math.inf
+
+    def is_failing_for(self, now: float, tenant: str) -> bool:
+        """Whether this tenant's steps had better go elsewhere for a while."""
+        is_recent = now - self.struck_at < LONGEST_TRIAL_S
+        return is_recent and len(self.strikes.get(tenant, ())) >= WITNESSES
+
+    def is_untested_by(self, tenant: str) -> bool:
+        """Whether all that is known against the server comes from one other tenant."""
+        return len(self.strikes) == 1 and tenant not in self.strikes
+
+    @property
+    def turns_work_away(self) -> bool:
+        """Whether the server last failed without looking at the request, as it would at any."""
+        return self.failure is not None and self.failure.fault in (
+            Fault.OVERLOADED,
+            Fault.UNREACHABLE,
+        )
+
+    def _failed_jobs(self) -> int:
+        return sum(map(len, self.strikes.values()))

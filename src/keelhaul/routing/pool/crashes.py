@@ -1,0 +1,42 @@
+"""Finding the job that crashes servers, among all those that were running when one crashed.
+
+Every step on a server that dies becomes a suspect. Suspects are retried on different servers, and a
+crash counts against a step only if no other suspect was beside it.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+
+MAX_CRASHES = 4
+# From this many crashes on, a step waits rather than share a server with another suspect. That
+# leaves two crashes in which it is surely alone.
+ISOLATING_CRASHES = 2
+# A server that goes down within this time of breaking a request is taken to have crashed then.
+CRASH_WINDOW_S = 3.0
+
+
+class Loss(msgspec.Struct, gc=False):
+    """A request that a server broke off or stopped answering."""
+
+    at: float
+    # How far it had got.
+    age_s: float
+    streamed_chars: int
+    # Set if the server crashed and no other suspect was there.
+    alone: bool = False
+
+
+def is_poison(crashes: Sequence[Loss]) -> bool:
+    """Whether a step that met these crashes has caused them.
+
+    A request that crashes servers does so at about the same point each time, whereas a long one
+    meets unrelated crashes at any point.
+    """
+    if len(crashes) < MAX_CRASHES:
+        return False
+    if not all(crash.alone for crash in crashes[ISOLATING_CRASHES - MAX_CRASHES :]):
+        return False
+    latest = crashes[1 - MAX_CRASHES :]
+    ages, chars = [crash.age_s for crash in latest], [crash.streamed_chars for crash in latest]
+    return max(ages) <= 1.5 * min(ages) + 2.0 or max(chars) <= 1.2 * min(chars)
