@@ -18,6 +18,7 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, writer
@@ -44,7 +45,7 @@ class Node:
         self.log, self.archive = WriteAheadLog(folder / "log"), Archive(folder / "archive")
         records = list(self.log.replay())
         self.logged = int(records[-1][:12]) if records else 0
-        self.archived = self.archive.archived().get(0, 0)
+        self.archived = self.archive.archived().get(0, Coverage()).through
         assert not self.log.damaged and self.logged in (logged, logged + 1)
         assert records == [record(self.logged - n) for n in reversed(range(len(records)))]
         assert self.archived in (archived, archived + ROWS_A_STEP)
@@ -64,7 +65,7 @@ class Node:
         self.logged += 1
         self.log.drop_older(self.log.segment_number)
         rows = [row(self.archived + n + 1) for n in range(ROWS_A_STEP)]
-        self.archive.store([(0, rows, rows[-1].index)])
+        self.archive.store([Run(0, rows, rows[-1].index)])
         self.archived += ROWS_A_STEP
         self.archive.expire(0, self.archived - KEPT_ROWS)
 

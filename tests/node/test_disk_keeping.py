@@ -9,6 +9,7 @@ from support.archive_rows import deletion_row, job_row
 from support.disk_faults import flip_bit
 from support.scripted_api import until
 
+from keelhaul.jobs.coverage import Run
 from keelhaul.node.disk import archiver, space
 from keelhaul.node.disk.thread import DiskThread
 from keelhaul.replication.messages import Page
@@ -17,12 +18,14 @@ from keelhaul.storage.archive import Archive
 GB = 1 << 30
 
 
-def forecast(monkeypatch, taken, own=lambda second: 0):
+def forecast(monkeypatch, taken, own=lambda second: 0, copying=lambda second: None):
     """After ten minutes on a disk with 100 GB of room, of which `taken(second)` is gone."""
     disk = space.DiskSpace("unused")
     for second in range(601):
         usage = SimpleNamespace(total=1000 * GB, free=102 * GB - taken(second))
         monkeypatch.setattr(space.shutil, "disk_usage", lambda _, usage=usage: usage)
+        if (is_own := copying(second)) is not None:
+            disk.discount_copying(is_own=is_own)
         disk.measure(second, own(second), 0)
     return disk.full_in_s
 
@@ -41,6 +44,30 @@ def test_neither_one_large_file_nor_the_logs_rise_and_fall_is_a_trend(monkeypatc
     assert forecast(monkeypatch, lambda second: second % 120 * GB // 200) is None
 
 
+@pytest.mark.parametrize("is_own", [False, True])
+@pytest.mark.parametrize("ends_at", [500, 700])
+def test_a_refill_is_not_taken_for_growth(monkeypatch, is_own, ends_at):
+    def copied(second):
+        return min(second, ends_at) * GB // 10
+
+    def copying(second):
+        return is_own if second <= ends_at else None
+
+    assert forecast(monkeypatch, copied, lambda s: copied(s) * is_own) is not None
+    assert forecast(monkeypatch, copied, lambda s: copied(s) * is_own, copying) is None
+
+
+async def test_expired_rows_are_purged_without_a_pause(monkeypatch):
+    monkeypatch.setattr(archiver, "_ROUND_S", 1000)
+    archive = Mock(renew_filter=bool, **{"purge.side_effect": [True] * 50 + [False]})
+    keeper = archiver.Archiver(archive, Mock(shards=[], unarchived=list), list, None)
+    keeper.store_page(Page(0, 0, 1, []))
+    running = asyncio.create_task(keeper.run())
+    await until(lambda: archive.purge.call_count == 51)
+    running.cancel()
+    await keeper.close()
+
+
 async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monkeypatch):
     monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
     disk = SimpleNamespace(full=True)
@@ -49,9 +76,11 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
         if disk.full:
             raise OSError(errno.ENOSPC, "No space left on device")
 
-    shard = SimpleNamespace(number=0, ledger=SimpleNamespace(expired_through_s=5.0))
+    shard = SimpleNamespace(
+        number=0, has_skipped=False, ledger=SimpleNamespace(expired_through_s=5.0)
+    )
     replica = SimpleNamespace(shards=[shard], unarchived=list)
-    archive = SimpleNamespace(expire=expire, renew_filter=bool, close=list)
+    archive = SimpleNamespace(expire=expire, store=id, purge=bool, renew_filter=bool, close=list)
     keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: "No space left" in keeper.failure)
@@ -61,11 +90,11 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     await keeper.close()
 
 
-async def test_jobs_wait_for_company_but_a_deletion_is_stored_at_once(monkeypatch):
+async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monkeypatch):
     monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
     monkeypatch.setattr(archiver, "_STORE_EVERY_S", 1000)
-    rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool), Mock(shards=[])
-    replica.unarchived.side_effect = lambda: [(0, list(rows), len(rows))]
+    rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool, purge=bool), Mock(shards=[])
+    replica.unarchived.side_effect = lambda: [Run(0, list(rows), len(rows))]
     keeper = archiver.Archiver(archive, replica, pump=list, ask_lane=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: replica.unarchived.call_count > 5)
@@ -79,7 +108,9 @@ async def test_jobs_wait_for_company_but_a_deletion_is_stored_at_once(monkeypatc
 @pytest.mark.parametrize("turns", range(4))
 async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
     replica = Mock(shards=[], unarchived=list)
-    keeper = archiver.Archiver(Mock(renew_filter=bool), replica, pump=list, ask_lane=None)
+    keeper = archiver.Archiver(
+        Mock(renew_filter=bool, purge=bool), replica, pump=list, ask_lane=None
+    )
     running = asyncio.create_task(keeper.run())
     await asyncio.sleep(0.01)
     keeper.store_page(Page(0, 0, 1, [job_row(0, 1)]))
@@ -93,7 +124,7 @@ async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
 
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive, rows = Archive(tmp_path), [job_row(0, 1), job_row(0, 2)]
-    archive.store([(0, rows, 2)])
+    archive.store([Run(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
     keeper = archiver.Archiver(archive, None, pump=None, ask_lane=AsyncMock(return_value=[]))
     finds = map(keeper.find, [rows[0].slot, rows[1].slot, b"n" * 16])

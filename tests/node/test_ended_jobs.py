@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from support.archive_rows import job_row
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.problem import Problem
 from keelhaul.node.requests import ReadArchive
 from keelhaul.node.serving import ended_jobs
@@ -16,14 +17,13 @@ from keelhaul.node.serving.ended_jobs import EndedJobs
 ROW = job_row(0, 7)
 
 
-def backfilling_node(claims, call):
-    """It has archived through 3, and its ledger starts after 9."""
-    ledger = SimpleNamespace(rows_after=9)
-    shard = SimpleNamespace(number=0, archived=3, lacks_rows=True, ledger=ledger)
+def backfilling_node(claims, call, own=None):
+    """It has archived through 12, but for a gap from 3 to 9."""
+    shard = SimpleNamespace(number=0, archived=Coverage(12, ((3, 9),)), missing_through=9)
     frames = {node: SimpleNamespace(archived=[index]) for node, index in claims.items()}
     replica = SimpleNamespace(shards=[shard], roster=SimpleNamespace(in_reach=lambda: frames))
     mesh = SimpleNamespace(outgoing={node: node for node in claims})
-    archiver = AsyncMock(**{"find.return_value": None})
+    archiver = AsyncMock(**{"find.return_value": own})
     return EndedJobs(replica, archiver, mesh, SimpleNamespace(call=call))
 
 
@@ -42,3 +42,11 @@ async def test_it_asks_only_peers_that_have_every_row_and_passes_over_a_paused_o
 async def test_it_does_not_answer_a_peer_that_overrates_its_archive():
     with pytest.raises(Problem):
         await backfilling_node({}, None).serve(ReadArchive({0: 4}, ROW.slot))
+
+
+async def test_only_a_row_that_is_newer_than_the_gap_needs_no_peer(monkeypatch):
+    monkeypatch.setattr(ended_jobs, "_LAST_TRY_S", 0.01)
+    newer, older = job_row(0, 10), job_row(0, 2)
+    assert await backfilling_node({}, None, own=newer).find(0, newer.slot) == newer
+    with pytest.raises(Problem, match="still copying"):
+        await backfilling_node({}, None, own=older).find(0, older.slot)

@@ -1,14 +1,18 @@
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Accepted, Entry, Failed, StepDone
 from keelhaul.jobs.view import JobSummary
 from keelhaul.node.requests import ListJobs
+from keelhaul.node.serving import listing
 from keelhaul.node.serving.listing import list_jobs, newest
 from keelhaul.node.serving.naming import new_job_id
+from keelhaul.storage.archive import Listing
 
 STATUSES = ("accepted", "in_progress", "completed", "failed")
 
@@ -26,7 +30,8 @@ async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(
             shards[n % 3].ledger.apply(n, Entry(1, 0.0, record))
         if tenant in (None, job.tenant) and status in (None, STATUSES[n % 4]):
             jobs.append((at, job.job_id))
-    replica, archiver = SimpleNamespace(shards=shards), AsyncMock(**{"scan.return_value": []})
+    replica, archiver = SimpleNamespace(shards=shards), AsyncMock()
+    archiver.summaries.return_value = Listing([], None)
     owners = AsyncMock(**{"catch_up.return_value": None})
     listed = [None]
     while page := await list_jobs(
@@ -54,7 +59,8 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
 
     async def summaries(page):
         older = [j for j in archived if not page.before or (j.created_at, j.id) < page.before]
-        return newest(older, page.limit)
+        jobs = newest(older, page.limit)
+        return Listing(jobs, (jobs[-1].created_at, jobs[-1].id) if jobs else None)
 
     replica = SimpleNamespace(shards=[SimpleNamespace(number=0, ledger=ledger)])
     archive, owners = (
@@ -63,3 +69,15 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
     )
     query = ListJobs(None, "failed", None, limit)
     assert await list_jobs(query, replica, archive, owners) == expected[:limit]
+
+
+@pytest.mark.parametrize(("call_s", "cause"), [(0, "expired jobs"), (9, "disk is slow")])
+async def test_a_list_that_runs_out_of_time_says_why(monkeypatch, call_s, cause):
+    async def summaries(_):
+        await asyncio.sleep(call_s)
+        return Listing([], (1.0, ""))
+
+    monkeypatch.setattr(listing, "PATIENCE_S", 0.05)
+    replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
+    with pytest.raises(Problem, match=cause):
+        await list_jobs(ListJobs(None, None, None, 5), replica, archive, None)

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from support.archive_rows import job_row
 
+from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.node.disk.opening import open_worker_disk
@@ -31,7 +32,7 @@ def live_jobs(folder, *, vouched=False):
 def folder(tmp_path):
     """With one ended job that only the archive has, and one live job that only the log has."""
     disk = open_disk(tmp_path)
-    disk.archive.store([(0, [job_row(0, 4)], 4)])
+    disk.archive.store([Run(0, [job_row(0, 4)], 4)])
     checkpoint = Transfer(0, 5, 1, 0.0, [], LedgerImage(LIVE, [], 4, -1.0, 0.0))
     standing = Standing(False, False, (1, 1), [1], [NO_SERIAL], [1], [1], [5])
     disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], standing, [5], [0.0], "")))

@@ -8,6 +8,7 @@ from unittest.mock import Mock
 import pytest
 from simulation.script import Script
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.records import Accepted, Failed
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
@@ -187,5 +188,38 @@ def test_a_node_far_behind_pulls_from_a_whole_peer_before_one_that_is_backfillin
         CatchUp(replica.roster, outbox, replica.limits).pull(shard, 2)
         return [event.node for event in outbox.events]
 
-    assert asked_for(Shard(0, 0, Outbox())) == [0]
+    assert asked_for(Shard(0, Coverage(), Outbox())) == [0]
     assert asked_for(replica.shards[0]) == [2]
+
+
+@pytest.mark.parametrize(("size", "emptied"), [(3, 1), (5, 1), (5, 2), (12, 2)])
+def test_a_bare_majority_commits_in_bounded_memory_while_some_of_it_backfill(size, emptied):
+    cluster = with_an_archive(size)
+    assert all(refill_slowly(cluster, size - 1 - n) for n in range(emptied))
+    for node in cluster.nodes[: size - cluster.quorum]:
+        cluster.kill(node)
+    cluster.wait(8)
+    for _ in range(20):
+        end_jobs(cluster, 10)
+        cluster.wait(0.3)
+    replica = cluster.replica(size - 1)
+    assert replica.backfilling
+    assert replica.shards[0].ledger.row_bytes < replica.limits.backlog_bytes
+    newest = cluster.nodes[-1 - emptied].disk.archive.rows[0]
+    assert len(cluster.nodes[-1].disk.archive.rows[0].keys() & newest.keys()) >= 200
+
+
+@pytest.mark.parametrize(("absent", "lost"), [(2, 1), (1, 0)])
+def test_a_bare_majority_forms_though_one_of_it_backfills_and_one_is_far_behind(absent, lost):
+    cluster = with_an_archive(3)
+    assert refill_slowly(cluster, 2)
+    cluster.wait(0.5)
+    mend = cluster.cut([absent], [0, 1, 2])
+    cluster.wait(2)
+    end_jobs(cluster, 20)
+    cluster.wait(1)
+    cluster.kill(cluster.nodes[lost])
+    mend()
+    cluster.wait(5)
+    end_jobs(cluster, 5)
+    assert cluster.replica(2).backfilling

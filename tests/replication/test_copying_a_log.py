@@ -5,6 +5,7 @@ import msgspec
 import pytest
 from simulation.script import Script
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry, Failed
 from keelhaul.replication.limits import Limits
@@ -28,7 +29,7 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
 
 
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
-    shard = Shard(0, 0, Outbox())
+    shard = Shard(0, Coverage(), Outbox())
     shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, 0.1), sent_after=99.9)
     # The new owner's clock resumed from the last entry, 30 s behind the old one's.
     shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, math.inf), sent_after=100.9)
@@ -36,7 +37,7 @@ def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
 
 
 def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own():
-    shard = Shard(0, 0, Outbox())
+    shard = Shard(0, Coverage(), Outbox())
     shard.extend(0, [Entry(3, 0.0), Entry(3, 1.0)])
     shard.commit_through(2)
     with pytest.raises(RuntimeError, match="gone on without entry 2 of shard 0"):

@@ -109,7 +109,7 @@ class Checks:
             for index, row in rows.items()
             if index <= shard.commit
         }
-        lacked = range(archive.through[shard.number] + 1, shard.ledger.rows_after + 1)
+        lacked = _missing(shard)
         ended = {index: row for index, row in ended.items() if index in held or index not in lacked}
         require(held == ended, "replicas agree", *where, "ended jobs")
 
@@ -149,7 +149,7 @@ class Checks:
     def _check_kept(self, shard):
         """Each ended job that a node does without would survive the loss of any minority."""
         nodes = self._cluster.nodes
-        for index in range(shard.archived + 1, shard.ledger.rows_after + 1):
+        for index in _missing(shard):
             copies = sum(n.loss is not None or n.disk.keeps(shard.number, index) for n in nodes)
             enough = max(2, len(nodes) - self._cluster.quorum + 1)
             require(copies >= enough, "ended jobs are on enough disks", shard.number, index)
@@ -164,6 +164,12 @@ class Checks:
         leads_s = self._leads_s[shard]
         gain_s = leads_s.get(term, -math.inf) - leads_s.get(earlier_term, math.inf)
         require(gain_s < _ROUNDING_S, "the shard clock is never early", shard, term, gain_s)
+
+
+def _missing(shard):
+    """The indexes whose ended jobs the replica knows that it lacks."""
+    gaps = *shard.archived.gaps, (shard.archived.through, shard.ledger.rows_after)
+    return {index for after, through in gaps for index in range(after + 1, through + 1)}
 
 
 def _outcome(entries):

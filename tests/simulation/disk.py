@@ -1,11 +1,11 @@
 """What survives a crash: the write-ahead log's synced records, and the archive."""
 
 import enum
-import operator
 from copy import copy
 
 import msgspec
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.replication.messages import Batch, Transfer
 
 _decode = msgspec.msgpack.Decoder(Batch).decode
@@ -20,13 +20,13 @@ class Loss(enum.Enum):
 
 class Archive:
     def __init__(self, size):
-        # By shard: its rows by index, and the index through which none is missing.
+        # By shard: its rows by index, and the ranges in which none is missing.
         self.rows = [{} for _ in range(size)]
-        self.through = [0] * size
+        self.coverage = [Coverage()] * size
 
-    def store(self, shard, rows, through):
-        self.rows[shard].update((row.index, row) for row in rows)
-        self.through[shard] = max(self.through[shard], through)
+    def store(self, run):
+        self.rows[run.shard].update((row.index, row) for row in run.rows)
+        self.coverage[run.shard] = self.coverage[run.shard].plus(run.after, run.through)
 
     def find(self, slot):
         rows = [row for rows in self.rows for row in rows.values() if row.slot == slot]
@@ -34,7 +34,7 @@ class Archive:
 
     def __copy__(self):
         twin = Archive(0)
-        twin.rows, twin.through = [dict(rows) for rows in self.rows], list(self.through)
+        twin.rows, twin.coverage = [dict(rows) for rows in self.rows], list(self.coverage)
         return twin
 
 
@@ -60,12 +60,15 @@ class Disk:
 
     @property
     def lacks_rows(self):
-        return any(map(operator.lt, self.archive.through, self._rows_after))
+        pairs = zip(self.archive.coverage, self._rows_after, strict=True)
+        return any(held.gaps or held.through < after for held, after in pairs)
 
     def keeps(self, shard, index):
         """Whether the archive or the log has what that entry ended."""
         logged = self.standing.last_indexes[shard] if self.standing else 0
-        return index <= self.archive.through[shard] or self._rows_after[shard] < index <= logged
+        return (
+            self.archive.coverage[shard].holds(index) or self._rows_after[shard] < index <= logged
+        )
 
     def drop_older(self):
         del self.segments[:-1]

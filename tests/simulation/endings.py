@@ -77,6 +77,29 @@ def a_disk_refills_slowly(cluster):
     all_recover(cluster)
 
 
+def a_copy_outlasts_the_fault(cluster):
+    """A bare majority goes on, in bounded memory, though one of it never finishes its backfill."""
+    _await(cluster, "every archive fills", lambda: _all_whole(cluster))
+    if cluster.size < 3:
+        return
+    cluster.backfill_s = 1000 * BOUND_S
+    emptied, *rest = cluster.random.sample(cluster.nodes, cluster.size)
+    cluster.empty_disk(emptied)
+    cluster.start(emptied)
+    _await(cluster, "an emptied node recovers", lambda: emptied.up)
+    for node in rest[: cluster.size - cluster.quorum]:
+        cluster.random.choice([_die, _freeze])(cluster, node)
+    for _ in range(2):
+        cluster.timeline.run(1.0)
+        _await_commits(cluster, "a backfilling node completes a majority")
+    goals = [(shard, shard.commit) for shard in emptied.process.replica.shards]
+    _await(
+        cluster,
+        "a backfilling node archives new jobs",
+        lambda: all(shard.archived.through >= goal for shard, goal in goals),
+    )
+
+
 def waits_rather_than_loses(cluster):
     """Too many disks may be gone to carry on, so only safety is asked."""
     cluster.timeline.run(2 * cluster.setup.limits.recovery_grace_s + 1)

@@ -79,7 +79,9 @@ BUGS = {
     ),
     "freshness ignores delay": Bug("replication.shard", "sent_after - append", "now - append"),
     "rows are dropped before they are archived": Bug(
-        "replication.shard", "min(covered, self.log.base_index)", "self.log.base_index"
+        "replication.shard",
+        "min(self.archived.through, self.log.base_index)",
+        "self.log.base_index",
     ),
     "one copy of an ended job is enough": Bug(
         "replication.catch_up", "max(2, math.ceil(roster.size / 2))", "1"
@@ -87,8 +89,9 @@ BUGS = {
     "a backfill is taken for a lost archive": Bug(
         "replication.writes", " and number not in last.lacking_rows", ""
     ),
-    "a backfilling node archives around its gap": Bug(
-        "replication.replica", "shard.ledger.rows_after <= shard.archived <", "shard.archived <"
+    "a gap goes unrecorded": Bug("replication.replica", ", after=s.head)", ")"),
+    "a backfilling node archives no new jobs": Bug(
+        "replication.replica", "if s.archived.through <", "if not s.lacks_rows and s.head <"
     ),
     "the old segment goes too soon": Bug(
         "replication.writes", "(len(shards), 1))", "(len(shards), len(shards)))"
@@ -98,7 +101,7 @@ BUGS = {
         "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
     ),
     "a backfilling node reads its own archive": _job_bug(
-        "node.serving.ended_jobs", "if not shard.lacks_rows:", "if True:"
+        "node.serving.ended_jobs", "if not missing_through or", "if True or"
     ),
     "a doubtful request is called refused": _job_bug(
         "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"

@@ -2,6 +2,7 @@
 
 from random import Random
 
+from keelhaul.jobs.coverage import Run
 from keelhaul.replication.messages import Page
 from keelhaul.replication.outbox import ReadPage, SendTo, StorePage
 from keelhaul.replication.replica import Replica
@@ -22,7 +23,7 @@ class Process:
         self.replica = replica = Replica(
             cluster.size,
             self.me,
-            archived=dict(enumerate(disk.archive.through)),
+            archived=dict(enumerate(disk.archive.coverage)),
             random=Random(cluster.random.getrandbits(64)),
             limits=self._setup.limits,
         )
@@ -103,8 +104,8 @@ class Process:
         elif kind is StorePage:
             page = event.page
             self.cluster.tally["archive pages"] += 1
-            is_backfill = self.replica.shards[page.shard].lacks_rows
-            batches = [(page.shard, page.rows, page.through)]
+            is_backfill = page.after < self.replica.shards[page.shard].missing_through
+            batches = [Run(page.shard, page.rows, page.through, page.after)]
             self._timeline.after(self.cluster.backfill_s * is_backfill, self._store, batches, True)
         else:
             self.application.handle(event)
@@ -160,17 +161,18 @@ class Process:
             self._timeline.after(self._setup.tick_s, self._stored, batches, is_page)
             return
         self._archiving = self._archiving and is_page
-        for shard, rows, through in batches:
-            self._disk.archive.store(shard, rows, through)
-            self.replica.archived(shard, through)
+        for run in batches:
+            self._disk.archive.store(run)
+            self.replica.archived(run)
         self.settle()
 
     def _read_page(self, request):
         if not self.may_run(self._read_page, request):
             return
         archive, shard = self._disk.archive, request.shard
-        indexes = sorted(index for index in archive.rows[shard] if index > request.after)
+        end = archive.coverage[shard].end_of_run(request.after)
+        indexes = sorted(index for index in archive.rows[shard] if request.after < index <= end)
         taken = indexes[: self._setup.page_rows]
-        through = taken[-1] if len(taken) < len(indexes) else archive.through[shard]
+        through = taken[-1] if len(taken) < len(indexes) else end
         page = Page(shard, request.after, through, [archive.rows[shard][index] for index in taken])
         self.cluster.network.send(self.me, (request.node,), page)

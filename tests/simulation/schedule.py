@@ -15,6 +15,7 @@ _ENDINGS = {
     endings.minority_stays_faulty: 7,
     endings.nobody_is_unseated: 2,
     endings.a_disk_refills_slowly: 2,
+    endings.a_copy_outlasts_the_fault: 2,
     endings.waits_rather_than_loses: 2,
 }
 

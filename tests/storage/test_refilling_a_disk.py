@@ -22,7 +22,8 @@ from keelhaul.node.disk import archiver
 from keelhaul.replication import page_size, replica
 
 def store_page(self, page, store=archiver.Archiver.store_page):
-    held = self._replica.shards[page.shard].lacks_rows and os.path.exists(os.environ["HOLD"])
+    is_backfill = page.after < self._replica.shards[page.shard].missing_through
+    held = is_backfill and os.path.exists(os.environ["HOLD"])
     asyncio.get_running_loop().call_later(0.3, store_page if held else store, self, page)
 
 archiver.Archiver.store_page, page_size.PageSize.bytes = store_page, 1

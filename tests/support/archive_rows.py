@@ -2,6 +2,7 @@
 
 import hashlib
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import JobSummary
 
@@ -29,28 +30,45 @@ def deletion_row(index, key):
 
 
 def all_rows(archive, shard, max_bytes=1 << 20):
-    rows, after = [], 0
-    while after < archive.archived().get(shard, 0):
-        page, after = archive.page(shard, after, max_bytes)
-        rows += page
+    rows = []
+    for after, through in archive.archived().get(shard, Coverage()).ranges():
+        while after < through:
+            page, after = archive.page(shard, after, max_bytes)
+            rows += page
     return rows
+
+
+def all_summaries(archive, tenant, failed, before, limit, expired_through_s):
+    jobs = []
+    while True:
+        listed = archive.summaries(tenant, failed, before, limit - len(jobs), expired_through_s)
+        jobs, before = jobs + listed.jobs, listed.before
+        if before is None or len(jobs) == limit:
+            return jobs
 
 
 class ArchiveModel:
     def __init__(self):
         self.rows = []
         self.archived = {}
+        self._expired = {}
 
-    def store(self, batches):
-        for shard, rows, through in batches:
-            for row in rows:
-                if row.index > self.archived.get(shard, 0):
-                    if not row.records:
-                        self.rows = [(s, r) for s, r in self.rows if r.slot != row.slot]
-                    self.rows.append((shard, row))
-            self.archived[shard] = max(through, self.archived.get(shard, 0))
+    def store(self, runs):
+        for shard, rows, through, after in runs:
+            held = self.archived.get(shard, Coverage())
+            self.rows += [(shard, row) for row in rows if not held.holds(row.index)]
+            self.archived[shard] = held.plus(after, through)
+        self.rows.sort(key=lambda pair: pair[1].index)
+        deleted = {row.slot: row.index for _, row in self.rows if not row.records}
+        self.rows = [
+            (shard, row)
+            for shard, row in self.rows
+            if row.index >= deleted.get(row.slot, 0) and row.index > self._expired.get(shard, 0)
+        ]
 
     def expire(self, shard, through_s):
+        gone = [row.index for row in self.of_shard(shard) if row.ended_s <= through_s]
+        self._expired[shard] = max(gone, default=self._expired.get(shard, 0))
         self.rows = [(s, r) for s, r in self.rows if s != shard or r.ended_s > through_s]
 
     def find(self, slot):

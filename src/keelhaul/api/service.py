@@ -39,6 +39,9 @@ class WorkerReport(msgspec.Struct):
     vitals: Vitals = msgspec.field(default_factory=Vitals)
     # Trouble that only this worker can know of. Equal alerts from several workers show once.
     alerts: list[Alert] = []
+    # Ended jobs copied from peers since this process began, and an estimate of those still to be.
+    backfill_jobs_copied: int = 0
+    backfill_jobs_left: int = 0
 
 
 class Service(Protocol):

@@ -240,13 +240,19 @@ class Worker:
             await asyncio.sleep(_REPORT_S)
 
     def _unready(self) -> str | None:
-        return self._commits.failure or self.condition.unready()
+        # A node whose own disk is in trouble still accepts jobs for the shards that others lead.
+        refuses = self._replica.elections.owned or self._lacks_disks()
+        trouble = self._disk_trouble() if refuses else ""
+        return self._commits.failure or self.condition.unready() or trouble or None
+
+    def _lacks_disks(self) -> bool:
+        roster = self._replica.roster
+        return len(self._host.holding.disk_troubles()) > roster.size - roster.quorum
 
     def _disk_trouble(self) -> str:
         """Why no new job should be accepted here, if so."""
-        roster = self._replica.roster
-        too_many = len(self._host.holding.disk_troubles()) > roster.size - roster.quorum
-        return self._keeper.trouble or ("Too many disks are full or failing." if too_many else "")
+        too_many = "Too many disks are full or failing." if self._lacks_disks() else ""
+        return self._keeper.trouble or too_many
 
     def _state(self) -> str:
         """What an operator should know first about this worker. Empty if all is well."""
@@ -268,6 +274,8 @@ class Worker:
             cpu_s=time.process_time(),
             disk_free_bytes=self._keeper.space.free_bytes,
             disk_full_in_s=self._keeper.space.full_in_s,
+            backfill_jobs_copied=self._archiver.progress.jobs_copied,
+            backfill_jobs_left=self._archiver.progress.jobs_left(self._replica.shards),
             vitals=self._vitals.report(now),
         )
 

@@ -1,11 +1,13 @@
 """Pulling a log that is further on, and serving peers that pull.
 
 A peer a little behind gets entries. One far behind gets a checkpoint, which leaves out the jobs
-that ended before it. If enough other nodes have archived those, it takes the checkpoint at once and
-pages through their archives afterwards. If not, it pages first.
+that ended before it. If enough other nodes have archived those, it takes the checkpoint at once.
+That leaves a gap in its archive, which it backfills while it archives newer jobs as any node does.
+If not, it pages through a peer's archive first.
 """
 
 import math
+from typing import NamedTuple
 
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import Fetch, FetchPage, Page
@@ -15,6 +17,12 @@ from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 
+class _Asked(NamedTuple):
+    node: int
+    after: int
+    at: float
+
+
 class CatchUp:
     def __init__(self, roster: Roster, outbox: Outbox, limits: Limits) -> None:
         self._roster = roster
@@ -22,45 +30,44 @@ class CatchUp:
         self._limits = limits
         # More than any minority, and more than one.
         self._enough_copies = max(2, math.ceil(roster.size / 2))
-        # By shard and kind of request: the peer that was asked, and when.
-        self._asked: dict[tuple[int, type], tuple[int, float]] = {}
-        # By shard: the page on its way to the archive, as its source and last index.
-        self._storing: dict[int, tuple[int, int]] = {}
+        # By shard, and whether it is for a backfill. That way a page which the node needs before it
+        # can follow the log never waits for one of those.
+        self._asked: dict[tuple[int, bool], _Asked] = {}
+        # Likewise: the page on its way to the archive, and its source.
+        self._storing: dict[tuple[int, bool], tuple[Page, int]] = {}
         self._turn = 0
         self.page_size = PageSize(roster.size)
 
     def covered(self, shard: Shard) -> int:
-        """The index through which the shard's ended jobs are safe without this node's log."""
-        claims = sorted(self._roster.archives(shard.number).values())
-        enough = len(claims) >= self._enough_copies
-        return max(shard.archived, claims[-self._enough_copies] if enough else 0)
+        """The index through which a checkpoint may leave out the shard's ended jobs."""
+        return max(shard.head, self._kept_by_enough(shard))
 
-    def holders(self, shard: Shard) -> list[int]:
-        """The peers in reach whose archives go further than this node's."""
-        archives = self._roster.archives(shard.number)
-        return [node for node, archived in archives.items() if archived > shard.archived]
+    def lacks_copies(self, shard: Shard) -> bool:
+        """Whether this node is missing ended jobs that too few peers in reach have."""
+        return shard.missing_through > self._kept_by_enough(shard)
+
+    def holders(self, shard: Shard, after: int | None = None) -> list[int]:
+        """The peers in reach that have the rows just past `after`, or the first that is missing."""
+        after = shard.archived.whole_through if after is None else after
+        return [
+            node for node, whole in self._roster.archives(shard.number).items() if whole > after
+        ]
 
     def pull(self, shard: Shard, source: int) -> None:
         """Ask `source` for its log, unless an answer is already on its way."""
-        is_paging_first = shard.number in self._storing and not shard.lacks_rows
-        if not is_paging_first and not self._awaits(shard, Fetch):
+        if not self._awaits(shard, is_backfill=False):
             covered, size = self.covered(shard), self.page_size.bytes
-            fetch = Fetch(shard.number, shard.commit, shard.archived, covered, size)
-            self._ask(self._stand_in(shard, source), fetch)
+            fetch = Fetch(shard.number, shard.commit, shard.head, covered, size)
+            self._ask(self._stand_in(shard, source), fetch, is_backfill=False)
 
     def backfill(self, shard: Shard, source: int | None = None) -> None:
-        """Ask for the archive's next page, from `source` or else from each peer in turn."""
-        if shard.number in self._storing or self._awaits(shard, FetchPage):
-            return
-        if holders := self.holders(shard):
-            if source is None or source not in holders:
-                self._turn += 1
-                source = holders[self._turn % len(holders)]
-            self._ask(source, FetchPage(shard.number, shard.archived, self.page_size.bytes))
+        """Ask for the next page of a gap, from `source` or else from each peer in turn."""
+        if shard.lacks_rows:
+            self._ask_for_page(shard, shard.archived.whole_through, source, is_backfill=True)
 
     def give_up(self, shard: Shard) -> None:
         """Go on without the ended jobs that this node lacks."""
-        nothing = Page(shard.number, shard.archived, shard.ledger.rows_after, [])
+        nothing = Page(shard.number, shard.archived.whole_through, shard.missing_through, [])
         self.paged(shard, self._roster.me, nothing)
 
     def serve(self, shard: Shard, node: int, fetch: Fetch | FetchPage) -> None:
@@ -75,31 +82,51 @@ class CatchUp:
         self._outbox.events.append(SendTo(node, transfer))
 
     def answered(self, shard: Shard) -> None:
-        self._asked.pop((shard.number, Fetch), None)
+        self._asked.pop((shard.number, False), None)
 
     def paged(self, shard: Shard, node: int, page: Page) -> None:
-        for kind in FetchPage, Fetch:
-            asked, _ = self._asked.get((shard.number, kind), (None, 0.0))
-            if asked == node:
-                del self._asked[shard.number, kind]
+        for key in (shard.number, False), (shard.number, True):
+            if (asked := self._asked.get(key)) and (asked.node, asked.after) == (node, page.after):
+                del self._asked[key]
                 self.page_size.page_arrived(node)
         if page.through <= page.after:
-            # It has the log that is wanted, but is itself still copying the archive.
-            self.backfill(shard)
-        elif page.after <= shard.archived < page.through and shard.number not in self._storing:
-            self._storing[shard.number] = node, page.through
+            if page.after == shard.head:
+                # The source has the log that is wanted, but these rows are in one of its own gaps.
+                self._ask_for_page(shard, page.after, None, is_backfill=False)
+            return
+        is_backfill = shard.lacks_rows and page.after == shard.archived.whole_through
+        is_wanted = is_backfill or page.after <= shard.head < page.through
+        if is_wanted and (shard.number, is_backfill) not in self._storing:
+            self._storing[shard.number, is_backfill] = page, node
             self._outbox.events.append(StorePage(page))
 
     def archived(self, shard: Shard) -> None:
-        if shard.number in self._storing:
-            source, through = self._storing[shard.number]
-            if shard.archived >= through:
-                del self._storing[shard.number]
-                (self.backfill if shard.lacks_rows else self.pull)(shard, source)
+        for is_backfill in False, True:
+            if storing := self._storing.get((shard.number, is_backfill)):
+                page, source = storing
+                if shard.archived.end_of_run(page.after) >= page.through:
+                    del self._storing[shard.number, is_backfill]
+                    (self.backfill if is_backfill else self.pull)(shard, source)
 
     def disconnected(self, node: int) -> None:
         self.page_size.disconnected(node)
-        self._asked = {key: asked for key, asked in self._asked.items() if asked[0] != node}
+        self._asked = {key: asked for key, asked in self._asked.items() if asked.node != node}
+
+    def _kept_by_enough(self, shard: Shard) -> int:
+        claims = sorted(self._roster.archives(shard.number).values())
+        return claims[-self._enough_copies] if len(claims) >= self._enough_copies else 0
+
+    def _ask_for_page(
+        self, shard: Shard, after: int, source: int | None, *, is_backfill: bool
+    ) -> None:
+        if self._awaits(shard, is_backfill=is_backfill):
+            return
+        if holders := self.holders(shard, after):
+            if source is None or source not in holders:
+                self._turn += 1
+                source = holders[self._turn % len(holders)]
+            fetch = FetchPage(shard.number, after, self.page_size.bytes)
+            self._ask(source, fetch, is_backfill=is_backfill)
 
     def _stand_in(self, shard: Shard, source: int) -> int:
         """A backfilling source has pages only as it gets them, so a whole one goes first."""
@@ -114,12 +141,16 @@ class CatchUp:
                     return node
         return source
 
-    def _awaits(self, shard: Shard, kind: type) -> bool:
-        roster = self._roster
-        node, asked_at = self._asked.get((shard.number, kind), (None, -math.inf))
-        return roster.waking_s < asked_at + self._limits.fetch_s and node in roster.in_reach()
+    def _awaits(self, shard: Shard, *, is_backfill: bool) -> bool:
+        roster, key = self._roster, (shard.number, is_backfill)
+        return key in self._storing or (
+            (asked := self._asked.get(key)) is not None
+            and roster.waking_s < asked.at + self._limits.fetch_s
+            and asked.node in roster.in_reach()
+        )
 
-    def _ask(self, source: int, fetch: Fetch | FetchPage) -> None:
+    def _ask(self, source: int, fetch: Fetch | FetchPage, *, is_backfill: bool) -> None:
         if source in self._roster.in_reach():
-            self._asked[fetch.shard, type(fetch)] = source, self._roster.waking_s
+            asked = _Asked(source, fetch.archived, self._roster.waking_s)
+            self._asked[fetch.shard, is_backfill] = asked
             self._outbox.events.append(SendTo(source, fetch))

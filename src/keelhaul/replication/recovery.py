@@ -69,7 +69,7 @@ class Recovery:
 
     def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
         """A vouched node gives up those that nobody in a majority has, as only lost disks did."""
-        short = [shard for shard in shards if catch_up.covered(shard) < shard.ledger.rows_after]
+        short = list(filter(catch_up.lacks_copies, shards))
         waking_s = self._roster.waking_s
         if any(map(catch_up.holders, short)):
             self._copied_at = waking_s

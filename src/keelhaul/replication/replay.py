@@ -38,6 +38,6 @@ def replay(
                 shard.number
             ):
                 shard.commit_through(commit)
-                shard.trim(shard.log.last.time_s - limits.tail_s, limits.tail_bytes, shard.archived)
+                shard.trim(shard.log.last.time_s - limits.tail_s, limits.tail_bytes)
         outbox.events.clear()
     return batch

@@ -9,8 +9,8 @@ import math
 from collections.abc import Iterable, Mapping
 from random import Random
 
+from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.records import Accepted, Record
-from keelhaul.jobs.row import Row
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.elections import Elections
 from keelhaul.replication.fitness import Fitness
@@ -41,14 +41,14 @@ class Replica:
         size: int,
         me: int,
         *,
-        archived: Mapping[int, int],
+        archived: Mapping[int, Coverage],
         random: Random,
         lane: int = 0,
         limits: Limits | None = None,
     ) -> None:
         self.limits = limits = limits or Limits()
         self._outbox = outbox = Outbox()
-        self.shards = [Shard(number, archived.get(number, 0), outbox) for number in range(size)]
+        self.shards = [Shard(n, archived.get(n, Coverage()), outbox) for n in range(size)]
         self.roster = roster = Roster(size, me, limits)
         self._catch_up = CatchUp(roster, outbox, limits)
         self.elections = Elections(self.shards, roster, self._catch_up, outbox, limits, random)
@@ -131,8 +131,7 @@ class Replica:
             if shard.number not in self.elections.owned:
                 shard.adopt(now, message, self._catch_up.covered(shard))
                 self._outbox.tell_after_sync.update(self.roster.others)
-            if shard.lacks_rows:
-                self._catch_up.backfill(shard)
+            self._catch_up.backfill(shard)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
             self.elections.stand(shard, "its owner handed it over")
@@ -151,12 +150,8 @@ class Replica:
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
             self.beat()
         shard = self.shards[next(self._to_trim)]
-        covered = shard.archived
-        if shard.lacks_rows:
-            # Newer rows are not archived meanwhile, but let go of and copied in their turn.
-            covered = self._catch_up.covered(shard)
-            self._catch_up.backfill(shard)
-        shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes, covered)
+        self._catch_up.backfill(shard)
+        shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
         backlog = outbox.change_bytes + sum(
             [max(0, shard.ledger.row_bytes - 2 * limits.tail_bytes) for shard in self.shards]
         )
@@ -191,7 +186,7 @@ class Replica:
             self._fitness.can_commit,
             self._fitness.saving,
             self._wants_reply,
-            [shard.archived for shard in self.shards],
+            [shard.archived.whole_through for shard in self.shards],
             self.backfilling,
             [ownership.next_append(now) for ownership in owned.values()],
         )
@@ -223,17 +218,17 @@ class Replica:
         if self.elections.unsettled or not was_up:
             self._review(now)
 
-    def unarchived(self) -> list[tuple[int, list[Row], int]]:
-        """For each shard that has moved on: the rows to archive, and the index that they reach."""
+    def unarchived(self) -> list[Run]:
+        """The rows to archive, for each shard that has moved on. Call `archived` for each."""
         return [
-            (shard.number, shard.ledger.rows_since(shard.archived), shard.commit)
-            for shard in self.shards
-            if shard.ledger.rows_after <= shard.archived < shard.commit
+            Run(s.number, s.ledger.rows_since(s.head), max(s.head, s.commit), after=s.head)
+            for s in self.shards
+            if s.archived.through < max(s.head, s.commit)
         ]
 
-    def archived(self, number: int, through: int) -> None:
-        shard = self.shards[number]
-        shard.archived = max(shard.archived, through)
+    def archived(self, run: Run) -> None:
+        shard = self.shards[run.shard]
+        shard.archived = shard.archived.plus(run.after, run.through)
         self._catch_up.archived(shard)
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:

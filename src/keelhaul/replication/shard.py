@@ -6,6 +6,7 @@ to tell which of two logs may replace the other.
 
 import math
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Entry
 from keelhaul.replication.log import Log
@@ -14,7 +15,7 @@ from keelhaul.replication.outbox import Applied, Outbox, Replaced
 
 
 class Shard:
-    def __init__(self, number: int, archived: int, outbox: Outbox) -> None:
+    def __init__(self, number: int, archived: Coverage, outbox: Outbox) -> None:
         self.number = number
         # The highest term seen. Term t belongs to node t % N, so no two candidates share one.
         self.term = 0
@@ -22,7 +23,7 @@ class Shard:
         self.ledger = Ledger()
         # Entries through here are committed and applied to the ledger.
         self.commit = 0
-        # The archive has every row through here. It runs ahead of `commit` during catch-up.
+        # The rows that are durable in the archive. It runs ahead of `commit` during catch-up.
         self.archived = archived
         self.clock_offset_s = -math.inf
         # The ledger holds all that was committed before this time. It is on the node's own clock,
@@ -31,9 +32,25 @@ class Shard:
         self._outbox = outbox
 
     @property
+    def head(self) -> int:
+        """Every row through this index is archived, or is left to the backfill."""
+        return max(self.archived.through, self.ledger.rows_after)
+
+    @property
+    def has_skipped(self) -> bool:
+        """Whether a checkpoint has left a gap that the archive has yet to record."""
+        return self.archived.through < self.ledger.rows_after
+
+    @property
+    def missing_through(self) -> int:
+        """The end of the last gap, or 0."""
+        gaps = self.archived.gaps
+        return self.ledger.rows_after if self.has_skipped else gaps[-1][1] if gaps else 0
+
+    @property
     def lacks_rows(self) -> bool:
         """Whether some ended jobs are in neither the ledger nor the archive, but only on peers."""
-        return self.archived < self.ledger.rows_after
+        return self.missing_through > 0
 
     def clock(self, now: float) -> float:
         return now + self.clock_offset_s
@@ -108,13 +125,13 @@ class Shard:
         self.log.extend(checkpoint.index, checkpoint.entries)
         self.commit = checkpoint.index
 
-    def trim(self, older_than_s: float, keep_bytes: int, covered: int) -> None:
+    def trim(self, older_than_s: float, keep_bytes: int) -> None:
         self.log.trim(self.commit, older_than_s, keep_bytes)
         # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
-        self.ledger.forget_rows(min(covered, self.log.base_index))
+        self.ledger.forget_rows(min(self.archived.through, self.log.base_index))
         # A row holds a whole job, so a short tail of entries can stand for a great deal of them.
         if self.ledger.row_bytes > 2 * keep_bytes:
-            self.ledger.forget_rows(covered)
+            self.ledger.forget_rows(self.archived.through)
 
     def _check_same_history(self, transfer: Transfer) -> None:
         """Only a fault past the protocol's limits can fail this, and going on would hide it."""

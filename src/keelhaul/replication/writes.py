@@ -65,7 +65,7 @@ class Writes:
         starts_segment, frees_older = (len(self._to_checkpoint) == n for n in (len(shards), 1))
         if self._to_checkpoint:
             shard = shards[self._to_checkpoint.pop()]
-            outbox.changes.append(shard.checkpoint(shard.archived))
+            outbox.changes.append(shard.checkpoint(shard.archived.through))
         if recovery is None:
             self.serial = roster.incarnations[roster.me], self.serial[1] + 1
         standing = Standing(
@@ -80,7 +80,7 @@ class Writes:
         )
         commits = [shard.commit for shard in shards]
         offsets_s = [shard.clock_offset_s for shard in shards]
-        lacking = [shard.number for shard in shards if shard.lacks_rows]
+        lacking = [shard.number for shard in shards if shard.has_skipped]
         batch = Batch(outbox.changes, standing, commits, offsets_s, self._clock_id, lacking)
         tell = roster.others if outbox.standing_changed else outbox.tell_after_sync
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
@@ -98,7 +98,7 @@ class Writes:
         self._roster.witnessed = list(standing.witnessed)
         for number, shard in enumerate(self._shards):
             whole = shard.log.position == standing.position(number)
-            if not whole or (shard.lacks_rows and number not in last.lacking_rows):
+            if not whole or (shard.has_skipped and number not in last.lacking_rows):
                 shard = self._shards[number] = Shard(number, shard.archived, self._outbox)
                 self.serial = NO_SERIAL
                 # So that no later replay joins new entries to what is dropped here.

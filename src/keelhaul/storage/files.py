@@ -13,7 +13,8 @@ from xxhash import xxh3_64_digest
 
 from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+OLDEST_FORMAT_VERSION = 1
 LOCK_NAME = "lock"
 KEPT_DAMAGED_COPIES = 2
 
@@ -54,10 +55,10 @@ def read_checked(path: Path) -> bytes | None:
     if len(body) < _HEADER.size or xxh3_64_digest(body) != checksum:
         raise Damaged(f"{path} fails its checksum")
     _, version = _HEADER.unpack_from(body)
-    if version != FORMAT_VERSION:
+    if not OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION:
         raise UnknownFormat(
-            f"{path} has disk format {version}, but this release of keelhaul reads format "
-            f"{FORMAT_VERSION}; run the release that wrote it"
+            f"{path} has disk format {version}, but this release of keelhaul reads formats "
+            f"{OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; run the release that wrote it"
         )
     return body[_HEADER.size :]
 

@@ -11,24 +11,25 @@ from typing import TypeVar
 
 import msgspec
 
+from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.view import JobSummary
+from keelhaul.node.disk.backfill_progress import BackfillProgress
 from keelhaul.node.disk.thread import DiskThread
 from keelhaul.node.requests import ArchivePage, CopyRow
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica
-from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive import Archive, Listing
 from keelhaul.storage.errors import Damaged, DamagedRow
 
 _log = logging.getLogger(__name__)
 _ROUND_S = 1.0
-# A commit costs as much as 400 rows do, so rows wait for company. The log keeps them meanwhile.
+# A commit costs as much as 400 rows do, so rows are stored in batches. The log has them meanwhile.
 _STORE_EVERY_S = 4.0
 _STORE_BYTES = 8 << 20
 
 _T = TypeVar("_T")
-# A slot, and the rows that were found for it and its company: None if that read failed.
+# A slot, and the rows found by the read that looked for it among others: None if that failed.
 _Wanted = tuple[bytes, asyncio.Future[dict[bytes, Row] | None]]
 
 
@@ -43,7 +44,7 @@ class Archiver:
         self._archive = archive
         self.damaged = False
         # By kind of write. A failure stops new jobs, so its end must not wait for one to be stored.
-        self._failures: dict[object, str] = {}
+        self._failures: dict[str, str] = {}
         self._replica = replica
         self._pump = pump
         self._ask_lane = ask_lane
@@ -54,8 +55,9 @@ class Archiver:
         self._loop = asyncio.get_running_loop()
         self._wanted: deque[_Wanted] = deque()
         self._will_find = False
-        # At most one for each shard.
-        self._pages: list[Page] = []
+        # At most two for each shard.
+        self._pages: list[Run] = []
+        self.progress = BackfillProgress()
         self._paged = asyncio.Event()
         self._is_untidy = False
 
@@ -67,23 +69,25 @@ class Archiver:
         """Move ended jobs to the archive and expired ones out of it, until cancelled."""
         due_at = 0.0
         while True:
-            with suppress(TimeoutError):
-                # Uneven, so that workers which share a disk do not all store at the same moment.
-                async with asyncio.timeout(_ROUND_S * random.uniform(0.5, 1.5)):
-                    await self._paged.wait()
+            if not self._is_untidy:
+                with suppress(TimeoutError):
+                    # Uneven, so that workers which share a disk do not all store at one moment.
+                    async with asyncio.timeout(_ROUND_S * random.uniform(0.5, 1.5)):
+                        await self._paged.wait()
             self._paged.clear()
-            pages, batches = list(self._pages), self._replica.unarchived()
-            if self._loop.time() < due_at and not (pages or self._is_untidy or _is_urgent(batches)):
-                continue
-            batches += [(page.shard, page.rows, page.through) for page in pages]
-            if batches and await self._write(self._archive.store, batches):
+            runs = self._replica.unarchived()
+            if self._loop.time() >= due_at or self._is_urgent(runs):
+                times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}
+                await self._write("expiry", partial(self._expire, times_s))
+                await self._store("rows", runs)
+                due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
+                self._is_untidy = True
+            if (pages := list(self._pages)) and await self._store("pages", pages):
                 del self._pages[: len(pages)]
-                for shard, _, through in batches:
-                    self._replica.archived(shard, through)
-                self._pump()
-            expiries = [(s.number, s.ledger.expired_through_s) for s in self._replica.shards]
-            await self._write(self._tidy, expiries)
-            due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
+                self.progress.count(pages)
+            if self._is_untidy:
+                self._is_untidy = False
+                await self._write("tidying", self._tidy)
 
     async def find(self, slot: bytes) -> Row | None:
         if not self._archive.may_hold(slot):
@@ -99,7 +103,7 @@ class Archiver:
             return rows.get(slot)
         return await self._read(self._finder, partial(self._archive.find, slot))
 
-    async def summaries(self, page: ArchivePage) -> list[JobSummary]:
+    async def summaries(self, page: ArchivePage) -> Listing:
         read = partial(self._archive.summaries, *msgspec.structs.astuple(page))
         return await self._read(self._scanner, read)
 
@@ -121,7 +125,7 @@ class Archiver:
         return [row for row in rows if row.index == wanted.index]
 
     def store_page(self, page: Page) -> None:
-        self._pages.append(page)
+        self._pages.append(Run(page.shard, page.rows, page.through, page.after))
         self._paged.set()
 
     async def close(self) -> None:
@@ -165,34 +169,46 @@ class Archiver:
                     return True
         return False
 
-    async def _write(self, call: Callable[[_T], None], argument: _T) -> bool:
+    def _is_urgent(self, runs: list[Run]) -> bool:
+        """A deletion has no records, and erases text. A new gap must be known to backups."""
+        sizes = [len(row.records) for run in runs for row in run.rows]
+        has_new_gap = any(shard.has_skipped for shard in self._replica.shards)
+        return has_new_gap or not all(sizes) or sum(sizes) > _STORE_BYTES
+
+    async def _store(self, kind: str, runs: list[Run]) -> bool:
+        is_stored = await self._write(kind, partial(self._archive.store, runs))
+        if is_stored and runs:
+            for run in runs:
+                self._replica.archived(run)
+            self._pump()
+        return is_stored
+
+    async def _write(self, kind: str, call: Callable[[], None]) -> bool:
         try:
-            await self._writer.run(partial(call, argument))
+            await self._writer.run(call)
         except (OSError, Damaged) as error:
             self._note(error)
-            self._failures[call] = f"The archive cannot be written: {error}."
+            self._failures[kind] = f"The archive cannot be written: {error}."
             return False
-        self._failures.pop(call, None)
+        self._failures.pop(kind, None)
         return True
 
-    def _tidy(self, expiries: list[tuple[int, float]]) -> None:
-        has_more = [self._archive.expire(shard, through_s) for shard, through_s in expiries]
+    def _expire(self, times_s: dict[int, float]) -> None:
+        for shard, through_s in times_s.items():
+            self._archive.expire(shard, through_s)
+
+    def _tidy(self) -> None:
+        has_more = self._archive.purge()
         # Without a filter, look-ups are slower and meet the error themselves.
         with suppress(OSError, Damaged):
-            has_more.append(self._archive.renew_filter())
-        self._is_untidy = any(has_more)
+            has_more |= self._archive.renew_filter()
+        self._is_untidy = has_more
 
     def _note(self, error: Exception) -> None:
         if not (self.damaged or self.failure):
             _log.error("the archive failed", extra={"cause": str(error)})
         # One bad row is no reason to give up the rest, which may be a peer's only good copy.
         self.damaged |= isinstance(error, Damaged) and not isinstance(error, DamagedRow)
-
-
-def _is_urgent(batches: list[tuple[int, list[Row], int]]) -> bool:
-    """A deletion has no records, and erases text."""
-    sizes = [len(row.records) for _, rows, _ in batches for row in rows]
-    return not all(sizes) or sum(sizes) > _STORE_BYTES
 
 
 def _tell(wanted: list[_Wanted], rows: dict[bytes, Row] | None) -> None:

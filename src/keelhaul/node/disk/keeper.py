@@ -25,6 +25,7 @@ class DiskKeeper:
         self._disk = disk
         self._commits = commits
         self._archiver = archiver
+        self._jobs_copied = 0
 
     @property
     def trouble(self) -> str:
@@ -35,6 +36,7 @@ class DiskKeeper:
         disk, replica = self._disk, self._disk.replica
         while True:
             now = asyncio.get_running_loop().time()
+            self._discount_copying()
             self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
             self._commits.compact_if_due(now, short_of_space=self.space.low)
             # A node that gives up a copy counts for nothing, so the others must be a majority.
@@ -51,6 +53,19 @@ class DiskKeeper:
     async def save_learned(self, learned: bytes) -> None:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_atomically, self._disk.folder / "learned", learned)
+
+    def _discount_copying(self) -> None:
+        replica, jobs_copied = self._disk.replica, self._archiver.progress.jobs_copied
+        is_own = replica.backfilling or jobs_copied > self._jobs_copied
+        self._jobs_copied = jobs_copied
+        peers = replica.roster.in_reach().values()
+        # Other nodes may share the disk, and this node's other workers do.
+        if (
+            is_own
+            or any(peer.backfilling or peer.standing.recovering for peer in peers)
+            or any(self._disk.folder.parent.glob(f"*/{INCOMPLETE_FILE}"))
+        ):
+            self.space.discount_copying(is_own=is_own)
 
     async def _mark(self, *, incomplete: bool) -> None:
         path = self._disk.folder / INCOMPLETE_FILE

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.node.identity import CannotStart, Identity
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.outbox import Outbox
@@ -84,16 +85,16 @@ def _cover_lone_log(folder: Path, archive: Archive, *, vouched: bool) -> None:
     With no peers, that would lose the unfinished jobs along with the ended ones.
     """
     outbox = Outbox()
-    shard = Shard(0, 0, outbox)
+    shard = Shard(0, Coverage(), outbox)
     with closing(WriteAheadLog(folder / "log")) as log:
         replay(log.replay(), [shard], outbox, Limits())
-    if (needed := shard.ledger.rows_after) > archive.archived().get(0, 0):
+    if (needed := shard.ledger.rows_after) > archive.archived().get(0, Coverage()).through:
         if not vouched:
             archive.close()
             raise CannotStart(
                 f"{folder / 'archive'} is missing or older than the log. {_ONLY_COPY}"
             )
-        archive.store([(0, [], needed)])
+        archive.store([Run(0, [], needed)])
 
 
 def _clock_id() -> str:

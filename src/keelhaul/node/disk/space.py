@@ -29,6 +29,8 @@ class DiskSpace:
         self.full_in_s: float | None = None
         self._folder = folder
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLES)
+        # How many of the newest show what the disk's other users normally take.
+        self._shared_samples = 0
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """The last two are the archive's: what it holds, and the gaps that it will fill first."""
@@ -39,8 +41,15 @@ class DiskSpace:
         self.low = room < 0 or usage.free < reserve / 2
         if not self._samples or now - self._samples[-1].at >= _SAMPLE_EVERY_S:
             self._samples.append(_Sample(now, used_bytes, room))
+            self._shared_samples = min(self._shared_samples + 1, len(self._samples))
         bytes_per_s = max(self._own_growth(), self._steady_loss())
         self.full_in_s = max(0, room) / bytes_per_s if bytes_per_s > 0 else None
+
+    def discount_copying(self, *, is_own: bool) -> None:
+        """Ended jobs that this worker or a neighbour copies from peers are no lasting growth."""
+        self._shared_samples = 0
+        if is_own:
+            self._samples.clear()
 
     def _own_growth(self) -> float:
         if len(self._samples) < _LEAST_SAMPLES:
@@ -53,7 +62,7 @@ class DiskSpace:
 
         It is the slower of two successive falls, so that one large file is no trend.
         """
-        samples, span = list(self._samples), len(self._samples) // 3
+        samples, span = list(self._samples), self._shared_samples // 3
         if span < _SPAN_SAMPLES:
             return 0.0
         thirds = [samples[-3 * span : -2 * span], samples[-2 * span : -span], samples[-span:]]

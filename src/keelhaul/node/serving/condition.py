@@ -9,6 +9,8 @@ from keelhaul.replication.replica import Replica
 # A fail-over or a hiccup is shorter than this, and requests wait it out.
 _OUTAGE_S = 2.5
 _STARTING_S = 3.0
+# A submission that waits for this long has all but failed.
+_STALL_S = 5.0
 _NO_MAJORITY = "No majority of the nodes is in reach."
 BACKFILLING = "This node is still copying ended jobs."
 
@@ -25,6 +27,8 @@ class Condition:
         # On the waking clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
         self._owned_at = [-_OUTAGE_S] * len(names)
+        # By shard: its commit index, and when that last rose or had no entry to wait for.
+        self._progress: dict[int, tuple[int, float]] = {}
 
     def tick(self) -> bool:
         """Whether a shard has just fallen out of step, so that waiting on its jobs is futile."""
@@ -34,6 +38,9 @@ class Condition:
         for number, shard in enumerate(replica.shards):
             if replica.elections.following[number] == shard.log.last.term > 0:
                 self._owned_at[number] = waking_s
+            commit, _ = self._progress.get(number, (-1, 0.0))
+            if shard.commit != commit or shard.commit == shard.log.last_index:
+                self._progress[number] = shard.commit, waking_s
         before = self.out_of_step
         self.out_of_step = {n for n, at in enumerate(self._owned_at) if waking_s - at >= _OUTAGE_S}
         return not self.out_of_step <= before
@@ -66,6 +73,10 @@ class Condition:
             return "This node is handing its work over."
         if behind := len(self.out_of_step):
             return f"This node is not in step with the owners of {behind} shards."
+        if replica.congested:
+            return "This node's disk is too far behind to take more jobs."
+        if any(replica.roster.waking_s - at >= _STALL_S for _, at in self._progress.values()):
+            return "Nothing is being committed, because too few nodes can save it."
         return None
 
     def shortfall(self) -> str:

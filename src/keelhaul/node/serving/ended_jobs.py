@@ -9,17 +9,19 @@ import msgspec
 
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.view import JobSummary
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.requests import ArchivePage, ReadArchive
 from keelhaul.node.serving.condition import BACKFILLING
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica
+from keelhaul.storage.archive import Listing
 
 # After this long a peer is taken to be paused, and the next is asked.
 _PEER_S = 1.5
 _RETRY_S = 0.05
+# Early enough that the request fails with this cause, and not with its general time-out.
+_LAST_TRY_S = 4.0
 
 
 class EndedJobs:
@@ -33,29 +35,32 @@ class EndedJobs:
         self._turn = 0
 
     async def find(self, number: int, slot: bytes) -> Row | None:
-        shard = self._replica.shards[number]
-        if not shard.lacks_rows:
-            return await self._archiver.find(slot)
-        reply = await self._ask_a_peer(ReadArchive({number: shard.ledger.rows_after}, slot))
+        missing_through = self._replica.shards[number].missing_through
+        row = await self._archiver.find(slot)
+        if not missing_through or (row is not None and row.index > missing_through):
+            return row
+        reply = await self._ask_a_peer(ReadArchive({number: missing_through}, slot))
         return msgspec.msgpack.decode(reply, type=Row | None)
 
-    async def summaries(self, page: ArchivePage) -> list[JobSummary]:
+    async def summaries(self, page: ArchivePage) -> Listing:
         if not self._replica.backfilling:
             return await self._archiver.summaries(page)
         through = {shard.number: shard.ledger.rows_after for shard in self._replica.shards}
         reply = await self._ask_a_peer(ReadArchive(through, page))
-        return msgspec.msgpack.decode(reply, type=list[JobSummary])
+        return msgspec.msgpack.decode(reply, type=Listing)
 
     async def serve(self, read: ReadArchive) -> Any:
-        if not _reaches([shard.archived for shard in self._replica.shards], read.through):
+        whole = [shard.archived.whole_through for shard in self._replica.shards]
+        if not _reaches(whole, read.through):
             raise unavailable(BACKFILLING)
         if isinstance(read.query, bytes):
             return await self._archiver.find(read.query)
         return await self._archiver.summaries(read.query)
 
     async def _ask_a_peer(self, read: ReadArchive) -> msgspec.Raw:
-        """Until the caller gives up."""
-        while True:
+        now = asyncio.get_running_loop().time
+        until = now() + _LAST_TRY_S
+        while now() < until:
             links = [
                 self._mesh.outgoing[node]
                 for node, frame in self._replica.roster.in_reach().items()
@@ -67,6 +72,7 @@ class EndedJobs:
                     async with asyncio.timeout(_PEER_S):
                         return await self._calls.call(links[self._turn % len(links)], read)
             await asyncio.sleep(_RETRY_S)
+        raise unavailable(f"{BACKFILLING} No node that has them all answers.")
 
 
 def _reaches(archived: list[int], through: Mapping[int, int]) -> bool:

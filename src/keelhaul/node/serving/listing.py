@@ -4,19 +4,25 @@ import asyncio
 import heapq
 import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
+from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import Entry
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.node.requests import ArchivePage, ListJobs
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.node.serving.naming import slot_of_id
-from keelhaul.node.serving.owner_calls import in_time
+from keelhaul.node.serving.owner_calls import PATIENCE_S, in_time
 from keelhaul.replication.replica import Replica
 
 _PAGE = 1000
+_SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
+_MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
 _order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
 
 
@@ -27,6 +33,7 @@ def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
 async def list_jobs(
     query: ListJobs, replica: Replica, archived: EndedJobs, confirmations: Confirmations
 ) -> list[JobSummary]:
+    until = asyncio.get_running_loop().time() + PATIENCE_S
     async with in_time():
         outcomes = await asyncio.gather(
             *(confirmations.catch_up(shard.number) for shard in replica.shards),
@@ -35,32 +42,35 @@ async def list_jobs(
         for outcome in outcomes:
             if outcome is not None:
                 raise outcome
-        found: list[JobSummary] = []
-        # Memory is newer than the archive, which may still hold a job that was just erased.
-        superseded: set[bytes] = set()
-        expired: dict[int, float] = {}
-        for shard in replica.shards:
-            ledger = shard.ledger
-            found = newest([*found, *_in_memory(ledger, query, _floor(found, query))], query.limit)
-            superseded.update(ledger.live, ledger.newest_row)
-            expired[shard.number] = ledger.expired_through_s
-            # A lane may have tens of thousands of live jobs, and the loop must not wait for all.
-            await asyncio.sleep(0)
-        if query.status in ("accepted", "in_progress"):
-            return found
-        failed = None if query.status is None else query.status == "failed"
-        before, size = query.before, query.limit
-        while True:
-            page = await archived.summaries(
-                ArchivePage(query.tenant, failed, before, size, expired)
-            )
-            stored = [job for job in page if slot_of_id(job.id) not in superseded]
-            found = newest(found + stored, query.limit)
-            if len(page) < size or (
-                len(found) == query.limit and _order(page[-1]) <= _order(found[-1])
-            ):
-                return found
-            before, size = _order(page[-1]), _PAGE
+    found: list[JobSummary] = []
+    # Memory is newer than the archive, which may still hold a job that was just erased.
+    superseded: set[bytes] = set()
+    expired: dict[int, float] = {}
+    for shard in replica.shards:
+        ledger = shard.ledger
+        found = newest([*found, *_in_memory(ledger, query, _floor(found, query))], query.limit)
+        superseded.update(ledger.live, ledger.newest_row)
+        expired[shard.number] = ledger.expired_through_s
+        # A lane may have tens of thousands of live jobs, and the loop must not wait for all.
+        await asyncio.sleep(0)
+    if query.status in ("accepted", "in_progress"):
+        return found
+    failed = None if query.status is None else query.status == "failed"
+    page, cause = ArchivePage(query.tenant, failed, query.before, query.limit, expired), _SLOW_DISK
+    with suppress(TimeoutError):
+        async with asyncio.timeout_at(until):
+            # Each call is short and takes its turn, so a long listing holds up no other.
+            while True:
+                listed = await archived.summaries(page)
+                stored = [job for job in listed.jobs if slot_of_id(job.id) not in superseded]
+                found = newest(found + stored, query.limit)
+                if listed.before is None or (
+                    len(found) == query.limit and listed.before <= _order(found[-1])
+                ):
+                    return found
+                cause = _MANY_EXPIRED if len(listed.jobs) < page.limit else cause
+                page = replace(page, before=listed.before, limit=_PAGE)
+    raise unavailable(cause)
 
 
 def _floor(found: list[JobSummary], query: ListJobs) -> float:

@@ -2,7 +2,6 @@
 
 import math
 import threading
-from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate, takewhile
@@ -11,11 +10,12 @@ from typing import TypeVar
 
 import msgspec
 
+from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
-from keelhaul.storage.archive import catalog
-from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX
+from keelhaul.storage.archive import catalog, format_1
+from keelhaul.storage.archive.catalog import INDEX_BITS
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.row_files import Address, read_rows, rewrite_row
 from keelhaul.storage.archive.slot_filter import SlotFilter
@@ -24,8 +24,8 @@ from keelhaul.storage.errors import Damaged
 
 ROWS_FOLDER = "rows"
 MAX_PAGE_ROWS = 2048
-# And as many as were stored since the last call, so that expiry keeps up however slow the calls.
-EXPIRED_A_CALL = 4096
+# One call of a listing passes over about this many rows at most, in a few milliseconds.
+_SCANNED_A_CALL = 32_768
 # A call takes about a tenth of a second, and each read holds the GIL for under a millisecond.
 _FILTERED_A_READ = 8192
 _FILTER_READS_A_CALL = 32
@@ -34,6 +34,12 @@ _CATALOG_BYTES_A_ROW = 200
 
 _T = TypeVar("_T")
 _decode_addresses = msgspec.json.Decoder(list[Address]).decode
+
+
+class Listing(msgspec.Struct, frozen=True, array_like=True):
+    jobs: list[JobSummary]
+    # Where the next call goes on. None if no job is left.
+    before: tuple[float, str] | None
 
 
 class Archive:
@@ -50,14 +56,14 @@ class Archive:
         self._write_lock = threading.Lock()
         self._database = Database(folder, catalog.SCHEMA)
         try:
+            format_1.upgrade_if_needed(self._database)
             self._writer = Writer(self._database, self._rows_folder)
             self._sizes = self._database.sizes()
         except BaseException:
             self._database.close()
             raise
-        # Reads hide rows through these indexes at once. The next commit removes them.
-        self._expired = dict(self._writer.removed)
-        self._stored_since_expiry = Counter[int]()
+        # Reads hide rows through these indexes at once. The next commit frees their files.
+        self._expired = dict(self._writer.expired)
         self._filter: SlotFilter | None = None
         # Its successor, which has every slot but those in the catalog after this one.
         self._next_filter: tuple[SlotFilter, bytes] | None = None
@@ -72,52 +78,46 @@ class Archive:
         """The part of `used_bytes` that new rows can use. Most freed space is given back."""
         return self._sizes[1]
 
-    def archived(self) -> dict[int, int]:
-        """For each shard, the index through which all its rows are durable."""
+    def archived(self) -> dict[int, Coverage]:
+        """For each shard, the rows that are durable."""
         return dict(self._writer.archived)
 
-    def store(self, batches: Sequence[tuple[int, Sequence[Row], int]]) -> None:
-        """Adds each (shard, rows in order, index through which they are complete), all or none."""
+    def store(self, runs: Sequence[Run]) -> None:
+        """Adds all of them or none. Those that fill gaps should come in calls of their own."""
         with self._write_lock:
-            slots = b"".join([row.slot for _, rows, _ in batches for row in rows])
+            slots = b"".join([row.slot for run in runs for row in run.rows])
             if self._filter is not None:
                 self._filter.add(slots)
             if self._next_filter is not None:
                 self._next_filter[0].add(slots)
-            self._commit(batches)
-            self._stored_since_expiry.update({shard: len(rows) for shard, rows, _ in batches})
+            self._commit(runs)
 
-    def expire(self, shard: int, through_s: float) -> bool:
-        """Drops a bounded number of the rows that ended by `through_s`. True if it hit the bound.
+    def expire(self, shard: int, through_s: float) -> None:
+        """Hides every row that ended by `through_s`, however many there are.
 
-        Their space is freed by the next `store`, or else the next `expire` of this shard, which
-        saves a commit for each shard. A crash before then brings them back.
+        The next `store` or `purge` frees their files. A crash before then brings them back.
         """
         with self._write_lock:
             first = shard << INDEX_BITS
-            expired = self._expired.get(shard, 0)
-            is_overdue = expired > self._writer.removed.get(shard, 0)
-            most = EXPIRED_A_CALL + self._stored_since_expiry.pop(shard, 0)
-            ((last, count),) = self._database.query(
-                catalog.LAST_EXPIRED,
-                first + expired,
-                first + LAST_INDEX,
-                through_s,
-                most,
+            after, through = self._expired.get(shard, 0), self._coverage(shard).through
+            ((last,),) = self._database.query(
+                catalog.LAST_EXPIRED, first + after, first + through, through_s
             )
-            if count:
+            if last is not None:
                 self._expired[shard] = last - first
-            if is_overdue:
-                self._commit(())
-            else:
-                self._writer.remove_text()
-            return bool(count == most)
+
+    def purge(self) -> bool:
+        """Takes a bounded number of expired rows out of the catalog. True if more are left."""
+        with self._write_lock:
+            self._commit(())
+            return self._writer.has_expired_rows
 
     def mend(self, shard: int, row: Row) -> bool:
         """Repairs a `DamagedRow` from a peer's copy. False if this archive never held that."""
         with self._write_lock:
             found = self._database.query(catalog.ADDRESS, shard << INDEX_BITS | row.index)
-            return bool(found) and rewrite_row(self._rows_folder, found[0], row)
+            is_held = bool(found) and catalog.is_kept(found[0][-1], self._expired)
+            return is_held and rewrite_row(self._rows_folder, found[0], row)
 
     def renew_filter(self) -> bool:
         """Does a bounded part of the work that keeps `may_hold` sharp. True if more is left."""
@@ -168,14 +168,15 @@ class Archive:
         """
 
         def read() -> tuple[list[Row], int]:
-            start = (shard << INDEX_BITS) + max(after, self._expired.get(shard, 0))
-            ((archived, found),) = self._database.query(catalog.PAGE, shard, start, MAX_PAGE_ROWS)
+            first, through = shard << INDEX_BITS, self._coverage(shard).end_of_run(after)
+            start = first + max(after, self._expired.get(shard, 0))
+            ((found,),) = self._database.query(catalog.PAGE, start, first + through, MAX_PAGE_ROWS)
             addresses = _decode_addresses(found)
             totals = accumulate(length for _, _, length, _, _ in addresses)
             count = max(1, len(list(takewhile(lambda total: total <= max_bytes, totals))))
             rows = read_rows(self._rows_folder, addresses[:count])
             is_last = len(rows) == len(addresses) < MAX_PAGE_ROWS
-            return rows, archived if is_last else rows[-1].index
+            return rows, through if is_last else rows[-1].index
 
         return _despite_removals(read)
 
@@ -186,33 +187,45 @@ class Archive:
         before: tuple[float, str] | None,
         limit: int,
         expired_through_s: Mapping[int, float],
-    ) -> list[JobSummary]:
-        """Kept jobs in falling order of (created_at, id). None leaves a filter out."""
-        shards = self.archived()
+    ) -> Listing:
+        """Kept jobs in falling order of (created_at, id). None leaves a filter out.
+
+        The work is bounded, so among many expired rows it may stop short of `limit`.
+        """
+        shards, before = list(self.archived()), before or (math.inf, "")
         if not shards:
-            return []
-        floors: list[float] = []
-        for shard in shards:
-            last_expired = (shard << INDEX_BITS) + self._expired.get(shard, 0)
-            floors += (shard, expired_through_s.get(shard, -math.inf), last_expired)
-        outcomes = [False, True] if failed is None else [failed]
-        sql = catalog.summaries(len(shards), outcomes, of_tenant=tenant is not None)
-        found = self._database.query(sql, tenant, *(before or (math.inf, "")), limit, *floors)
-        return [
+            return Listing([], None)
+        outcomes, of_tenant = [False, True] if failed is None else [failed], tenant is not None
+        sql = catalog.slice_end(outcomes, of_tenant=of_tenant)
+        ((end, first),) = self._database.query(sql, tenant, before[0], _SCANNED_A_CALL)
+        is_last = end is None or end <= first
+        found = self._database.query(
+            catalog.summaries(shards, outcomes, of_tenant=of_tenant),
+            *(tenant, *before, limit, first if is_last else end),
+            *((shard << INDEX_BITS) + self._expired.get(shard, 0) for shard in shards),
+            *(expired_through_s.get(shard, -math.inf) for shard in shards),
+        )
+        jobs = [
             JobSummary(job_id, "failed" if has_failed else "completed", owner, created_at)
             for job_id, has_failed, owner, created_at in found
         ]
+        if len(jobs) == limit:
+            return Listing(jobs, (jobs[-1].created_at, jobs[-1].id))
+        return Listing(jobs, None if is_last else (float(end * catalog.PERIOD_S), ""))
 
     def close(self) -> None:
         with self._write_lock:
-            if self._expired != self._writer.removed:
+            if self._expired != self._writer.expired:
                 with suppress(OSError, Damaged):
                     self._commit(())
-            self._expired = dict(self._writer.removed)
+            self._expired = dict(self._writer.expired)
             self._database.close()
 
-    def _commit(self, batches: Sequence[tuple[int, Sequence[Row], int]]) -> None:
-        self._writer.commit(batches, self._expired)
+    def _coverage(self, shard: int) -> Coverage:
+        return self._writer.archived.get(shard, Coverage())
+
+    def _commit(self, runs: Sequence[Run]) -> None:
+        self._writer.commit(runs, self._expired)
         self._sizes = self._database.sizes()
 
 

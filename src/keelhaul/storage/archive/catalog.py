@@ -14,11 +14,23 @@ Extent = tuple[int, int, int]
 INDEX_BITS = 48
 LAST_INDEX = (1 << INDEX_BITS) - 1
 ROW_COLUMNS = 12
+# Later than any job was created. JSON has no infinity.
+NEVER = 1e15
 
 # Jobs end in another order than they were created. An index on the exact time would be written
 # all over its last minute at each commit; this one grows at the ends of a few periods.
-_PERIOD = "CAST({} / 8 AS INTEGER)"
+PERIOD_S = 8
+_PERIOD = f"CAST({{}} / {PERIOD_S} AS INTEGER)"
 _CREATED_PERIOD = _PERIOD.format("created_at")
+
+# `spans` sums up each shard's rows in each file, so that a file can go as soon as they expire.
+ADDED_IN_FORMAT_2 = """
+CREATE INDEX deletions ON rows (slot) WHERE failed IS NULL;
+CREATE TABLE spans (
+    file INTEGER, shard INTEGER, last_id INTEGER, first_created_at REAL, PRIMARY KEY (file, shard)
+) WITHOUT ROWID;
+CREATE INDEX spans_by_time ON spans (first_created_at)
+"""
 
 SCHEMA = f"""
 CREATE TABLE rows (
@@ -31,14 +43,31 @@ CREATE INDEX by_tenant ON rows (tenant, failed, {_CREATED_PERIOD}, serial);
 CREATE TABLE slots (slot BLOB, id INTEGER, PRIMARY KEY (slot, id)) WITHOUT ROWID;
 CREATE TABLE shards (shard INTEGER PRIMARY KEY, archived INTEGER, expired INTEGER);
 CREATE TABLE state (content BLOB);
-INSERT INTO state VALUES (x'80')
+INSERT INTO state VALUES (x'80');
+{ADDED_IN_FORMAT_2}
 """
+
+_MERGE_SPANS = """
+ON CONFLICT DO UPDATE SET last_id = max(last_id, excluded.last_id),
+    first_created_at = min(first_created_at, excluded.first_created_at)
+"""
+EXTEND_SPANS = f"""
+INSERT INTO spans SELECT ?1, value ->> 0, value ->> 1, value ->> 2 FROM json_each(?2) WHERE true
+{_MERGE_SPANS}
+"""
+# For the rows whose ids are in (?1, ?2].
+DERIVE_SPANS = f"""
+INSERT INTO spans SELECT file, id >> {INDEX_BITS}, max(id), coalesce(min(created_at), {NEVER})
+FROM rows WHERE id > ?1 AND id <= ?2 GROUP BY 1, 2 {_MERGE_SPANS}
+"""
+IS_FORMAT_1 = "SELECT NOT EXISTS (SELECT * FROM sqlite_schema WHERE name = 'spans')"
+# The id of the row that is ?2 rows past id ?1, or else of the last row past it.
+ID_AHEAD = "SELECT max(id) FROM (SELECT id FROM rows WHERE id > ?1 ORDER BY id LIMIT ?2)"
 
 
 class State(msgspec.Struct, frozen=True):
     # How many rows were ever stored. A row's `serial` is this count once it was added.
     stored: int = 0
-    oldest_file: int = 1
     # Where the next row goes.
     file: int = 1
     end: int = 0
@@ -46,6 +75,10 @@ class State(msgspec.Struct, frozen=True):
     sweep_from: bytes = b""
     # Text that is no longer in the catalog, but may still be in a file.
     to_erase: tuple[Extent, ...] = ()
+    # By shard: the ranges of indexes, below its archived one, that are still to be backfilled.
+    gaps: dict[int, tuple[tuple[int, int], ...]] = {}
+    # Whether the current file holds rows from gaps. Those expire sooner, so they are kept apart.
+    is_backfill: bool = False
 
 
 def decode_state(content: bytes) -> State:
@@ -72,7 +105,7 @@ REPLACE INTO shards SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(
 # The address of each slot's newest row, among the entries of the slots ?1, in hex, and the rows ?2.
 FIND = """
 SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY file, start) FROM (
-    SELECT *, max(serial) FROM (
+    SELECT *, max(id) FROM (
         SELECT rows.* FROM json_each(?1)
             CROSS JOIN slots ON slots.slot = unhex(value) CROSS JOIN rows ON rows.id = slots.id
         UNION ALL SELECT rows.* FROM json_each(?2) CROSS JOIN rows ON rows.id = value
@@ -88,38 +121,45 @@ FROM (SELECT slot FROM slots WHERE slot > ? ORDER BY slot LIMIT ?)
 
 ADDRESS = "SELECT file, start, length, checksum, id FROM rows WHERE id = ?"
 
-# The shard's archived index, and the addresses of up to ?3 of its rows after id ?2.
-PAGE = f"""
-SELECT coalesce((SELECT archived FROM shards WHERE shard = ?1), 0),
-    json_group_array(json_array(file, start, length, checksum, id) ORDER BY id)
-FROM (
-    SELECT * FROM rows WHERE id > ?2 AND id <= (?1 << {INDEX_BITS}) + {LAST_INDEX}
-    ORDER BY id LIMIT ?3
-)
+# The addresses of up to ?3 rows whose ids are in (?1, ?2].
+PAGE = """
+SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY id)
+FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?3)
 """
 
 NEWEST_FIRST = "SELECT serial, slot, id FROM rows WHERE id > ? AND id <= ? ORDER BY id DESC LIMIT ?"
 
-# The last id and the count, of up to ?4 rows in (?1, ?2] before the first that ended after ?3.
-LAST_EXPIRED = """
-SELECT max(id), count(*) FROM (
-    SELECT id FROM rows WHERE id > ?1 AND id <= coalesce(
-        (SELECT id - 1 FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?4)
-            WHERE ended_s > ?3 LIMIT 1),
-        ?2
-    ) ORDER BY id LIMIT ?4
+# The id of the last row in (?1, ?2] that ended by ?3, found by bisection.
+_MIDDLE_HAS_EXPIRED = """
+coalesce((
+    SELECT ended_s <= ?3 FROM rows WHERE id > low AND id <= high - (high - low) / 2
+    ORDER BY id DESC LIMIT 1
+), 1)
+"""
+LAST_EXPIRED = f"""
+WITH RECURSIVE bounds (low, high) AS (
+    VALUES (?1, ?2) UNION ALL
+    SELECT iif({_MIDDLE_HAS_EXPIRED}, high - (high - low) / 2, low),
+        iif({_MIDDLE_HAS_EXPIRED}, high, high - (high - low) / 2 - 1)
+    FROM bounds WHERE low < high
 )
+SELECT max(id) FROM rows WHERE id > ?1 AND id <= (SELECT max(low) FROM bounds)
 """
 
-_EXPIRED = f"""
-shards CROSS JOIN rows ON id BETWEEN shard << {INDEX_BITS} AND (shard << {INDEX_BITS}) + expired
+_FIRST_ID, _EXPIRED_ID = f"shard << {INDEX_BITS}", f"(shard << {INDEX_BITS}) + expired"
+_EXPIRED = f"shards CROSS JOIN rows ON id BETWEEN {_FIRST_ID} AND {_EXPIRED_ID}"
+HAS_EXPIRED = f"SELECT EXISTS (SELECT id FROM {_EXPIRED})"
+DELETE_EXPIRED = f"DELETE FROM rows WHERE id IN (SELECT id FROM {_EXPIRED} LIMIT ?)"
+# Whether some shard's last expired row is in file ?.
+HAS_EXPIRED_IN_FILE = f"""
+SELECT EXISTS (SELECT * FROM shards WHERE ? = (
+    SELECT file FROM rows WHERE id BETWEEN {_FIRST_ID} AND {_EXPIRED_ID} ORDER BY id DESC LIMIT 1
+))
 """
-NEWEST_EXPIRED_FILE = f"SELECT max(file) FROM {_EXPIRED}"
-DELETE_EXPIRED = f"DELETE FROM rows WHERE id IN (SELECT id FROM {_EXPIRED})"
-OLDEST_FILE = f"""
-SELECT min((SELECT file FROM rows WHERE id >= shard << {INDEX_BITS} ORDER BY id LIMIT 1))
-FROM shards
+DELETE_EXPIRED_SPANS = f"""
+DELETE FROM spans WHERE last_id <= (SELECT {_EXPIRED_ID} FROM shards WHERE shard = spans.shard)
 """
+LIVE_FILES = "SELECT json_group_array(DISTINCT file) FROM spans"
 
 SWEEP_END = "SELECT slot FROM slots WHERE slot > ? ORDER BY slot LIMIT 1 OFFSET ?"
 SWEEP = f"""
@@ -131,35 +171,66 @@ DELETE FROM slots WHERE slot > ? AND slot <= ?
 _DELETED = """
 json_each(?1) CROSS JOIN rows AS deletion ON deletion.id = value
 CROSS JOIN slots ON slots.slot = deletion.slot
-CROSS JOIN rows AS old ON old.id = slots.id AND old.serial < deletion.serial
+CROSS JOIN rows AS old ON old.id = slots.id AND old.id < deletion.id
 """
 DELETED_EXTENTS = f"""
 SELECT json_group_array(json_array(old.file, old.start, old.length)) FROM {_DELETED}
 """
 DELETE_EARLIER = f"DELETE FROM rows WHERE id IN (SELECT old.id FROM {_DELETED})"
+# Each of the slots ?, in hex, that has a deletion, and the id of its last.
+LAST_DELETIONS = """
+SELECT slot, max(rows.id) FROM json_each(?)
+CROSS JOIN rows INDEXED BY deletions ON slot = unhex(value) AND failed IS NULL GROUP BY slot
+"""
 
 
-def summaries(shard_count: int, outcomes: list[bool], *, of_tenant: bool) -> str:
-    """Takes a tenant, a time and an id to start before, a limit, then three values for each shard.
-
-    Those are the shard, the time through which it has expired, and its last expired id.
+def _listed(failed: bool, *, of_tenant: bool) -> str:
+    """A deletion's `failed` is null, so it is in no listing."""
+    return f"""
+    rows INDEXED BY {"by_tenant" if of_tenant else "by_time"}
+    WHERE failed = {int(failed)} {"AND tenant = ?1" if of_tenant else ""}
     """
-    floors = ",".join(f"(?{n},?{n + 1},?{n + 2})" for n in range(5, 5 + 3 * shard_count, 3))
-    # A deletion's `failed` is null, so it is in no listing.
+
+
+def slice_end(outcomes: list[bool], *, of_tenant: bool) -> str:
+    """The period that lies ?3 rows before time ?2, if there is one, and the first with a kept job.
+
+    ?1 is the tenant.
+    """
+    ends = " UNION ALL ".join(
+        f"""
+        SELECT * FROM (
+            SELECT {_CREATED_PERIOD} AS period FROM {_listed(failed, of_tenant=of_tenant)}
+                AND {_CREATED_PERIOD} < {_PERIOD.format("?2")}
+            ORDER BY {_CREATED_PERIOD} DESC LIMIT 1 OFFSET ?3
+        )
+        """
+        for failed in outcomes
+    )
+    first = _PERIOD.format(f"coalesce((SELECT min(first_created_at) FROM spans), {NEVER})")
+    return f"SELECT max(period), {first} FROM ({ends})"
+
+
+def summaries(shards: list[int], outcomes: list[bool], *, of_tenant: bool) -> str:
+    """Takes a tenant, a time and an id to start before, a limit, and the period to end with.
+
+    Then come each shard's last expired id, and the time through which each has expired. The first
+    is checked in the index alone, which is many times faster.
+    """
+
+    def by_shard(first: int) -> str:
+        cases = " ".join(f"WHEN {shard} THEN ?{n}" for n, shard in enumerate(shards, first))
+        return f"CASE id >> {INDEX_BITS} {cases} END"
+
     listings = " UNION ALL ".join(
         f"""
         SELECT * FROM (
-            SELECT job_id, failed, tenant, created_at
-            FROM rows INDEXED BY {"by_tenant" if of_tenant else "by_time"} CROSS JOIN floors
-            WHERE failed = {int(failed)} {"AND tenant = ?1" if of_tenant else ""}
-                AND {_CREATED_PERIOD} <= {_PERIOD.format("?2")} AND (created_at, job_id) < (?2, ?3)
-                AND shard = id >> {INDEX_BITS} AND ended_s > expired_s AND id > expired_id
+            SELECT job_id, failed, tenant, created_at FROM {_listed(failed, of_tenant=of_tenant)}
+                AND {_CREATED_PERIOD} BETWEEN ?5 AND {_PERIOD.format("?2")} AND id > {by_shard(6)}
+                AND (created_at, job_id) < (?2, ?3) AND ended_s > {by_shard(6 + len(shards))}
             ORDER BY {_CREATED_PERIOD} DESC, created_at DESC, job_id DESC LIMIT ?4
         )
         """
         for failed in outcomes
     )
-    return f"""
-    WITH floors (shard, expired_s, expired_id) AS MATERIALIZED (VALUES {floors})
-    {listings} ORDER BY created_at DESC, job_id DESC LIMIT ?4
-    """
+    return f"{listings} ORDER BY created_at DESC, job_id DESC LIMIT ?4"

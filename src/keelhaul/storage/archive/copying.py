@@ -8,8 +8,8 @@ import apsw
 from keelhaul.storage import files
 from keelhaul.storage.archive import catalog, database
 from keelhaul.storage.archive.archive import ROWS_FOLDER, Archive
-from keelhaul.storage.archive.row_files import file_path, removal_paused
-from keelhaul.storage.errors import Damaged
+from keelhaul.storage.archive.row_files import file_path, file_sizes, removal_paused
+from keelhaul.storage.errors import Damaged, WrongFolder
 
 _PAGE_BYTES = 8 << 20
 
@@ -20,7 +20,11 @@ def copy_archive(source: Path, target: Path) -> int:
     with removal_paused(source / ROWS_FOLDER):
         database.copy_database(source, target)
         state = _read_state(target)
-        for number in range(state.oldest_file, state.file + bool(state.end)):
+        if state.gaps:
+            raise WrongFolder(f"{source} is still copying ended jobs from other nodes")
+        for number in file_sizes(source / ROWS_FOLDER):
+            if number >= state.file + bool(state.end):
+                continue
             path = file_path(source / ROWS_FOLDER, number)
             with path.open("rb") as file:
                 size = state.end if number == state.file else path.stat().st_size
@@ -28,7 +32,7 @@ def copy_archive(source: Path, target: Path) -> int:
     files.sync(target / ROWS_FOLDER)
     try:
         with closing(Archive(target)) as copy:
-            jobs = sum(_count_jobs(copy, *shard) for shard in copy.archived().items())
+            jobs = sum(_count_jobs(copy, n, held.through) for n, held in copy.archived().items())
     except Damaged as error:
         raise Damaged(f"{source} is damaged, or did not copy correctly: {error}") from error
     database.remove_idle_files(target)

@@ -87,6 +87,11 @@ class Database:
                     self._writer.execute("ROLLBACK")
         self._commits += 1
 
+    def mark_format(self) -> None:
+        """From here on, a release that reads only earlier formats refuses this database."""
+        commits, is_copying = read_progress(self._folder)
+        _write_progress(self._folder, commits, is_copying=is_copying)
+
     def execute(self, sql: str, *values: Any) -> list[Any]:
         return self._writer.execute(sql, values).fetchall()
 

@@ -7,11 +7,12 @@ rows, so a start rebuilds the buckets from that many of the newest rows.
 """
 
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 _BUCKETS = 256
 _ROWS_A_TURN = 512
 CYCLE_ROWS = _BUCKETS * _ROWS_A_TURN
+EVERY_BUCKET = range(_BUCKETS)
 
 # A slot and the id of one of its rows.
 SlotEntry = tuple[bytes, int]
@@ -47,18 +48,17 @@ class RecentSlots:
         written = [(turn - (turn - 1 - n) % _BUCKETS) * _ROWS_A_TURN for n in range(_BUCKETS)]
         self.add((slot, row_id) for serial, slot, row_id in rows if serial > written[slot[0]])
 
-    def due(self, arriving: Iterable[SlotEntry], before: int, after: int) -> list[SlotEntry]:
-        """What a commit must write if it takes the count of rows from `before` to `after`."""
-        turns = _turns(before, after)
-        entries = [entry for entry in arriving if entry[0][0] in turns]
-        for bucket in turns:
+    def due(self, arriving: Iterable[SlotEntry], buckets: Collection[int]) -> list[SlotEntry]:
+        entries = [entry for entry in arriving if entry[0][0] in buckets]
+        for bucket in buckets:
             entries += _ENTRY.iter_unpack(self._buckets[bucket])
         return entries
 
-    def forget_written(self, before: int, after: int) -> None:
-        for bucket in _turns(before, after):
+    def forget(self, buckets: Collection[int]) -> None:
+        for bucket in buckets:
             self._buckets[bucket] = bytearray()
 
 
-def _turns(before: int, after: int) -> set[int]:
+def turns(before: int, after: int) -> Collection[int]:
+    """The buckets that a commit must write if it takes the count of rows from one to the other."""
     return {turn % _BUCKETS for turn in range(before // _ROWS_A_TURN, after // _ROWS_A_TURN)}

@@ -94,14 +94,14 @@ def removal_paused(folder: Path) -> Iterator[None]:
 class RowFiles:
     """The writing side. Opening drops what lies past the committed end."""
 
-    def __init__(self, folder: Path, oldest: int, newest: int, end: int) -> None:
+    def __init__(self, folder: Path, live: set[int], newest: int, end: int) -> None:
         self._folder = folder
         self._sizes = file_sizes(folder)
-        self._first_on_disk = min([oldest, *self._sizes])
         self.used_bytes = sum(self._sizes.values())
-        for number in range(oldest, newest + 1):
+        for number in {*live, newest}:
             if self._sizes.get(number, 0) < (end if number == newest else 1):
                 raise Damaged(f"{file_path(folder, number)} is missing or cut short")
+        self.keep_only(live, newest)
         for number in [number for number in self._sizes if number >= newest]:
             self.cut(number, end if number == newest else 0)
 
@@ -131,19 +131,22 @@ class RowFiles:
             file_path(self._folder, number).unlink(missing_ok=True)
             self.used_bytes -= self._sizes.pop(number, 0)
 
-    def remove(self, before: int, extents: Sequence[Extent]) -> bool:
-        """Deletes older files and overwrites the extents. False if a backup has paused that."""
-        dead = range(self._first_on_disk, before)
-        if not dead and not extents:
+    def keep_only(self, live: set[int], newest: int) -> None:
+        """The next `remove` deletes every other file that is older than `newest`."""
+        self._dead = [number for number in self._sizes if number < newest and number not in live]
+
+    def remove(self, extents: Sequence[Extent]) -> bool:
+        """Deletes the dead files and overwrites the extents. False if a backup has paused that."""
+        if not self._dead and not extents:
             return True
         with files.opened(self._folder, os.O_RDONLY) as folder:
             try:
                 fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 return False
-            for number in dead:
-                self.cut(number, 0)
-                self._first_on_disk = number + 1
+            while self._dead:
+                self.cut(self._dead[-1], 0)
+                self._dead.pop()
             for number, in_file in groupby(sorted(extents), itemgetter(0)):
                 if number in self._sizes:
                     with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:

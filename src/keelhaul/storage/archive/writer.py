@@ -3,20 +3,30 @@
 import errno
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, groupby
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent, State
 from keelhaul.storage.archive.database import Database
-from keelhaul.storage.archive.recent_slots import CYCLE_ROWS, RecentSlots, SlotEntry
+from keelhaul.storage.archive.recent_slots import (
+    CYCLE_ROWS,
+    EVERY_BUCKET,
+    RecentSlots,
+    SlotEntry,
+    turns,
+)
 from keelhaul.storage.archive.row_files import FILE_BYTES, RowFiles, checksum, encode_row
 
+# Expired rows that one commit takes out of the catalog, in about a tenth of a second. It takes as
+# many more as it stores, so that expiry keeps up however slow the commits are.
+PURGED_A_COMMIT = 16_384
 # Entries of `slots` looked at for each row that expires, so that about one in this many is stale.
 _SWEPT_A_ROW = 4
 _AFTER_EVERY_SLOT = b"\xff" * 17
@@ -26,20 +36,42 @@ _SLICE_BYTES = 256 << 10
 # Each costs a sync. Without a bound, a disk that syncs slowly could never catch up.
 _MOST_SLICES = 16
 
+_Rows = dict[int, Row]
+
 
 class _Batch:
     """The rows of one commit, by id, and what the catalog must learn of them."""
 
-    def __init__(self, state: State, rows: Mapping[int, Row]) -> None:
+    def __init__(
+        self, state: State, before: Mapping[int, Coverage], after: dict[int, Coverage], rows: _Rows
+    ) -> None:
         self.rows = rows
+        self.archived = after
         self.stored = state.stored + len(rows)
-        self.file, self.start = (
-            (state.file, state.end) if state.end < FILE_BYTES else (state.file + 1, 0)
+        self.buckets = turns(state.stored, self.stored)
+        # A start looks for unindexed rows at the end of each range, and one may be going away.
+        if any(_loses_an_edge(held, after[shard]) for shard, held in before.items()):
+            self.buckets = EVERY_BUCKET
+        self.is_backfill = state.is_backfill
+        if rows:
+            self.is_backfill = any(_is_in_gap(row_id, before) for row_id in rows)
+        goes_on = state.end < FILE_BYTES and (
+            self.is_backfill == state.is_backfill or not state.end
         )
+        self.file, self.start = (state.file, state.end) if goes_on else (state.file + 1, 0)
         self.end = self.start
         self.values: list[Any] = []
         self.entries: list[SlotEntry] = []
         self.deletions: list[int] = []
+
+    def spans(self) -> list[tuple[int, int, float]]:
+        """For each shard's rows: the shard, their last id and their earliest creation."""
+        spans = []
+        for shard, group in groupby(self.rows, lambda row_id: row_id >> INDEX_BITS):
+            ids = list(group)
+            times = [row.created_at for row in map(self.rows.__getitem__, ids) if row.records]
+            spans.append((shard, max(ids), min(times, default=catalog.NEVER)))
+        return spans
 
     def lay_out(self) -> Iterator[bytes]:
         """Yields the rows' bytes in slices, and fills in the batch as it goes."""
@@ -69,15 +101,18 @@ class Writer:
         self._database = database
         self._state = state = catalog.decode_state(database.query(catalog.READ_STATE)[0][0])
         shards = database.query(catalog.READ_SHARDS)
-        self.archived: dict[int, int] = {shard: archived for shard, archived, _ in shards}
-        # The index through which each shard's rows have been removed.
-        self.removed: dict[int, int] = {shard: expired for shard, _, expired in shards}
+        self.archived = {n: Coverage(through, state.gaps.get(n, ())) for n, through, _ in shards}
+        # By shard: the index through which its rows have expired, as of the last commit.
+        self.expired: dict[int, int] = {shard: expired for shard, _, expired in shards}
+        # Whether the catalog still lists some of those rows.
+        self.has_expired_rows = bool(database.query(catalog.HAS_EXPIRED)[0][0])
         # Rows written for commits that failed, to be erased once one succeeds.
         self._strays: list[Extent] = []
         self.recent = RecentSlots()
-        for shard in self.archived:
-            self.recent.restore(self._newest_rows(shard), state.stored)
-        self._files = RowFiles(folder, state.oldest_file, state.file, state.end)
+        for shard, coverage in self.archived.items():
+            for after, through in coverage.ranges():
+                self.recent.restore(self._newest_rows(shard, after, through), state.stored)
+        self._files = RowFiles(folder, self._live_files(), state.file, state.end)
         with suppress(OSError):
             self.remove_text()
 
@@ -85,53 +120,62 @@ class Writer:
     def used_bytes(self) -> int:
         return self._files.used_bytes
 
-    def commit(
-        self, batches: Sequence[tuple[int, Sequence[Row], int]], expired: Mapping[int, int]
-    ) -> None:
-        """Stores the batches, and removes each shard's rows through its index in `expired`."""
-        archived = dict(self.archived)
-        new_rows: dict[int, Row] = {}
-        for shard, rows, through in batches:
-            last = held = archived.get(shard, 0)
-            for row in rows:
-                if row.index > through:
-                    raise ValueError(f"row {row.index} of shard {shard} is past {through}")
-                if row.index > held:
-                    if row.index <= last:
-                        raise ValueError(f"row {row.index} of shard {shard} is out of order")
-                    last = row.index
-                    new_rows[shard << INDEX_BITS | last] = row
-            archived[shard] = max(through, last)
-        if archived != self.archived or expired != self.removed:
-            before, batch = self._state.stored, _Batch(self._state, new_rows)
-            self._write(batch, archived, expired)
-            self.recent.add(batch.entries)
-            self.recent.forget_written(before, batch.stored)
-            self.archived, self.removed = archived, dict(expired)
-            try:
-                self._database.settle()
-            finally:
-                # On a full disk, this is what makes room.
-                self.remove_text()
-        else:
+    def commit(self, runs: Sequence[Run], expired: Mapping[int, int]) -> None:
+        """Stores the runs, and gives up each shard's rows through its index in `expired`."""
+        batch = _Batch(self._state, self.archived, *self._new_rows(runs))
+        has_expiry = expired != self.expired
+        if batch.archived == self.archived and not has_expiry and not self.has_expired_rows:
+            self.remove_text()
+            return
+        self._write(batch, expired)
+        self.recent.add(batch.entries)
+        self.recent.forget(batch.buckets)
+        self.archived, self.expired = batch.archived, dict(expired)
+        try:
+            if has_expiry:
+                self._files.keep_only(self._live_files(), self._state.file)
+            self._database.settle()
+        finally:
+            # On a full disk, this is what makes room.
             self.remove_text()
 
     def remove_text(self) -> None:
         """Takes out of the files what is no longer in the catalog."""
-        if self._files.remove(self._state.oldest_file, self._state.to_erase):
+        if self._files.remove(self._state.to_erase):
             self._state = replace(self._state, to_erase=())
 
-    def _write(
-        self, batch: _Batch, archived: Mapping[int, int], expired: Mapping[int, int]
-    ) -> None:
+    def _new_rows(self, runs: Sequence[Run]) -> tuple[dict[int, Coverage], _Rows]:
+        """The coverage with these runs, and those of their rows that must be written."""
+        archived = dict(self.archived)
+        rows: _Rows = {}
+        for run in runs:
+            held, last = archived.get(run.shard, Coverage()), run.after
+            for row in run.rows:
+                if not last < row.index <= run.through:
+                    raise ValueError(f"row {row.index} of shard {run.shard} is out of place")
+                last = row.index
+                if last > held.through or not held.holds(last):
+                    rows[run.shard << INDEX_BITS | last] = row
+            archived[run.shard] = held.plus(run.after, run.through)
+        # A job in a gap may have been deleted since, and the page's source may not know that yet.
+        if old := {i: row.slot for i, row in rows.items() if _is_in_gap(i, self.archived)}:
+            in_hex = catalog.as_json([slot.hex() for slot in old.values()])
+            deleted_at = dict(self._database.query(catalog.LAST_DELETIONS, in_hex))
+            for row_id, slot in old.items():
+                if deleted_at.get(slot, 0) > row_id:
+                    del rows[row_id]
+        return archived, rows
+
+    def _write(self, batch: _Batch, expired: Mapping[int, int]) -> None:
         rows_are_written = False
         try:
             if batch.rows:
                 self._files.write(batch.file, batch.start, batch.lay_out())
                 rows_are_written = True
             with self._database.transaction():
-                state = self._update_catalog(batch, archived, expired)
-            self._state = state
+                state = self._update_catalog(batch, expired)
+                ((has_expired_rows,),) = self._database.execute(catalog.HAS_EXPIRED)
+            self._state, self.has_expired_rows = state, bool(has_expired_rows)
         except OSError as error:
             if rows_are_written and error.errno != errno.ENOSPC:
                 # The commit may be on the disk after all, so its rows stay until another is.
@@ -143,19 +187,18 @@ class Writer:
             raise
         self._strays = []
 
-    def _update_catalog(
-        self, batch: _Batch, archived: Mapping[int, int], expired: Mapping[int, int]
-    ) -> State:
-        database = self._database
+    def _update_catalog(self, batch: _Batch, expired: Mapping[int, int]) -> State:
+        database, archived = self._database, batch.archived
         database.insert("rows", catalog.ROW_COLUMNS, batch.values)
-        entries = self.recent.due(batch.entries, self._state.stored, batch.stored)
+        database.execute(catalog.EXTEND_SPANS, batch.file, catalog.as_json(batch.spans()))
+        entries = self.recent.due(batch.entries, batch.buckets)
         # A deletion finds what it erases through the table.
         if deleted := {batch.rows[row_id].slot for row_id in batch.deletions}:
             entries += [entry for entry in batch.entries if entry[0] in deleted]
             entries += [(slot, row_id) for slot in deleted for row_id in self.recent.row_ids(slot)]
         live = (entry for entry in entries if catalog.is_kept(entry[1], expired))
         database.insert("slots", 2, list(chain.from_iterable(sorted(live))))
-        shards = [(shard, index, expired.get(shard, 0)) for shard, index in archived.items()]
+        shards = [(n, coverage.through, expired.get(n, 0)) for n, coverage in archived.items()]
         database.execute(catalog.WRITE_SHARDS, catalog.as_json(shards))
         state = replace(
             self._state,
@@ -163,9 +206,16 @@ class Writer:
             file=batch.file,
             end=batch.end,
             to_erase=(*self._state.to_erase, *self._strays, *self._delete(batch.deletions)),
+            gaps={shard: coverage.gaps for shard, coverage in archived.items() if coverage.gaps},
+            is_backfill=batch.is_backfill,
         )
-        if expired != self.removed:
-            state = self._remove_expired(state)
+        if expired != self.expired:
+            database.execute(catalog.DELETE_EXPIRED_SPANS)
+            # A file that fills slowly would otherwise keep expired text for a long time.
+            if database.execute(catalog.HAS_EXPIRED_IN_FILE, state.file)[0][0]:
+                state = replace(state, file=state.file + 1, end=0)
+        if expired != self.expired or self.has_expired_rows:
+            state = self._purge(state, PURGED_A_COMMIT + len(batch.rows))
         database.execute(catalog.WRITE_STATE, msgspec.msgpack.encode(state))
         return state
 
@@ -176,28 +226,37 @@ class Writer:
         self._database.execute(catalog.DELETE_EARLIER, catalog.as_json(deletions))
         return msgspec.json.decode(extents, type=set[Extent])
 
-    def _remove_expired(self, state: State) -> State:
+    def _purge(self, state: State, most_rows: int) -> State:
         database = self._database
-        # A file that fills slowly would otherwise keep expired text for a long time.
-        if database.execute(catalog.NEWEST_EXPIRED_FILE)[0][0] == state.file:
-            state = replace(state, file=state.file + 1, end=0)
-        database.execute(catalog.DELETE_EXPIRED)
+        database.execute(catalog.DELETE_EXPIRED, most_rows)
         end = database.execute(
             catalog.SWEEP_END, state.sweep_from, database.changes() * _SWEPT_A_ROW
         )
         database.execute(catalog.SWEEP, state.sweep_from, end[0][0] if end else _AFTER_EVERY_SLOT)
-        ((oldest_file,),) = database.execute(catalog.OLDEST_FILE)
-        return replace(
-            state, oldest_file=oldest_file or state.file, sweep_from=end[0][0] if end else b""
-        )
+        return replace(state, sweep_from=end[0][0] if end else b"")
 
-    def _newest_rows(self, shard: int) -> Iterator[tuple[int, bytes, int]]:
-        """The serial, slot and id of the shard's rows that may not be in `slots` yet."""
-        first = shard << INDEX_BITS
-        last = first + LAST_INDEX
+    def _live_files(self) -> set[int]:
+        return msgspec.json.decode(self._database.query(catalog.LIVE_FILES)[0][0], type=set[int])
+
+    def _newest_rows(
+        self, shard: int, after: int, through: int
+    ) -> Iterator[tuple[int, bytes, int]]:
+        """The serial, slot and id of the range's rows that may not be in `slots` yet."""
+        first, last = shard << INDEX_BITS | after, shard << INDEX_BITS | through
         while rows := self._database.query(catalog.NEWEST_FIRST, first, last, _RELOAD_ROWS):
             for row in rows:
                 if row[0] <= self._state.stored - CYCLE_ROWS:
                     return
                 yield row
             last = rows[-1][2] - 1
+
+
+def _is_in_gap(row_id: int, archived: Mapping[int, Coverage]) -> bool:
+    """For a row that is not yet stored."""
+    held = archived.get(row_id >> INDEX_BITS)
+    return held is not None and row_id & LAST_INDEX <= held.through
+
+
+def _loses_an_edge(before: Coverage, after: Coverage) -> bool:
+    """Whether new rows now lie just below older ones."""
+    return not {high for _, high in before.gaps} <= {high for _, high in after.gaps}

@@ -1,0 +1,52 @@
+"""Which of a shard's ended jobs an archive has, by their indexes in the shard's log."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from keelhaul.jobs.row import Row
+
+
+class Run(NamedTuple):
+    """Every row of a shard whose index is in (after, through], in order."""
+
+    shard: int
+    rows: Sequence[Row]
+    through: int
+    after: int = 0
+
+
+class Coverage(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Every row through an index, except for the gaps that are still to be copied from peers."""
+
+    through: int = 0
+    # In rising order. Each is a range (after, through] of indexes.
+    gaps: tuple[tuple[int, int], ...] = ()
+
+    @property
+    def whole_through(self) -> int:
+        return self.gaps[0][0] if self.gaps else self.through
+
+    def holds(self, index: int) -> bool:
+        return index <= self.through and not any(low < index <= high for low, high in self.gaps)
+
+    def ranges(self) -> list[tuple[int, int]]:
+        """The ranges (after, through] between the gaps. The first and the last may be empty."""
+        starts, ends = (0, *(high for _, high in self.gaps)), (low for low, _ in self.gaps)
+        return list(zip(starts, (*ends, self.through), strict=True))
+
+    def end_of_run(self, after: int) -> int:
+        """The index through which no row past `after` is missing."""
+        return next((high for low, high in self.ranges() if low <= after < high), after)
+
+    def plus(self, after: int, through: int) -> "Coverage":
+        """With the rows in (after, through] too. Any that this skips over become a gap."""
+        gaps = list(self.gaps)
+        if after > self.through:
+            adjoins = bool(gaps) and gaps[-1][1] == self.through
+            gaps.append((gaps.pop()[0] if adjoins else self.through, after))
+        if through > after:
+            parts = [((low, min(high, after)), (max(low, through), high)) for low, high in gaps]
+            gaps = [(low, high) for pair in parts for low, high in pair if low < high]
+        return Coverage(max(self.through, after, through), tuple(gaps))
