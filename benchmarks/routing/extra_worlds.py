@@ -9,7 +9,7 @@ from statistics import NormalDist
 from keelhaul.bench.routing.ground import Ground
 from keelhaul.sim.world.quillmark import QUILLMARK
 from keelhaul.sim.world.spec import Tier
-from keelhaul.sim.world.tuning import TUNING
+from keelhaul.sim.world.tuning import REGULAR
 
 STRICT = tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds)
 
@@ -172,4 +172,4 @@ _EXTRA = (
         wrong_stretch=1,
     ),
 )
-GROUNDS = {ground.world.name: ground for ground in (*map(Ground, TUNING), *_EXTRA, *_SHAPES)}
+GROUNDS = {ground.world.name: ground for ground in (*map(Ground, REGULAR), *_EXTRA, *_SHAPES)}

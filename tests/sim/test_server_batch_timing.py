@@ -3,6 +3,8 @@ import asyncio
 import pytest
 
 from keelhaul.sim.servers.batch import Batch
+from keelhaul.sim.world import Tier
+from keelhaul.sim.world.spec import FIRST_TOKEN_S
 
 
 class VirtualLoop(asyncio.SelectorEventLoop):
@@ -23,7 +25,8 @@ class VirtualLoop(asyncio.SelectorEventLoop):
 
 class Generation:
     def __init__(self, batch, tokens, prefill_s):
-        self.batch, self.tokens, self.prefill_s = batch, tokens, prefill_s
+        self.batch, self.tokens = batch, tokens
+        self.prompt = "word" * round(1000 * (prefill_s - FIRST_TOKEN_S))
         self.reached = {}
         batch.add(self)
 
@@ -33,9 +36,9 @@ class Generation:
             self.batch.remove(self)
 
 
-def times(slots, *requests, speed=1.0):
+def times(slots, *requests, speed=1.0, **cache):
     async def run():
-        batch = Batch(slots, lambda running: 0.01 * running, chunk=40)
+        batch = Batch(Tier("model", 1, slots, 0, 10, 1000, 0, **cache), chunk=40)
         batch.set_speed(speed)
         generations = [Generation(batch, *request) for request in requests]
         await asyncio.sleep(100)
@@ -50,7 +53,7 @@ def test_prefill_comes_first_and_then_a_chunk_at_a_time():
 
 
 def test_a_fuller_batch_is_slower():
-    assert times(4, (40, 0), (80, 0)) == [{40: 0.8}, {40: 0.8, 80: 1.2}]
+    assert times(4, (40, 0.1), (80, 0.1)) == [{40: 0.9}, {40: 0.9, 80: 1.3}]
 
 
 def test_requests_past_the_slots_wait_their_turn():
@@ -59,3 +62,14 @@ def test_requests_past_the_slots_wait_their_turn():
 
 def test_a_slow_server_is_slow_at_both():
     assert times(1, (40, 0.1), speed=0.5) == [{40: 1.0}]
+
+
+def test_a_cached_prefix_is_not_read_again():
+    # Of the second prompt's 980 tokens, seven whole blocks of 128 are cached.
+    assert times(1, (40, 1.0), (40, 1.0), cache_tokens=10_000) == [{40: 1.4}, {40: 1.904}]
+
+
+def test_prompts_are_read_in_turn_while_the_batch_slows():
+    # The first decodes from 0.5 s, at half of 50 tokens a second until the second is read.
+    first, second = times(2, (40, 0.5), (40, 1.02), prefill_stall=0.5)
+    assert (first, second) == ({40: 1.79}, {40: 2.045})

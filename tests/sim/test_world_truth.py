@@ -4,7 +4,9 @@ import statistics
 import pytest
 
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.sim.world import HELD_OUT, QUILLMARK, WORLDS, Traffic, answer, grade
+from keelhaul.sim.world import QUILLMARK, WORLDS, Traffic, answer, grade
+from keelhaul.sim.world.irregular import IRREGULAR
+from keelhaul.sim.world.long_prompts import LONG_PROMPTS
 from keelhaul.sim.world.truth import Pairing
 
 
@@ -30,7 +32,9 @@ def jobs(count, world=QUILLMARK):
     return [traffic.next_job() for _ in range(count)]
 
 
-@pytest.mark.parametrize("world", [QUILLMARK, *HELD_OUT], ids=lambda world: world.name)
+@pytest.mark.parametrize(
+    "world", [QUILLMARK, *IRREGULAR, *LONG_PROMPTS], ids=lambda world: world.name
+)
 def test_text_alone_carries_the_same_truth_as_the_virtual_clock(world):
     grades, model = [], world.tiers[0].name
     for job in jobs(200, world):

@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
 
@@ -23,6 +24,10 @@ class Policy(ABC):
     @abstractmethod
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         """The model for a step. The step waits in that model's queue if no slot is free."""
+
+    def pick_server(self, now: float, step: Step, choice: Choice) -> Server | None:
+        """One of the chosen model's servers that has a free slot, or None to wait."""
+        return choice.tier.pick(now, step, choice, self.cell.rng)
 
     def priority(self, now: float, step: Step) -> float:
         """The step's place in a queue: the lowest goes first."""

@@ -4,6 +4,8 @@ import enum
 from dataclasses import dataclass, field
 from itertools import accumulate, takewhile
 
+import msgspec
+
 from keelhaul.bench.routing.cases import BURSTING_TENANT, Case
 from keelhaul.bench.routing.ground import Ground
 from keelhaul.routing.interface import Task
@@ -27,14 +29,24 @@ class Arrival:
     task: Task
     # Seconds from the start of the measured period.
     at_s: float
-    prompt_chars: int
-    lives: int
+    # The job's lives at its start, and after each committed step.
+    history: list[int]
     cell: int = 0
-    # The tiers tried at the current step, and what each finished attempt's text stands for.
-    tried: list[int] = field(default_factory=list)
+    # The step and tier of each request, and the step of each that is open.
+    tried: list[tuple[int, int]] = field(default_factory=list)
+    open_steps: list[int] = field(default_factory=list)
+    # What each output for the current step stands for.
     drafts: dict[str, Outcome] = field(default_factory=dict)
     fate: Fate | None = None
     took_s: float | None = None
+
+    @property
+    def lives(self) -> int:
+        return self.history[-1]
+
+    def prompt(self, step: int) -> str:
+        request, outputs = self.task.request, [result.output for result in self.task.results[:step]]
+        return "\n\n".join([request.input, *outputs, request.steps[step].instruction])
 
 
 def schedule(ground: Ground, case: Case, capacity_per_s: float, seed: int) -> list[Arrival]:
@@ -57,6 +69,8 @@ def schedule(ground: Ground, case: Case, capacity_per_s: float, seed: int) -> li
             at_s = start_s + due / rate
             stretch = case.stretch if at_s >= case.stretch_from_s else 1.0
             job = jobs.next_job(tenant=tenant, stretch=stretch)
+            if case.prefer != job.request.prefer:
+                job.request = msgspec.structs.replace(job.request, prefer=case.prefer)
             task = Task(f"job_{len(arrivals)}", job.request, accepted_at=at_s + case.lead_in_s)
-            arrivals.append(Arrival(job, task, at_s, len(job.request.input), ground.world.lives))
+            arrivals.append(Arrival(job, task, at_s, [ground.world.lives]))
     return arrivals

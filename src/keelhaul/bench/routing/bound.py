@@ -125,7 +125,7 @@ class Bound(Rival):
         rest_s = _fastest_s(plan, step.index, self._least_token_s)
         return step.job.due_at + (1e6 if plan.lost else -1.5 * rest_s)
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         plan = self._plan(step.job.task)
         plan.drafts.clear()
         planned = self._fit(plan, step.index, step.job.due_at - now)[0]

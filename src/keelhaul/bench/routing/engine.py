@@ -27,7 +27,8 @@ from keelhaul.routing.interface import (
     Router,
     Send,
 )
-from keelhaul.sim.world import CHARS_PER_TOKEN
+from keelhaul.sim.world import CHARS_PER_TOKEN, count_tokens
+from keelhaul.sim.world.prefill import block_keys
 from keelhaul.sim.world.text import write_filler
 
 COMMIT_S = 0.005
@@ -53,6 +54,11 @@ class Engine:
         # Called after every tick, by whoever wants to sample the run.
         self.watch: Callable[[], None] | None = None
         self.attempts = 0
+        # Requests for a step that is committed, or that has another request open.
+        self.side_requests = 0
+        # Of the requests that were answered.
+        self.prompt_tokens = self.cached_tokens = 0
+        self._labels = 0
         self._rng = random.Random(0)
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._order = count()
@@ -134,10 +140,8 @@ class Engine:
         if arrival.fate:
             return
         # A KeyError here means that the router committed a text that no attempt at this step gave.
-        arrival.lives = arrival.drafts[commit.result.output].lives
+        arrival.history.append(arrival.drafts[commit.result.output].lives)
         arrival.drafts.clear()
-        arrival.tried.clear()
-        arrival.prompt_chars += len(commit.result.output)
         task.results.append(commit.result)
         self._advance(arrival)
         if len(task.results) < len(task.request.steps):
@@ -145,7 +149,8 @@ class Engine:
         arrival.took_s = self.now - task.accepted_at
         late = arrival.took_s > (task.request.deadline_s or 0)
         self._end(arrival, Fate.LATE if late else Fate.HIT if arrival.lives else Fate.WRONG)
-        if self._rng.random() < self.case.labelled_share:
+        if self._rng.random() < self.case.labelled_share and self._labels < self.case.most_labels:
+            self._labels += 1
             self.at(self.now + cases.LABEL_DELAY_S, self._label, arrival)
 
     def _label(self, arrival: Arrival) -> None:
@@ -168,14 +173,27 @@ class Engine:
 
     def _send(self, attempt: Attempt) -> None:
         server, arrival = self.servers[attempt.server], self.arrivals[attempt.task.id]
-        step, tier = len(attempt.task.results), server.tier_index
-        pairing = self.ground.pairing(arrival.job, step, tier, self.skill_drops[tier])
-        # The nth try on a model turns out the same under every router.
-        outcome = pairing.attempt(arrival.lives, arrival.tried.count(tier), attempt.max_tokens)
-        arrival.tried.append(tier)
+        current, tier = len(arrival.task.results), server.tier_index
+        # An attempt at a step that is already committed names that step.
+        named: int | None = getattr(attempt, "step_index", None)
+        step = current if named is None else named
+        outcome = self.ground.attempt(
+            arrival.job,
+            step,
+            tier,
+            self.skill_drops[tier] + server.skill_drop,
+            arrival.history[step],
+            arrival.tried.count((step, tier)),
+            attempt.max_tokens,
+        )
+        arrival.tried.append((step, tier))
         self.attempts += 1
-        prompt_chars = arrival.prompt_chars + len(attempt.task.request.steps[step].instruction)
-        request = Request(arrival, attempt, outcome, prompt_chars // CHARS_PER_TOKEN)
+        server.requests += 1
+        self.side_requests += step < current or step in arrival.open_steps
+        arrival.open_steps.append(step)
+        prompt = arrival.prompt(step)
+        keys = block_keys(prompt) if server.tier.cache_tokens else ()
+        request = Request(arrival, attempt, step, outcome, count_tokens(prompt), keys)
         self._open[attempt] = request
         if server.dead:
             self.at(self.now + NETWORK_S, self.fail, request, Fault.UNREACHABLE)
@@ -192,6 +210,7 @@ class Engine:
 
     def _remove(self, attempt: Attempt) -> None:
         if request := self._open.pop(attempt, None):
+            request.arrival.open_steps.remove(request.step)
             server = self.servers[attempt.server]
             server.advance(self.now)
             if request in server.running:
@@ -205,20 +224,31 @@ class Engine:
             return
         attempt, outcome, arrival = request.attempt, request.outcome, request.arrival
         self._remove(attempt)
-        serial = next(self._order)
-        label = f"{serial:x}"
-        chars = max(0, outcome.tokens * CHARS_PER_TOKEN - len(label))
-        text = label + write_filler(0, chars, 7919 * serial)
-        arrival.drafts[text] = outcome
+        text = self._filler(outcome.tokens) if outcome.text is None else outcome.text
+        if request.step == len(arrival.task.results):
+            arrival.drafts[text] = outcome
+        self.prompt_tokens += request.prompt_tokens
+        self.cached_tokens += request.cached_tokens
         attempt.streamed_chars, attempt.last_heard_at = len(text), self.now
         if attempt.first_heard_at is None:
             attempt.first_heard_at = min(self.now, request.first_token_at)
         completion = Completion(
-            text, outcome.finish_reason, outcome.tokens, request.prompt_tokens, outcome.score
+            text,
+            outcome.finish_reason,
+            outcome.tokens,
+            request.prompt_tokens,
+            outcome.score,
+            cached_tokens=request.cached_tokens,
         )
         router = self.routers[arrival.cell]
         router.finished(self.now, attempt, completion)
         self._perform(router)
+
+    def _filler(self, tokens: int) -> str:
+        """Text that no other output has."""
+        serial = next(self._order)
+        label = f"{serial:x}"
+        return label + write_filler(0, max(0, tokens * CHARS_PER_TOKEN - len(label)), 7919 * serial)
 
     def fail(self, request: Request, fault: Fault) -> None:
         if request.attempt in self._open:
@@ -260,9 +290,11 @@ class Engine:
             server.advance(self.now)
             server.slowdown = self.case.slowdown
             self._settle(server)
+        above_first = [t.skill - self.ground.world.tiers[0].skill for t in self.ground.world.tiers]
         if self.case.second_model_worsens:
-            first, second = self.ground.world.tiers[:2]
-            self.skill_drops[1] = second.skill - first.skill + 0.5
+            self.skill_drops[1] = above_first[1] + 0.5
+        if self.case.large_server_worsens:
+            self.tiers[-1][0].skill_drop = above_first[-1] + 0.5
         if self.case.large_servers_die:
             for server in self.tiers[-1][1::3]:
                 self.kill(server)

@@ -6,9 +6,11 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
+
+Record = TypeVar("Record")
 
 
 class Recorded(msgspec.Struct):
@@ -24,15 +26,38 @@ class Question(msgspec.Struct):
     topic: str = "general"
 
 
+class Output(msgspec.Struct, gc=False):
+    text: str
+    right: bool | Literal[0, 1]
+
+
+class Answered(msgspec.Struct):
+    prompt: str
+    # By model.
+    outputs: dict[str, Output]
+
+
 def read_questions(path: Path) -> list[Question]:
-    questions = []
+    return _records(path, Question)
+
+
+def read_answers(path: Path, models: set[str]) -> list[Answered]:
+    questions = _records(path, Answered)
+    for question in questions:
+        if missing := models - question.outputs.keys():
+            raise ValueError(f"{path}: a question has no output from {min(missing)}")
+    return questions
+
+
+def _records(path: Path, shape: type[Record]) -> list[Record]:
+    records = []
     for number, line in enumerate(_lines(path), 1):
         if line.strip():
             try:
-                questions.append(msgspec.json.decode(line, type=Question))
+                records.append(msgspec.json.decode(line, type=shape))
             except msgspec.DecodeError as error:
                 raise ValueError(f"{path}, line {number}: {error}") from error
-    return questions
+    return records
 
 
 def read_gaps(path: Path) -> list[float]:

@@ -14,10 +14,10 @@ from keelhaul.sim.world import QUILLMARK, Job, Tenant, World, steps_of
 from keelhaul.sim.world.draws import normal_cdf, normals
 from keelhaul.sim.world.truth import JobTruth, Pairing
 
-_CERTAIN = 7.0
+CERTAIN = 7.0
 # A model that gets worse by this much loses every answer that it had right.
 _TOTAL_SKILL_DROP = 3.0
-_BASE = replace(
+BASE = replace(
     QUILLMARK,
     tiers=tuple(replace(tier, slots=tier.slots // 2) for tier in QUILLMARK.tiers),
     workflows=tuple(replace(w, deadline_s=2 * w.deadline_s) for w in QUILLMARK.workflows),
@@ -32,8 +32,8 @@ class OutcomeReplay(Ground):
     """A job asks one recorded question through a chain of steps, all of which must be right."""
 
     def __init__(self, path: Path, arrivals: Path | None) -> None:
-        kinds = tuple(replace(kind, harm=1.0, repair=0.0) for kind in _BASE.kinds)
-        world = replace(_BASE, name=_name(path), kinds=kinds, score_sees_chain=0.0)
+        kinds = tuple(replace(kind, harm=1.0, repair=0.0) for kind in BASE.kinds)
+        world = replace(BASE, name=_name(path), kinds=kinds, score_sees_chain=0.0)
         super().__init__(world, read_gaps(arrivals) if arrivals else None)
         self._questions = read_questions(path)
         # Routers warm up on one half of the prompts and are measured on the other.
@@ -50,7 +50,7 @@ class OutcomeReplay(Ground):
         pairing = super().pairing(job, step, tier)
         recorded: Recorded = getattr(self._questions[job.truth.topic], self.world.tiers[tier].name)
         spared = normal_cdf(normals(job.truth.seed)[2]) >= skill_drop / _TOTAL_SKILL_DROP
-        pairing.margin = _CERTAIN if recorded.score and spared else -_CERTAIN
+        pairing.margin = CERTAIN if recorded.score and spared else -CERTAIN
         pairing.tokens = max(1, recorded.tokens) * math.exp(job.truth.log_size)
         return pairing
 
@@ -59,9 +59,7 @@ class LengthReplay(Ground):
     """A job's steps are as long as a run of steps in one recorded conversation."""
 
     def __init__(self, path: Path, arrivals: Path | None) -> None:
-        super().__init__(
-            replace(_BASE, name=_name(path)), read_gaps(arrivals) if arrivals else None
-        )
+        super().__init__(replace(BASE, name=_name(path)), read_gaps(arrivals) if arrivals else None)
         self._conversations = read_lengths(path)
 
     def pairing(self, job: Job, step: int, tier: int, skill_drop: float = 0.0) -> Pairing:

@@ -5,12 +5,14 @@ is a span on that clock. Prefill is the first part of the span.
 """
 
 from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 from operator import attrgetter
 
 from keelhaul.bench.routing.arrivals import Arrival
 from keelhaul.routing.interface import Attempt
 from keelhaul.sim.world import CHARS_PER_TOKEN, Tier
+from keelhaul.sim.world.prefill import Prefill
 from keelhaul.sim.world.truth import Outcome
 
 _END = attrgetter("ends_at_token")
@@ -20,8 +22,11 @@ _END = attrgetter("ends_at_token")
 class Request:
     arrival: Arrival
     attempt: Attempt
+    step: int
     outcome: Outcome
     prompt_tokens: int
+    block_keys: Sequence[int]
+    cached_tokens: int = 0
     first_token_at: float = 0.0
     starts_at_token: float = 0.0
     ends_at_token: float = 0.0
@@ -34,8 +39,11 @@ class Server:
         self.waiting: deque[Request] = deque()
         self.dead = False
         self.slowdown = 1.0
+        # What it has lost beyond the other servers of its model.
+        self.skill_drop = 0.0
+        self.prefill = Prefill(tier)
         self.busy_slot_s = 0.0
-        self.most_waiting = 0
+        self.most_waiting = self.requests = 0
         # Rises with each change, so that a finish scheduled before it can be ignored.
         self.version = 0
         self._tokens = 0.0
@@ -43,9 +51,9 @@ class Server:
         self._token_s = tier.token_s(0)
 
     def advance(self, now: float) -> None:
-        elapsed, self._at = now - self._at, now
-        self._tokens += elapsed / self._token_s
-        self.busy_slot_s += elapsed * len(self.running)
+        self._tokens += self.prefill.decoding_s(self._at, now) / self._token_s
+        self.busy_slot_s += (now - self._at) * len(self.running)
+        self._at = now
 
     def settle(self, now: float) -> tuple[float, Request] | None:
         """After `advance` and a change: fill the slots, and say when and what finishes next."""
@@ -54,8 +62,10 @@ class Server:
         self._token_s = self.tier.token_s(batch) * self.slowdown
         while len(self.running) < batch:
             request = self.waiting.popleft()
-            prefill_s = self.tier.prefill_s(request.prompt_tokens) * self.slowdown
-            request.first_token_at = now + prefill_s
+            request.cached_tokens, request.first_token_at = self.prefill.start(
+                now, request.prompt_tokens, request.block_keys, 1 / self.slowdown
+            )
+            prefill_s = self.prefill.decoding_s(now, request.first_token_at)
             request.starts_at_token = self._tokens + prefill_s / self._token_s
             request.ends_at_token = request.starts_at_token + request.outcome.tokens
             self.running.append(request)
@@ -64,7 +74,8 @@ class Server:
         if not batch:
             return None
         first = min(self.running, key=_END)
-        return now + max(0.0, first.ends_at_token - self._tokens) * self._token_s, first
+        decoding_s = max(0.0, first.ends_at_token - self._tokens) * self._token_s
+        return self.prefill.decoded_at(now, decoding_s), first
 
     def stream(self, now: float) -> None:
         """Show each attempt's progress, as the reader of a real stream would."""

@@ -48,6 +48,9 @@ class Summary(msgspec.Struct):
     timeline: list[Bucket]
     # The most steps running or waiting for each slot of the last model, sampled every bucket.
     last_model_peak: float = 0.0
+    # Of all requests, and of all prompt tokens.
+    side_share: float = 0.0
+    cached_share: float = 0.0
 
     def between(self, start_s: float, end_s: float) -> Bucket:
         buckets = self.timeline[round(start_s / BUCKET_S) : round(end_s / BUCKET_S)]
@@ -107,6 +110,8 @@ def run_and_summarise(engine: Engine) -> Summary:
         most_past_slots=max(server.most_waiting for server in engine.servers.values()),
         timeline=_timeline(jobs, case.measured_s),
         last_model_peak=max(backlogs),
+        side_share=_share(engine.side_requests, engine.attempts),
+        cached_share=_share(engine.cached_tokens, engine.prompt_tokens),
     )
 
 

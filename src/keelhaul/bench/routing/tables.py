@@ -18,6 +18,7 @@ _DETAILS = {
     "mean s": ("mean_s", 1, 1),
     "p99 s": ("p99_s", 1, 0),
     "tries": ("attempts_per_step", 1, 2),
+    "cached": ("cached_share", 100, 0),
     "slots used": ("slots_used", 100, 0),
 }
 

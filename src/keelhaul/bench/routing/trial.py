@@ -2,11 +2,12 @@
 
 import gc
 import pkgutil
-from collections.abc import Callable, Mapping
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cache, partial
-from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from keelhaul.bench.routing.arrivals import schedule
 from keelhaul.bench.routing.bound import Bound, BoundRouter
@@ -21,13 +22,14 @@ from keelhaul.routing import create_router
 from keelhaul.routing.interface import Router
 from keelhaul.routing.router import CellRouter
 from keelhaul.sim.world import CHARS_PER_TOKEN, WORLDS
+from keelhaul.sim.world.prefill import PrefixCache, block_keys
 
 OURS, BOUND = "ours", "bound"
 TUNABLE: dict[str, type[Rival]] = {**RIVALS, BOUND: Bound}
 CELLS_AT_FULL_SCALE = 12
 
-# A world's name, or a kind of replay with its recording and its arrivals.
-Place = str | tuple[Callable[[Path, Path | None], Ground], Path, Path | None]
+# A world's name, or a kind of replay followed by its arguments.
+Place = str | tuple[Callable[..., Ground], *tuple[Any, ...]]
 
 
 @dataclass(frozen=True)
@@ -63,34 +65,45 @@ class Trial:
         if self.case.cold or self.router == BOUND:
             return None
         router = "shortest-queue" if self.router in TUNABLE else self.router
-        return Trial(self.place, self.case.warm_up(), router, self.seed, self.capacity)
+        case = self.case.warm_up(self.capacity / CELLS_AT_FULL_SCALE / 60)
+        return Trial(self.place, case, router, self.seed, self.capacity)
 
 
 @cache
 def ground_of(place: Place) -> Ground:
-    return Ground(WORLDS[place]) if isinstance(place, str) else place[0](place[1], place[2])
+    return Ground(WORLDS[place]) if isinstance(place, str) else place[0](*place[1:])
 
 
 @cache
 def throughputs(place: Place) -> list[float]:
-    """The jobs a minute that each model of the whole pool could run alone, with no slot idle."""
+    """The jobs a minute that each model of the whole pool could run alone, with no slot idle.
+
+    A model that has a prefix cache is taken never to read the same text twice.
+    """
     ground, sample = ground_of(place), 3000
     source, tiers = ground.jobs(0, training=True), ground.world.tiers
-    slot_s = [0.0] * len(tiers)
+    slot_s, seen = [0.0] * len(tiers), PrefixCache(sys.maxsize)
     for job in (source.next_job() for _ in range(sample)):
+        keys = block_keys(job.request.input)
+        repeated = seen.cached_tokens(keys)
+        seen.store(keys)
         for index, tier in enumerate(tiers):
-            prompt_tokens = len(job.request.input) // CHARS_PER_TOKEN
+            unread = len(job.request.input) // CHARS_PER_TOKEN - repeated * bool(tier.cache_tokens)
             for step in range(len(job.request.steps)):
                 tokens = ground.pairing(job, step, index).attempt(lives=1, nonce=0).tokens
-                slot_s[index] += tier.prefill_s(prompt_tokens) + tokens * tier.token_s(tier.slots)
-                prompt_tokens += tokens
+                stalled_s = tier.prefill_stall * unread / tier.prefill_tokens_per_s
+                slot_s[index] += tier.prefill_s(unread) + stalled_s * (tier.slots - 1)
+                slot_s[index] += tokens * tier.token_s(tier.slots)
+                unread = tokens if tier.cache_tokens else unread + tokens
     return [60 * sample * t.servers * t.slots / s for t, s in zip(tiers, slot_s, strict=True)]
 
 
 def set_up(trial: Trial, learned: bytes | None) -> Engine:
-    ground = ground_of(trial.place)
-    arrivals = schedule(ground, trial.case, trial.capacity * trial.scale / 60, trial.seed)
-    counts = [tier.servers_at(trial.scale) for tier in ground.world.tiers]
+    ground, scale = ground_of(trial.place), trial.scale * trial.case.pool_share
+    if trial.case.score_auc != "own":
+        ground = ground.scored_at(trial.case.score_auc)
+    arrivals = schedule(ground, trial.case, trial.capacity * scale / 60, trial.seed)
+    counts = [tier.servers_at(scale) for tier in ground.world.tiers]
     engine = Engine(ground, trial.case, arrivals, counts)
     engine.deal([_router(trial, engine, 1000 * trial.seed + cell) for cell in range(trial.cells)])
     if learned is not None:
@@ -99,16 +112,23 @@ def set_up(trial: Trial, learned: bytes | None) -> Engine:
     return engine
 
 
-def run(trial: Trial, learned: bytes | None) -> Summary:
-    # Nearly everything lives until the run ends, so collecting sooner only costs time.
+@contextmanager
+def collector_paused() -> Iterator[None]:
+    """Nearly everything lives until a run ends, so collecting sooner only costs time."""
     gc.collect()
     gc.disable()
     try:
-        return run_and_summarise(set_up(trial, learned))
+        yield
     finally:
         gc.enable()
 
 
+@collector_paused()
+def run(trial: Trial, learned: bytes | None) -> Summary:
+    return run_and_summarise(set_up(trial, learned))
+
+
+@collector_paused()
 def learn(warm_up: Trial) -> bytes:
     engine = set_up(warm_up, None)
     # Saved while the pool is still busy, as a node would be at a restart.
@@ -123,6 +143,7 @@ def _router(trial: Trial, engine: Engine, seed: int) -> Router:
         router: Router = pkgutil.resolve_name(trial.router)(seed)
         return router
     offered = trial.case.load * trial.case.stretch * trial.capacity * trial.scale
+    offered *= trial.case.pool_share
     could_carry = [
         rate * len(servers) / servers[0].tier.servers / offered
         for rate, servers in zip(throughputs(trial.place), engine.tiers, strict=True)

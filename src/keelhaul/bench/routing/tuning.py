@@ -21,18 +21,20 @@ def calibrate(runner: Runner, place: Place) -> float:
     """The highest rate, to about 2%, at which some fixed split finishes 95% of jobs on time."""
     rates = throughputs(place)
     case = Case("calibration", "", load=1.0, cold=True, lead_in_s=90)
+    caches = _has_caches(place)
 
     def holds(share: float, middle: float, top: float) -> bool:
         rate = share * sum(rates)
         if rate - share * (middle * sum(rates[1:-1]) + top * rates[-1]) > rates[0]:
             return False
         settings = {"fill_middle": share * middle, "fill_top": share * top, "patience": 1e6}
+        settings["whole_jobs"] = caches
         trial = Trial(place, case, "fixed-split", TUNING_SEED, rate, settings=settings)
         summary = runner.run(trial)
         return 1 - summary.late - summary.refused - summary.failed >= ON_TIME_AT_CAPACITY
 
     splits = ((1, 1), (1, 0.6), (0.9, 0.9), (0.75, 0.4), (0.4, 0))
-    low, high = 0.4, 1.0
+    low, high = 0.3 if caches else 0.4, 1.0
     for _ in range(5):
         share = (low + high) / 2
         if any(holds(share, *split) for split in splits):
@@ -96,7 +98,9 @@ def tune(
     others = [found[router] for name, found in [*stored.settings.items()] if router in found]
     borrowed = [stored.settings_for(USUAL_CASE, router), *rng.sample(others, min(3, len(others)))]
     leaps = [*borrowed, *TUNABLE[router].openings] if is_new else borrowed
-    search = Search(_knobs_that_matter(place, router), [start | s for s in ({}, *leaps)], rng)
+    search = Search(
+        _knobs_that_matter(place, CASES[case], router), [start | s for s in ({}, *leaps)], rng
+    )
     for done in range(1, rounds + 1):
         tries = search.propose(_TRIES_PER_ROUND)
         search.learn(tries, runner.map(miss, tries))
@@ -114,10 +118,16 @@ def leaders(stored: Stored, case: str, within: float = _CONTENDING) -> list[str]
     return [n for n in misses if misses[n] <= min(misses.values()) + within] or [*RIVALS]
 
 
-def _knobs_that_matter(place: Place, router: str) -> dict[str, Knob]:
+def _has_caches(place: Place) -> bool:
+    return any(tier.cache_tokens for tier in ground_of(place).world.tiers)
+
+
+def _knobs_that_matter(place: Place, case: Case, router: str) -> dict[str, Knob]:
     world, idle = ground_of(place).world, set[str]()
     if len(world.tiers) < 3:
         idle |= {"fill_middle", "to_strongest"}
-    if world.score_separation is None:
+    if not _has_caches(place):
+        idle |= {"cache_weight", "stay_above_s"}
+    if (world.score_separation if case.score_auc == "own" else case.score_auc) is None:
         idle |= {"escalated", "to_strongest", "keep_last", "mending", "retry_zeal"}
     return {name: knob for name, knob in TUNABLE[router].knobs.items() if name not in idle}

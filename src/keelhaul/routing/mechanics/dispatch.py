@@ -120,7 +120,7 @@ class Dispatcher:
         while tier.open and tier.waiting:
             for step in tier.line.front(QUEUE_LOOKAHEAD):
                 choice = tier.waiting[step]
-                server = tier.pick(now, step, choice, self._cell.rng)
+                server = self._policy.pick_server(now, step, choice)
                 if server is not None:
                     self.withdraw(step)
                     attempts.send(self._cell, now, step, choice, server)
@@ -227,7 +227,7 @@ class Dispatcher:
     def _place(self, now: float, step: Step, choice: Choice) -> None:
         tier = choice.tier
         if tier.open and not tier.waiting:
-            server = tier.pick(now, step, choice, self._cell.rng)
+            server = self._policy.pick_server(now, step, choice)
             if server is not None:
                 attempts.send(self._cell, now, step, choice, server)
                 return

@@ -5,8 +5,10 @@ import heapq
 import itertools
 import math
 from collections import deque
-from collections.abc import Callable
 from typing import Protocol
+
+from keelhaul.sim.world import Tier, count_tokens
+from keelhaul.sim.world.prefill import Prefill, block_keys
 
 # A chunk in mid-stream may wait for this grid, so that one wake-up serves many. A last one never.
 _GRID_S = 0.01
@@ -16,7 +18,9 @@ _TIMER_S = 0.001
 
 class Generation(Protocol):
     tokens: int
-    prefill_s: float
+    prompt: str
+    # The batch sets this when the generation gets a slot.
+    cached_tokens: int
 
     def reach(self, tokens: int) -> None:
         """This many tokens exist by now."""
@@ -25,9 +29,9 @@ class Generation(Protocol):
 class Batch:
     """All streams decode at one rate, so one clock, counted in tokens, and one timer serve all."""
 
-    def __init__(self, slots: int, token_s: Callable[[int], float], chunk: int) -> None:
-        self._slots = slots
-        self._token_s = token_s
+    def __init__(self, tier: Tier, chunk: int) -> None:
+        self._tier = tier
+        self._prefill = Prefill(tier)
         self._chunk = chunk
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[Generation] = deque()
@@ -65,17 +69,23 @@ class Batch:
 
     def _recompose(self) -> None:
         self._read_clock()
-        while self._waiting and self._speed and self.running < self._slots:
-            generation = self._waiting.popleft()
-            delay = generation.prefill_s / self._speed
-            self._prefilling[generation] = self._loop.call_later(delay, self._decode, generation)
+        while self._waiting and self._speed and self.running < self._tier.slots:
+            self._start(self._waiting.popleft())
         if self._decoding:
-            self._rate = self._speed / self._token_s(self.running)
+            self._rate = self._speed / self._tier.token_s(self.running)
             self._first_end = min(start + each.tokens for each, start in self._decoding.items())
         else:
             self._rate = 0.0
             self._chunks_due.clear()
         self._set_timer()
+
+    def _start(self, generation: Generation) -> None:
+        prompt, now = generation.prompt, self._clock_read_at
+        keys = block_keys(prompt) if self._tier.cache_tokens else ()
+        generation.cached_tokens, at = self._prefill.start(
+            now, count_tokens(prompt), keys, self._speed
+        )
+        self._prefilling[generation] = self._loop.call_later(at - now, self._decode, generation)
 
     def _decode(self, generation: Generation) -> None:
         del self._prefilling[generation]
@@ -91,7 +101,7 @@ class Batch:
 
     def _read_clock(self) -> None:
         now = self._loop.time()
-        self._clock += (now - self._clock_read_at) * self._rate
+        self._clock += self._prefill.decoding_s(self._clock_read_at, now) * self._rate
         self._clock_read_at = now
 
     def _set_timer(self) -> None:
@@ -100,8 +110,10 @@ class Batch:
             self._timer = None
         if self._rate and self._chunks_due:
             now = self._clock_read_at
-            chunk_at = now + (self._chunks_due[0][0] - self._clock) / self._rate
-            end_at = now + (self._first_end - self._clock) / self._rate
+            chunk_at, end_at = (
+                self._prefill.decoded_at(now, (due - self._clock) / self._rate)
+                for due in (self._chunks_due[0][0], self._first_end)
+            )
             at = min(end_at, math.ceil(chunk_at / _GRID_S) * _GRID_S)
             self._timer = self._loop.call_later(max(at - now, _TIMER_S), self._send_due)
 

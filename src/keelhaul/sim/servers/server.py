@@ -21,8 +21,19 @@ _REFUSALS = {"loading": 503, "http_429": 429, "http_500": 500, "http_503": 503}
 _PROBES = (b"/v1/models", b"/health")
 
 
+class _Part(msgspec.Struct, gc=False):
+    text: str = ""
+
+
 class _Message(msgspec.Struct, gc=False):
-    content: str
+    # A message that calls tools may have no content.
+    content: str | list[_Part] | None = None
+
+    @property
+    def text(self) -> str:
+        if isinstance(self.content, list):
+            return "".join(part.text for part in self.content)
+        return self.content or ""
 
 
 class _Chat(msgspec.Struct, gc=False):
@@ -55,7 +66,7 @@ class ModelServer:
         self._condition = Condition()
         self._loop = asyncio.get_running_loop()
         self._listener: asyncio.Server | None = None
-        self._batch = Batch(self._tier.slots, self._tier.token_s, tokens_per_chunk)
+        self._batch = Batch(self._tier, tokens_per_chunk)
         self._streams: dict[Stream, Arrival] = {}
 
     async def become(self, condition: Condition) -> None:
@@ -127,7 +138,7 @@ class ModelServer:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             connection.finish(wire.error_reply(400, str(error), "invalid_request_error"))
             return
-        prompt = "\n\n".join(message.content for message in chat.messages)
+        prompt = "\n\n".join(message.text for message in chat.messages)
         arrival = Arrival(started, prompt, connection.held_since)
         prompt_tokens = count_tokens(prompt)
         fault = self._condition.fault if random.random() < self._condition.share else None
@@ -147,8 +158,7 @@ class ModelServer:
             connection,
             result,
             model=self._tier.name,
-            prompt_tokens=prompt_tokens,
-            prefill_s=self._tier.prefill_s(prompt_tokens),
+            prompt=prompt,
             with_usage=bool(chat.stream_options and chat.stream_options.get("include_usage")),
             fault=fault,
             on_end=self._end,

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from keelhaul.sim.servers import wire
 from keelhaul.sim.servers.connection import Connection
-from keelhaul.sim.world import CHARS_PER_TOKEN, Answer
+from keelhaul.sim.world import CHARS_PER_TOKEN, Answer, count_tokens
 
 _BROKEN_HALFWAY = {"reset", "error_event", "error_field", "no_finish_reason", "abort", "repetition"}
 _UNUSABLE = {*_BROKEN_HALFWAY, "garbage", "endless", "reasoning_only"}
@@ -27,17 +27,15 @@ class Stream:
         answer: Answer,
         *,
         model: str,
-        prompt_tokens: int,
-        prefill_s: float,
+        prompt: str,
         with_usage: bool,
         fault: str | None,
         on_end: Callable[["Stream", str], None],
     ) -> None:
         self.connection = connection
-        self.prefill_s = prefill_s
+        self.prompt, self.cached_tokens = prompt, 0
         self.sent_tokens = 0
         self._chunks = wire.Chunks(random.getrandbits(64), model)
-        self._prompt_tokens = prompt_tokens
         self._with_usage = with_usage and fault != "no_usage"
         self._fault = fault
         self._on_end = on_end
@@ -116,7 +114,7 @@ class Stream:
         reason = self._fault if self._fault in ("abort", "repetition") else self._finish_reason
         data = self._chunks.finish(reason, self._score)
         if self._with_usage:
-            data += self._chunks.usage(self._prompt_tokens, self.tokens)
+            data += self._chunks.usage(count_tokens(self.prompt), self.cached_tokens, self.tokens)
         return data + wire.DONE
 
     def _outcome(self) -> str:

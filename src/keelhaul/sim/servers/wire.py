@@ -63,11 +63,11 @@ class Chunks:
         extra = b"" if score is None else b',"quality_score":%b' % _encode(score)
         return self._choice(b"", _encode(reason), extra)
 
-    def usage(self, prompt_tokens: int, completion_tokens: int) -> bytes:
+    def usage(self, prompt_tokens: int, cached_tokens: int, completion_tokens: int) -> bytes:
         shape = b'%b"choices":[],"usage":{"prompt_tokens":%d,"completion_tokens":%d,'
-        shape += b'"total_tokens":%d}}'
+        shape += b'"total_tokens":%d,"prompt_tokens_details":{"cached_tokens":%d}}}'
         total = prompt_tokens + completion_tokens
-        return event(shape % (self._head, prompt_tokens, completion_tokens, total))
+        return event(shape % (self._head, prompt_tokens, completion_tokens, total, cached_tokens))
 
     def _choice(self, delta: bytes, reason: bytes, extra: bytes = b"") -> bytes:
         shape = b'%b"choices":[{"index":0,"delta":{%b},"logprobs":null,"finish_reason":%b}]%b}'

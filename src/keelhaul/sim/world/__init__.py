@@ -2,11 +2,14 @@
 
 from keelhaul.sim.world.exchange import Answer, Grade, answer, count_tokens, grade
 from keelhaul.sim.world.held_out import HELD_OUT
+from keelhaul.sim.world.irregular import IRREGULAR
+from keelhaul.sim.world.long_prompts import LONG_PROMPTS
 from keelhaul.sim.world.quillmark import QUILLMARK
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, Tenant, Tier, Workflow, World
 from keelhaul.sim.world.traffic import Job, Traffic, steps_of
-from keelhaul.sim.world.tuning import TUNING
+from keelhaul.sim.world.tuning import REGULAR
 
+TUNING = (*REGULAR, *IRREGULAR, *LONG_PROMPTS)
 WORLDS = {world.name: world for world in (*TUNING, *HELD_OUT)}
 
 __all__ = [

@@ -1,194 +1,220 @@
-"""The worlds that are run only to report. Whoever tunes a router should not read on."""
+"""The worlds that are run only to report. Whoever tunes a router should not read on.
+
+They are frozen: add a new world rather than change one.
+"""
 
 import math
 
 from keelhaul.sim.world.draws import normal_cdf
-from keelhaul.sim.world.spec import Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import Context, Kind, Tenant, Tier, Workflow, World
 
-_STUDY = ("algebra", "calculus", "physics", "chemistry", "essay")
+_MATHS = ("algebra", "calculus", "physics")
 _CODE = ("python", "sql", "systems")
+_ANY = (*_MATHS, *_CODE, "chemistry", "essay")
 
-
-def _workflows(base_s: float, step_s: float) -> tuple[Workflow, ...]:
-    shapes = (
-        ("hint", "plan solve check", _STUDY),
-        ("homework", "plan solve check revise", _STUDY),
-        ("bugfix", "solve test revise test explain", _CODE),
-        ("marking", "plan solve check revise check explain", (*_STUDY, "python")),
-        ("refactor", "plan solve test revise check test revise explain", _CODE),
-    )
-    return tuple(
-        Workflow(name, tuple(kinds.split()), base_s + step_s * len(kinds.split()), topics)
-        for name, kinds, topics in shapes
-    )
-
-
-_TENANTS = (
-    Tenant("university", 0.34, (2, 4, 1, 3, 0)),
-    Tenant("software-house", 0.24, (0, 0, 5, 1, 4), difficulty=0.2),
-    Tenant("revision-app", 0.17, (6, 3, 0, 1, 0), difficulty=-0.3),
-    Tenant("exam-board", 0.11, (0, 2, 0, 8, 0), difficulty=0.1, patience=2),
-    Tenant("code-club", 0.08, (1, 1, 6, 1, 1), difficulty=-0.2),
-    Tenant("research-lab", 0.06, (1, 2, 1, 2, 4), difficulty=0.5, patience=1.5),
+_SHORT = ("solve", "solve explain", "plan solve explain", "solve check revise")
+_MIXED = (
+    "solve explain",
+    "plan solve test revise",
+    "plan solve check revise explain",
+    "plan solve test solve test check revise explain",
+)
+_LONG = (
+    "plan solve check explain",
+    "plan solve test revise test revise",
+    "plan solve check plan solve check revise explain",
+    "plan test solve test revise test revise check revise explain",
 )
 
 
-def _one_in_twenty_is_tenfold(size: float) -> float:
-    return 0.4 * size if normal_cdf(size) < 0.95 else math.log(10) + 0.4 * (size - 2)
+def _workflows(shapes: tuple[str, ...], base_s: float, step_s: float) -> tuple[Workflow, ...]:
+    names, topics = ("ask", "build", "study", "ship"), (_ANY, _CODE, (*_MATHS, "essay"), _ANY)
+    return tuple(
+        Workflow(name, tuple(kinds.split()), base_s + step_s * len(kinds.split()), about)
+        for name, kinds, about in zip(names, shapes, topics, strict=True)
+    )
 
 
-def _pareto(size: float) -> float:
-    return -math.log(2 * normal_cdf(-size))
+def _kinds(tokens: float, harm: float, repair: float) -> tuple[Kind, ...]:
+    """`harm` is that of the steps that matter least."""
+    return (
+        Kind("solve", tokens, difficulty=0.35, harm=1.0, repair=repair / 3),
+        Kind("plan", 0.5 * tokens, difficulty=0.15, harm=(1 + harm) / 2),
+        Kind("check", 0.25 * tokens, difficulty=-0.1, harm=harm, repair=repair / 2),
+        Kind("revise", 0.9 * tokens, difficulty=0.0, harm=0.85, repair=repair),
+        Kind("test", 0.6 * tokens, difficulty=-0.25, harm=harm),
+        Kind("explain", 0.45 * tokens, difficulty=-0.45, harm=(1 + harm) / 2),
+    )
 
 
-def _routine_or_hard(hardness: float) -> float:
-    return 0.3 * hardness + (1.2 if normal_cdf(hardness) > 0.7 else -0.5)
+_FEW = (
+    Tenant("insurer", 0.45, (4, 1, 3, 1), difficulty=-0.15),
+    Tenant("studio", 0.3, (1, 6, 0, 3), difficulty=0.25),
+    Tenant("academy", 0.2, (2, 0, 7, 1)),
+    Tenant("archive", 0.05, (0, 1, 1, 6), difficulty=0.4, patience=2.5),
+)
+_MANY = tuple(
+    Tenant(
+        f"customer-{rank}",
+        rank**-1.2,
+        tuple(1 + 5 * (rank % 4 == workflow) for workflow in range(4)),
+        difficulty=0.12 * (rank * 5 % 7 - 3),
+        patience=(1.3, 1, 0.85, 1)[rank % 4],
+    )
+    for rank in range(1, 41)
+)
 
 
-ATRIUM = World(
-    name="atrium",
-    about="Set token rates; one job in 20 is tenfold; scores are mostly the model's confidence",
+def _mostly_easy(hardness: float) -> float:
+    return math.exp(0.6 * hardness) / 0.6 - 2
+
+
+def _brief_or_lengthy(size: float) -> float:
+    return 0.45 * size + (0.9 if normal_cdf(size) > 0.75 else -0.3)
+
+
+ESTUARY = World(
+    name="estuary",
+    about="Four models; short jobs, most of them easy; fair scores that favour brevity",
     tiers=(
-        Tier("small", 360, 12, 8, 0, 30_000, skill=1.6, score_bias=0.1, score_scale=0.55),
-        Tier("medium", 180, 16, 16, 0, 15_000, skill=2.3, score_bias=-0.2, score_scale=0.6),
-        Tier("large", 60, 24, 28, 0, 8_000, skill=2.9, score_bias=-0.6, score_scale=0.6),
+        Tier("edge", 216, 8, 5, 0.35, 30_000, skill=0.7, score_bias=1.2, score_scale=0.7),
+        Tier("base", 180, 12, 9, 0.3, 18_000, skill=1.25, verbosity=1.2, score_bias=0.2),
+        Tier("plus", 132, 12, 14, 0.45, 10_000, skill=1.8, score_bias=0.6, score_sharpness=1.2),
+        Tier("apex", 72, 16, 26, 0.3, 6_000, skill=2.45, score_bias=0.9, score_scale=0.6),
     ),
-    kinds=(
-        Kind("solve", 260, difficulty=0.4, harm=1.0),
-        Kind("plan", 110, difficulty=-0.2, harm=1.0),
-        Kind("check", 80, difficulty=-0.2, harm=1.0),
-        Kind("revise", 200, difficulty=0.1, harm=1.0),
-        Kind("test", 130, difficulty=-0.2, harm=1.0),
-        Kind("explain", 110, difficulty=-0.6, harm=1.0),
+    kinds=_kinds(420, harm=0.6, repair=0.3),
+    workflows=_workflows(_SHORT, 15, 17),
+    tenants=_MANY,
+    difficulty_shape=_mostly_easy,
+    job_spread=0.65,
+    affinity_spread=0.22,
+    shared_luck=0.3,
+    fresh_luck=0.4,
+    job_size_spread=0.8,
+    wrong_stretch=1.2,
+    text_reveals_difficulty=0.55,
+    score_separation=1.6,
+    score_sees_chain=0.1,
+    score_follows_length=-0.25,
+    score_parts=20,
+)
+
+QUARRY = World(
+    name="quarry",
+    about="Three models; long jobs, brief or lengthy; a sharp judge with blind spots",
+    tiers=(
+        Tier("light", 288, 24, 6, 0.25, 28_000, skill=1.35, free_batch=6, score_bias=0.5),
+        Tier("middle", 228, 20, 10, 0.45, 14_000, skill=1.85, free_batch=6, score_scale=1.3),
+        Tier("heavy", 84, 24, 16, 0.5, 9_000, skill=2.9, free_batch=6, verbosity=1.25),
     ),
-    workflows=_workflows(5, 6),
-    tenants=_TENANTS,
-    jobs_per_minute=24_000,
-    job_spread=0.7,
-    margins=(-0.8, 2.7),
-    shared_luck=0.1,
-    fresh_luck=0.6,
+    kinds=_kinds(230, harm=0.15, repair=0.45),
+    workflows=_workflows(_LONG, 10, 9),
+    tenants=_FEW,
+    job_spread=0.65,
+    step_spread=0.65,
+    job_affinity_spread=0.3,
+    shared_luck=0.45,
+    fresh_luck=0.25,
     job_size_spread=1.0,
-    size_shape=_one_in_twenty_is_tenfold,
-    step_size_spread=0.55,
+    size_shape=_brief_or_lengthy,
     wrong_stretch=1.0,
     deadlines_by="size",
-    deadline_follows_size=0.85,
-    text_reveals_difficulty=0.7,
-    text_reveals_size=0.6,
-    score_separation=1.4,
-    score_sees_chain=0.0,
-    score_follows_margin=0.7,
-    score_parts=100,
+    deadline_follows_size=0.6,
+    text_reveals_difficulty=0.4,
+    text_reveals_size=0.45,
+    score_separation=2.6,
+    score_sees_chain=0.4,
+    score_blind_spots=0.12,
+    score_parts=10,
 )
 
-_WRITES = (("plan", 0.4), ("explain", 0.6), ("test", -0.4))
-_CODES = (("test", 0.8), ("solve", 0.4), ("revise", 0.3), ("plan", -0.4), ("explain", -0.5))
-
-BAZAAR = World(
-    name="bazaar",
-    about="Five models, two of them specialists; a judge's stars; one mistake is forgiven",
+MEADOW = World(
+    name="meadow",
+    about="Two models with good topics of their own; no scores; arbitrary deadlines",
     tiers=(
-        Tier("nano", 156, 16, 5, 0.4, 45_000, skill=0.2, free_batch=8, score_bias=0.3),
-        Tier("writer", 132, 16, 8, 0.6, 25_000, 0.7, free_batch=8, knacks=_WRITES, score_bias=0.7),
-        Tier("coder", 132, 16, 9, 0.6, 25_000, 0.8, free_batch=8, knacks=_CODES, score_bias=0.2),
-        Tier("general", 120, 24, 14, 0.6, 12_000, skill=1.4, free_batch=12, score_bias=0.4),
-        Tier("flagship", 60, 24, 21, 0.8, 8_000, 2.0, free_batch=12, verbosity=0.8, score_bias=0.4),
+        Tier("compact", 384, 12, 7, 0.3, 22_000, skill=1.5, loops=0.05),
+        Tier("grand", 216, 16, 15, 0.45, 9_000, skill=2.4, verbosity=1.1),
     ),
-    kinds=(
-        Kind("solve", 250, difficulty=0.4, harm=1.0),
-        Kind("plan", 100, difficulty=0.0, harm=0.8),
-        Kind("check", 90, difficulty=0.1, harm=0.6),
-        Kind("revise", 210, difficulty=0.1, harm=1.0, repair=0.2),
-        Kind("test", 150, difficulty=0.1, harm=0.7),
-        Kind("explain", 140, difficulty=-0.3, harm=0.9),
-    ),
-    workflows=_workflows(20, 13),
-    tenants=_TENANTS,
-    jobs_per_minute=19_500,
-    lives=2,
-    job_spread=0.6,
-    affinity_spread=0.15,
-    shared_luck=0.3,
+    kinds=_kinds(280, harm=0.35, repair=0.2),
+    workflows=_workflows(_MIXED, 25, 12),
+    tenants=_MANY,
+    topic_spread=0.45,
+    affinity_spread=0.3,
+    shared_luck=0.4,
     fresh_luck=0.3,
-    job_size_spread=0.75,
-    size_shape=_pareto,
-    size_follows_difficulty=0.15,
-    wrong_stretch=1.1,
+    job_size_spread=0.85,
+    wrong_stretch=1.3,
     deadlines_by="whim",
-    text_reveals_difficulty=0.35,
-    text_reveals_size=0.7,
-    score_separation=2.4,
-    score_sees_chain=0.0,
-    score_blind_spots=0.2,
-    score_follows_length=0.35,
-    score_parts=4,
-)
-
-CELLAR = World(
-    name="cellar",
-    about="No scores; jobs are routine or hard; wrong answers may loop; one deadline for all",
-    tiers=(
-        Tier("small", 324, 16, 4, 0.35, 25_000, skill=1.45, loops=0.15),
-        Tier("medium", 180, 16, 7, 0.6, 14_000, skill=2.1, loops=0.06),
-        Tier("large", 96, 16, 11, 0.9, 8_000, skill=2.7, verbosity=0.8),
-    ),
-    kinds=(
-        Kind("solve", 240, difficulty=0.4, harm=1.0),
-        Kind("plan", 90, difficulty=0.1, harm=0.7),
-        Kind("check", 70, difficulty=0.0, harm=0.2, repair=0.2),
-        Kind("revise", 190, difficulty=0.0, harm=0.8, repair=0.25),
-        Kind("test", 140, difficulty=-0.1, harm=0.3, repair=0.15),
-        Kind("explain", 120, difficulty=-0.5, harm=0.4),
-    ),
-    workflows=_workflows(75, 0),
-    tenants=_TENANTS,
-    jobs_per_minute=22_000,
-    job_spread=1.0,
-    difficulty_shape=_routine_or_hard,
-    topic_spread=0.25,
-    step_spread=0.4,
-    job_size_spread=0.75,
-    size_follows_difficulty=0.4,
-    wrong_stretch=1.1,
-    deadline_follows_size=0.0,
-    text_reveals_difficulty=0.75,
-    text_reveals_size=0.5,
+    text_reveals_difficulty=0.65,
     score_separation=None,
 )
 
-DOCKYARD = World(
-    name="dockyard",
-    about="Two models that misread whole jobs; tests pass or fail, on some steps only",
+_REASONS = (("solve", 0.45), ("check", 0.5), ("explain", -0.4))
+
+SUMMIT = World(
+    name="summit",
+    about="Six models, one a reasoner; tight deadlines; vague scores that are partly confidence",
     tiers=(
-        Tier("open", 420, 16, 7, 0.25, 6_000, skill=1.35, score_bias=0.7),
-        Tier("frontier", 180, 16, 17, 0.15, 4_000, 2.35, score_bias=0.7, score_sharpness=1.2),
+        Tier("m1", 120, 12, 4, 0.2, 50_000, skill=1.1, score_bias=0.9, score_sharpness=0.7),
+        Tier("m2", 132, 16, 6, 0.2, 35_000, skill=1.55, score_bias=0.3, score_scale=0.5),
+        Tier("m3", 120, 16, 8, 0.3, 24_000, skill=1.7, score_bias=-0.3),
+        Tier("m4", 96, 24, 8, 0.2, 20_000, skill=2.0, verbosity=1.6, knacks=_REASONS),
+        Tier("m5", 84, 16, 13, 0.4, 12_000, skill=2.45, score_bias=0.5, score_scale=0.8),
+        Tier("m6", 48, 24, 19, 0.35, 8_000, skill=2.85, verbosity=0.85, score_sharpness=1.3),
     ),
-    kinds=(
-        Kind("solve", 270, difficulty=0.5, harm=1.0),
-        Kind("plan", 100, difficulty=0.0, harm=0.5, scored=False),
-        Kind("check", 80, difficulty=0.0, harm=0.1, repair=0.1, scored=False),
-        Kind("revise", 220, difficulty=0.3, harm=0.9, repair=0.55),
-        Kind("test", 140, difficulty=0.0, harm=0.2, repair=0.1),
-        Kind("explain", 100, difficulty=-0.7, harm=0.3, scored=False),
-    ),
-    workflows=_workflows(5, 10),
-    tenants=_TENANTS,
-    jobs_per_minute=20_500,
-    job_spread=0.55,
-    job_affinity_spread=0.6,
-    step_spread=0.3,
-    shared_luck=0.2,
-    fresh_luck=0.35,
+    kinds=_kinds(250, harm=0.8, repair=0.1),
+    workflows=_workflows(_MIXED, 6, 6),
+    tenants=_FEW,
+    job_spread=0.85,
+    step_spread=0.4,
+    margins=(-1.2, 3.0),
+    shared_luck=0.15,
+    fresh_luck=0.5,
     job_size_spread=0.9,
-    step_size_spread=0.7,
-    wrong_stretch=0.85,
-    deadline_follows_size=0.8,
-    text_reveals_difficulty=0.2,
+    step_size_spread=0.35,
+    size_follows_difficulty=0.5,
+    wrong_stretch=1.15,
+    text_reveals_difficulty=0.45,
     text_reveals_size=0.8,
-    score_separation=2.2,
-    score_sees_chain=0.6,
-    score_parts=1,
+    score_separation=1.15,
+    score_sees_chain=0.0,
+    score_follows_margin=0.4,
 )
 
-HELD_OUT = (ATRIUM, BAZAAR, CELLAR, DOCKYARD)
+TRIBUNAL = World(
+    name="tribunal",
+    about="Caches; long documents behind a few shared prefixes; three scored models",
+    tiers=(
+        Tier("clerk", 300, 16, 6, 0.3, 18_000, 1.3, cache_tokens=180_000, prefill_stall=0.7),
+        Tier("counsel", 204, 16, 11, 0.4, 9_000, 2.05, cache_tokens=160_000, prefill_stall=0.7),
+        Tier("judge", 96, 16, 19, 0.5, 4_500, 2.7, cache_tokens=130_000, prefill_stall=0.7),
+    ),
+    kinds=_kinds(240, harm=0.4, repair=0.3),
+    workflows=_workflows(_LONG, 15, 9),
+    tenants=_FEW,
+    context=Context(prefix_tokens=1200, prefixes=3, document_tokens=3200, follow_ups=0.2),
+    shared_luck=0.3,
+    fresh_luck=0.3,
+    job_size_spread=0.8,
+    score_separation=1.9,
+    score_sees_chain=0.2,
+)
+
+PARLOUR = World(
+    name="parlour",
+    about="Caches; many tenants' prefixes and long conversations; two models and no scores",
+    tiers=(
+        Tier("swift", 396, 16, 7, 0.25, 12_000, 1.25, cache_tokens=140_000, prefill_stall=0.85),
+        Tier("sage", 204, 16, 15, 0.35, 5_000, 2.3, cache_tokens=170_000, prefill_stall=0.85),
+    ),
+    kinds=_kinds(300, harm=0.5, repair=0.25),
+    workflows=_workflows(_SHORT, 14, 14),
+    tenants=_MANY,
+    context=Context(prefix_tokens=2400, prefixes=4, document_tokens=400, follow_ups=0.75),
+    job_size_spread=0.7,
+    wrong_stretch=1.1,
+    text_reveals_difficulty=0.5,
+    score_separation=None,
+)
+
+HELD_OUT = (ESTUARY, QUARRY, MEADOW, SUMMIT, TRIBUNAL, PARLOUR)

@@ -4,12 +4,15 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
+from statistics import NormalDist
 from typing import Literal
 
 from keelhaul.sim.world.phrases import INSTRUCTIONS
 
 CHARS_PER_TOKEN = 4
 DEFAULT_MAX_TOKENS = 8192
+# A model wraps up before the default limit, so only a lower limit cuts its answer short.
+LONGEST_ANSWER_TOKENS = 8000
 FIRST_TOKEN_S = 0.02
 LOOP_STRETCH = 10
 
@@ -38,9 +41,13 @@ class Tier:
     knacks: tuple[tuple[str, float], ...] = ()
     # The share of its wrong answers that go round in circles, for `LOOP_STRETCH` times as long.
     loops: float = 0.0
+    # The memory of each server's prefix cache.
+    cache_tokens: int = 0
+    # The share of its speed, under 1, that decoding loses while the server reads a prompt.
+    prefill_stall: float = 0.0
 
     def prefill_s(self, prompt_tokens: int) -> float:
-        """The wait for the first token. The request holds a slot and counts in the batch."""
+        """The wait for the first token on an idle server that has nothing cached."""
         return FIRST_TOKEN_S + prompt_tokens / self.prefill_tokens_per_s
 
     def token_s(self, running: int) -> float:
@@ -85,6 +92,19 @@ class Tenant:
 
 
 @dataclass(frozen=True)
+class Context:
+    """What precedes the question in each input. Lengths are medians."""
+
+    # Each tenant has `prefixes` of them, and the nth is 1/n as popular as the first.
+    prefix_tokens: int = 0
+    prefixes: int = 1
+    # Text that only one conversation has.
+    document_tokens: int = 0
+    # The chance that a later job continues this one's conversation.
+    follow_ups: float = 0.0
+
+
+@dataclass(frozen=True)
 class World:
     name: str
     about: str
@@ -93,6 +113,7 @@ class World:
     workflows: tuple[Workflow, ...]
     tenants: tuple[Tenant, ...]
     jobs_per_minute: float = 30_000
+    context: Context | None = None
 
     # Standard deviations of difficulty between topics, jobs and the steps of a job.
     topic_spread: float = 0.35
@@ -155,6 +176,22 @@ class World:
     def separation(self, kind: Kind, tier: int) -> float:
         """How well this model's score tells right from wrong on this step. At 0 it sends none."""
         return (self.score_separation or 0) * self.tiers[tier].score_sharpness * kind.scored
+
+    def scored_at(self, auc: float | None) -> "World":
+        """The same jobs and outcomes, with scores that only tell right from wrong this well."""
+        # A separation of exactly 0 would send no score.
+        separation = None if auc is None else max(1e-9, math.sqrt(2) * NormalDist().inv_cdf(auc))
+        return replace(
+            self,
+            tiers=tuple(replace(tier, score_sharpness=1.0) for tier in self.tiers),
+            kinds=tuple(replace(kind, scored=True) for kind in self.kinds),
+            score_separation=separation,
+            score_sees_chain=0.0,
+            score_blind_spots=0.0,
+            score_follows_margin=0.0,
+            score_follows_length=0.0,
+            score_parts=World.score_parts,
+        )
 
     def faster(self, times: float) -> "World":
         """The same world with servers and deadlines sped up, for short tests."""

@@ -7,6 +7,7 @@ from itertools import accumulate
 
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.sim.world import markers
+from keelhaul.sim.world.context import Conversation, Conversations
 from keelhaul.sim.world.phrases import INSTRUCTIONS
 from keelhaul.sim.world.spec import Tenant, World
 from keelhaul.sim.world.text import TOPIC_NAMES, write_input
@@ -37,15 +38,15 @@ class Traffic:
         self._rng = random.Random(f"{world.name} {seed}")
         self._shares = list(accumulate(tenant.share for tenant in world.tenants))
         self._steps = {w.name: steps_of(w.kinds, i) for i, w in enumerate(world.workflows)}
+        self._conversations = world.context and Conversations(world.context, self._rng)
 
     def next_job(
         self, *, tenant: Tenant | None = None, stretch: float = 1.0, input_chars: int | None = None
     ) -> Job:
         """`stretch` multiplies the job's output lengths with no sign of it in the request."""
         world, rng = self._world, self._rng
-        tenant = tenant or rng.choices(world.tenants, cum_weights=self._shares)[0]
-        workflow = rng.choices(world.workflows, tenant.mix)[0]
-        topic = TOPIC_NAMES.index(rng.choice(workflow.topics))
+        conversation = self._conversation(tenant)
+        tenant, workflow, topic = conversation.tenant, conversation.workflow, conversation.topic
         hardness = rng.gauss()
         size = self._echo(hardness, world.size_follows_difficulty)
         difficulty = (
@@ -63,15 +64,23 @@ class Traffic:
             spread = math.exp(0.6 * self._echo(shown_size, 0.5))
             input_chars = min(_MAX_INPUT_CHARS, round(_MEDIAN_INPUT_CHARS * spread))
         text = write_input(rng, topic, input_chars, shown_hardness, shown_size)
+        text = f"{text} {markers.JOB.seal(*fields)}"
         leeway = self._leeway(usual_log_size, world.job_size_spread * shown_size)
         request = JobRequest(
-            input=f"{text} {markers.JOB.seal(*fields)}",
+            input=self._conversations.ask(conversation, text) if self._conversations else text,
             steps=self._steps[workflow.name],
             workflow=workflow.name,
             tenant=tenant.name,
             deadline_s=workflow.deadline_s * tenant.patience * leeway,
         )
         return Job(request, job_truth(*fields))
+
+    def _conversation(self, tenant: Tenant | None) -> Conversation:
+        if resumed := self._conversations and self._conversations.resume():
+            return resumed
+        tenant = tenant or self._rng.choices(self._world.tenants, cum_weights=self._shares)[0]
+        workflow = self._rng.choices(self._world.workflows, tenant.mix)[0]
+        return Conversation(tenant, workflow, TOPIC_NAMES.index(self._rng.choice(workflow.topics)))
 
     def _leeway(self, log_size: float, shown_log_size: float) -> float:
         power = self._world.deadline_follows_size

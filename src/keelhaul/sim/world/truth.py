@@ -6,7 +6,13 @@ from functools import cache
 from zlib import crc32
 
 from keelhaul.sim.world.draws import normal_cdf, normals
-from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS, LOOP_STRETCH, Kind, World
+from keelhaul.sim.world.spec import (
+    DEFAULT_MAX_TOKENS,
+    LONGEST_ANSWER_TOKENS,
+    LOOP_STRETCH,
+    Kind,
+    World,
+)
 
 _MODEL_SIZE_SPREAD = 0.15
 # Shares of a score's noise that stay with the job, and with this model's take on this step.
@@ -30,6 +36,8 @@ class Outcome:
     # If the job ended with this output, it would be right with 1 or more.
     lives: int
     score: float | None
+    # Only a replay of recorded outputs has this.
+    text: str | None = None
 
 
 @cache
@@ -70,7 +78,7 @@ class Pairing:
     @property
     def mean_tokens(self) -> float:
         stretch = self._world.wrong_stretch * (1 + self._model.loops * (LOOP_STRETCH - 1))
-        return min(DEFAULT_MAX_TOKENS, self.tokens * (stretch + self.chance * (1 - stretch)))
+        return min(LONGEST_ANSWER_TOKENS, self.tokens * (stretch + self.chance * (1 - stretch)))
 
     def attempt(self, lives: int, nonce: int, max_tokens: int = DEFAULT_MAX_TOKENS) -> Outcome:
         """`lives` are the job's before this step. Only a part of luck follows `nonce`."""
@@ -82,14 +90,13 @@ class Pairing:
             + math.sqrt(world.fresh_luck) * fresh_luck
         )
         wanted = self._length(right=right, size=size, looping=looping)
-        # A model wraps up within the default limit; only a lower one cuts its answer short.
-        cut = max_tokens < min(wanted, DEFAULT_MAX_TOKENS)
+        cut = max_tokens <= wanted
         right = right and not cut
         if right and lives < world.lives:
             lives += normal_cdf(self._consequence) < self._kind.repair
         elif not right and lives:
             lives -= normal_cdf(self._consequence) < self._kind.harm
-        tokens = min(wanted, max_tokens, DEFAULT_MAX_TOKENS)
+        tokens = min(wanted, max_tokens)
         looks_right = right and (lives > 0 or not self.score_sees_chain)
         score = self._score(tokens, noise, looks_right=looks_right) if self.separation else None
         return Outcome(tokens, "length" if cut else "stop", right, lives, score)
@@ -115,7 +122,7 @@ class Pairing:
         if not right:
             length *= self._world.wrong_stretch
             length *= LOOP_STRETCH if normal_cdf(looping) < self._model.loops else 1
-        return max(self._world.min_tokens, round(length))
+        return min(LONGEST_ANSWER_TOKENS, max(self._world.min_tokens, round(length)))
 
     def _score(self, tokens: int, noise: float, *, looks_right: bool) -> float:
         world, model = self._world, self._model

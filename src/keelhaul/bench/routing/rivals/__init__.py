@@ -2,7 +2,13 @@
 
 from keelhaul.bench.routing.rivals.base import Rival
 from keelhaul.bench.routing.rivals.chimera import ChimeraJob, ChimeraStep, FirstVersion
-from keelhaul.bench.routing.rivals.simple import Cascade, FixedSplit, ShortestQueue, Threshold
+from keelhaul.bench.routing.rivals.simple import (
+    Cascade,
+    FixedSplit,
+    KvRouter,
+    ShortestQueue,
+    Threshold,
+)
 
 RIVALS: dict[str, type[Rival]] = {
     "shortest-queue": ShortestQueue,
@@ -12,4 +18,5 @@ RIVALS: dict[str, type[Rival]] = {
     "chimera-job": ChimeraJob,
     "chimera-step": ChimeraStep,
     "first-version": FirstVersion,
+    "kv-router": KvRouter,
 }

@@ -47,7 +47,7 @@ class ChimeraStep(Rival):
         super().__init__(cell, brief)
         self._job_tokens = [0.0] * len(brief.could_carry)
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         choice = self._choose(step, choices)
         self._job_tokens[choice.tier.rank] += step.job.remaining_tokens
         return choice
@@ -103,7 +103,7 @@ class FirstVersion(Rival):
     )
     exploration = 0.01
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         free = [n for n, choice in enumerate(choices) if choice.tier.open]
         if free and self.cell.rng.random() < self.exploration:
             return choices[self.cell.rng.choice(free)]

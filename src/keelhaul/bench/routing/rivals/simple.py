@@ -35,8 +35,34 @@ class Ranking:
 
 
 class ShortestQueue(Rival):
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         return min(reversed(choices), key=occupancy)
+
+
+class KvRouter(Rival):
+    """The rule of llm-d and Dynamo: the server with the least uncached prefill plus load.
+
+    Neither chooses among models, so here all servers compete, with a bonus for stronger models.
+    """
+
+    knobs: ClassVar = {
+        "bonus_s": Knob(0.5, (0, 0.1, 0.25, 0.5, 1, 2, 4, 8)),
+        "full_server_s": Knob(2, (0.25, 0.5, 1, 2, 4, 8, 16)),
+        **Rival.knobs,
+    }
+
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        def cost(choice: Choice) -> float:
+            prefill_s = min(
+                self.prefill_s(step, server) for server in choice.tier.open or choice.tier.servers
+            )
+            return (
+                self.settings["cache_weight"] * prefill_s
+                + self.settings["full_server_s"] * occupancy(choice)
+                - self.settings["bonus_s"] * choice.tier.rank
+            )
+
+        return min([choice for choice in choices if choice.tier.open] or choices, key=cost)
 
 
 class FixedSplit(Rival):
@@ -54,7 +80,7 @@ class FixedSplit(Rival):
         *Rival.openings,
     )
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         if self.settings["whole_jobs"]:
             return self.at(crc32(step.job.task.id.encode()) / 2**32, choices)
         return self.at(self.cell.rng.random(), choices)
@@ -78,7 +104,7 @@ class Threshold(FixedSplit):
         super().__init__(cell, brief)
         self._ease = Ranking()
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         ease = choices[0].confidence + 1e-6 * self.cell.rng.random()
         return self.at(self._ease.place(ease, choices[0].tokens), choices)
 
@@ -110,7 +136,7 @@ class Cascade(FixedSplit):
         super().__init__(cell, brief)
         self._scores = [Ranking() for _ in brief.could_carry]
 
-    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+    def rule(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         first = self.at(self.cell.rng.random(), choices)
         return next((choice for choice in (first, *choices) if choice.tier.open), first)
 
