@@ -164,3 +164,29 @@ def test_a_flood_two_seconds_after_a_start_is_cut_to_what_can_be_on_time(is_rest
     admitted = [task for _ in range(3000) if (task := pool.submit(deadline_s=60))]
     pool.run(300)
     assert sum(took_s(pool, task) <= 60 for task in admitted) > max(0.95 * len(admitted), 600)
+
+
+@pytest.mark.parametrize("patient_model", [None, "large"])
+@pytest.mark.parametrize("urgent_model", [None, "large"])
+@pytest.mark.parametrize("has_slots", [False, True])
+def test_patient_jobs_that_a_cell_takes_over_get_no_urgent_one_refused(
+    has_slots, urgent_model, patient_model
+):
+    pool = ScriptedPool(models(2, 8))
+    pool.run(20, 5, steps=2)
+    pool.run(3)
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(pool.servers if has_slots else (), 8))
+    steps = (StepRequest("Do it.", min_model=patient_model),) * 2
+    request = JobRequest("Patient.", steps, deadline_s=28_800, timeout_s=86_400, tenant="batch")
+    for number in range(3000):
+        pool.router.advance(pool.now, Task(f"job_old_{number}", request, pool.now - 60))
+    pool.run(0.5)
+    pool.router.hold(pool.now, pool.models, dict.fromkeys(pool.servers, 8))
+    urgent = []
+    for _ in range(40):
+        step = StepRequest("Do it.", min_model=urgent_model)
+        urgent.append(pool.submit(steps=2, step=step, deadline_s=10))
+        pool.run(0.3)
+    pool.run(5)
+    assert not pool.refusals
+    assert max(took_s(pool, task) for task in urgent) < 6

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from keelhaul.routing.interface import Task
 from keelhaul.routing.learning.predictor import Predictor
+from keelhaul.routing.pool.line import Line
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Job
 
@@ -24,8 +25,9 @@ CROWDED_EXPERIENCE = 0.1
 
 
 class Backlog:
-    def __init__(self, tiers: Sequence[Tier], predictor: Predictor) -> None:
+    def __init__(self, tiers: Sequence[Tier], lobby: Line, predictor: Predictor) -> None:
         self._tiers = tiers
+        self._lobby = lobby
         self._predictor = predictor
         self.jobs: dict[Task, Job] = {}
         # Parked jobs, by tenant. They compete for no slot, so the sums below leave them out.
@@ -141,8 +143,15 @@ class Backlog:
         """The time that the rest of the job takes on the pool's usual mix of models."""
         return job.remaining_tokens * self._token_s
 
-    def wait_s(self, passed_jobs: int = 0, passed_tokens: float = 0.0) -> float:
-        """How long a new job that may use any model would queue in all, over its steps."""
+    def wait_s(self, priority: float = math.inf) -> float:
+        """How long a new job that may use any model would queue in all, over its steps.
+
+        It passes the steps of a later priority, whichever line they wait in.
+        """
+        passed_jobs, passed_tokens = 0, 0.0
+        for line in (self._lobby, *[tier.line for tier in self._tiers]):
+            count, tokens = line.behind(priority)
+            passed_jobs, passed_tokens = passed_jobs + count, passed_tokens + tokens
         jobs, slots = self._active - passed_jobs, self.slots
         if jobs < slots or not slots:
             return 0.0
@@ -154,15 +163,20 @@ class Backlog:
         if self.tokens_per_s and any(tier.speed.samples for tier in tiers):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
         # The queue may be for only some of the models, and then the job can go round it.
-        round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(tiers)
+        round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(tiers, priority)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
 
-    def shortest_queue_s(self, tiers: Sequence[Tier]) -> float:
+    def shortest_queue_s(self, tiers: Sequence[Tier], priority: float) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""
         slots = self.slots
         coming = self._active - sum([tier.running + len(tier.waiting) for tier in self._tiers])
+        coming -= len(self._lobby.places) - self._lobby.ahead_of(priority)
         waits = [
-            ((tier.running + len(tier.waiting) + 1) / tier.slots + max(coming, 0) / slots - 1)
+            (
+                (tier.running + tier.line.ahead_of(priority) + 1) / tier.slots
+                + max(coming, 0) / slots
+                - 1
+            )
             * tier.speed.least_step_s
             for tier in tiers
             if tier.slots

@@ -26,9 +26,9 @@ class Cell:
         # Servers that are no longer held but still run something from here.
         self.leaving: dict[str, Server] = {}
         self.predictor = Predictor(self.tiers)
-        self.backlog = Backlog(self.tiers, self.predictor)
         # Steps that wait for any model, while every slot is taken.
         self.lobby = Line()
+        self.backlog = Backlog(self.tiers, self.lobby, self.predictor)
         # Steps that no healthy server may run.
         self.stranded: dict[Step, None] = {}
         self.closing: deque[tuple[float, Server]] = deque()

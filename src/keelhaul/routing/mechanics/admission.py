@@ -68,7 +68,7 @@ def _needs_absent_model(job: Job, cell: Cell) -> bool:
 def _restricted_wait_s(job: Job, cell: Cell) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     return sum(
-        cell.backlog.shortest_queue_s(fitting.permitted_tiers(step, cell.tiers))
+        cell.backlog.shortest_queue_s(fitting.permitted_tiers(step, cell.tiers), job.due_at)
         for step in job.task.request.steps
         if step.is_restricted
     )

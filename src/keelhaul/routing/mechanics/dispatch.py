@@ -46,9 +46,10 @@ class Dispatcher:
         return choices
 
     def start(self, now: float, step: Step) -> None:
-        """Route a new step, unless every slot is taken and its model is better chosen later."""
+        """Route a step, unless every slot is taken and its model is better chosen later."""
         lobby = self._cell.lobby
         if self._policy.reconsiders and (lobby.places or self._is_full()):
+            self.withdraw(step)
             step.ticket = Ticket(step)
             step.priority = self._policy.priority(now, step)
             lobby.join(step, step.priority)
@@ -176,7 +177,7 @@ class Dispatcher:
                 self.refill(now, tier)
             elif tier.waiting:
                 for step in list(itertools.islice(tier.waiting, REROUTED_PER_TICK)):
-                    self.route(now, step)
+                    self._reroute(now, step)
         self._call_from_lobby(now, REROUTED_PER_TICK)
         self._retry_stranded(now)
 
@@ -184,10 +185,20 @@ class Dispatcher:
         stranded, misses = self._cell.stranded, 0
         for step in list(itertools.islice(stranded, REROUTED_PER_TICK)):
             # One that is still stranded goes to the back.
-            self.route(now, step)
+            self._reroute(now, step)
             misses += step in stranded
             if misses >= QUEUE_LOOKAHEAD:
                 return
+
+    def _reroute(self, now: float, step: Step) -> None:
+        """Steps that get servers back come in their thousands, and must not all pick one model."""
+        if step.ticket is None:
+            return
+        allowed = fitting.allowed_tiers(step, self._cell.tiers)
+        if step.drafts or step.avoided or not any(tier.slots for tier in allowed):
+            self.route(now, step)
+        else:
+            self.start(now, step)
 
     def give_up(self, now: float, step: Step, code: str, message: str) -> None:
         """Nothing more can be tried, so settle for what there is."""

@@ -80,7 +80,7 @@ class Pacing(Policy):
         backlog = self.cell.backlog
         if not backlog.is_crowded:
             return 0.0
-        wait_s = backlog.wait_s(*self.cell.lobby.behind(now + TURN * job.pace * job.deadline_s))
+        wait_s = backlog.wait_s(now + TURN * job.pace * job.deadline_s)
         passing = job.pace * self._passing / backlog.slots
         return wait_s * backlog.drafts_per_step / (1 - min(passing, MOST_PASSING))
 
