@@ -13,7 +13,7 @@ FILES = {
     "/assets/icon.svg": ("icon.svg", "image/svg+xml"),
     **{
         f"/assets/{script}.js": (f"{script}.js", "text/javascript")
-        for script in ("main", "elements", "history", "chart", "cluster", "jobs")
+        for script in ("main", "address", "elements", "history", "chart", "cluster", "list", "job")
     },
 }
 _HEADERS = {

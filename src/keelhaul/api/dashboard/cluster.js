@@ -2,7 +2,7 @@
 
 import { drawChart } from "./chart.js";
 import {
-  byId, colourOf, compact, el, meter, modelName, percent, seconds, span, sum, table, whole,
+  byId, colourOf, compact, el, meter, modelName, percent, price, seconds, span, sum, table, whole,
 } from "./elements.js";
 import { History } from "./history.js";
 
@@ -54,7 +54,7 @@ function showCharts({ models }) {
   ], seconds);
   drawChart(byId("chart-price"), times, models.map(({ name }) => ({
     name, colour: colourOf(name), values: history.samples.map((sample) => sample.prices.get(name)),
-  })), compact);
+  })), price);
 }
 
 function showModels({ models }, recent) {
@@ -64,7 +64,7 @@ function showModels({ models }, recent) {
     meter(model.running / model.slots, colourOf(model.name), `${whole(model.running)} of ${whole(model.slots)}`),
     whole(model.waiting),
     whole(model.reserved_tokens),
-    compact(model.price),
+    price(model.price),
     percent(recent.count(`steps ${model.name}`) / steps),
     whole(recent.rate(`tokens ${model.name}`)),
   ]);

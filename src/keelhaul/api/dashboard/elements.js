@@ -42,6 +42,8 @@ const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignific
 
 export const whole = orDash((value) => Math.round(value).toLocaleString("en"));
 export const compact = orDash((value) => (value && value < 1e-3 ? value.toExponential(1) : short.format(value)));
+// A price is the share of one successful job that a second of a slot is worth.
+export const price = orDash((share) => `${compact(100 * share)}%`);
 export const percent = orDash((share) => `${(100 * share).toFixed(1)}%`);
 export const seconds = orDash((s) => {
   if (s >= 172800) return `${Math.round(s / 86400)} days`;

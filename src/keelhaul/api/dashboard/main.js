@@ -1,13 +1,18 @@
 // Polling the API, and asking for a key when it wants one.
 
+import { chosenJob } from "./address.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
-import { showJob, showJobs, showNoJob } from "./jobs.js";
+import { isShown, showJob, showNoJob } from "./job.js";
+import { listQuery, showList, showListError, watchFilters } from "./list.js";
 
 const POLL_MS = 2000;
+// A sound node answers sooner than this, even while it waits for a silent peer's report.
+const SLOW_MS = 2500;
 const ANSWER_MS = 11000;
 // Shown until the reader picks a job.
 let sampleJobId = null;
+let scrolledToId = null;
 
 async function ask(path) {
   const key = sessionStorage.getItem("key");
@@ -34,11 +39,12 @@ function reveal(signedIn, operator) {
   byId("sign-in").hidden = signedIn;
   byId("forget").hidden = !signedIn || !sessionStorage.getItem("key");
   document.querySelector("main").hidden = !signedIn;
-  byId("cluster").hidden = !operator;
+  byId("cluster").hidden = byId("filter-tenant").hidden = !operator;
 }
 
 /** Returns false if a key is needed first. */
 async function refreshCluster() {
+  const slow = setTimeout(() => setConnection("Waiting for this node to answer", true), SLOW_MS);
   try {
     const status = await ask("v1/status");
     reveal(true, true);
@@ -51,40 +57,54 @@ async function refreshCluster() {
       return false;
     }
     if (error.status === 403) {
+      // A cluster without keys gives 403 to a page that was opened under a foreign name.
+      const isTenant = Boolean(sessionStorage.getItem("key"));
       reveal(true, false);
-      setConnection(error.message);
+      setConnection(isTenant ? "Signed in as a tenant" : error.message, !isTenant);
     } else {
       setConnection(`This node is not answering: ${error.message}`, true);
     }
+  } finally {
+    clearTimeout(slow);
   }
   return true;
 }
 
+/** Returns false if the node did not answer. */
 async function refreshList() {
-  const status = byId("filter").value;
-  const { jobs } = await ask(`v1/jobs?limit=12${status ? `&status=${status}` : ""}`);
-  sampleJobId ??= jobs[0]?.id;
-  // A list that moves cannot be clicked.
-  if (!byId("jobs").matches(":hover")) showJobs(jobs);
+  const query = listQuery();
+  try {
+    const page = await ask(`v1/jobs?${query}`);
+    sampleJobId ??= page.jobs[0]?.id;
+    if (query === listQuery()) showList(query, page);
+    return true;
+  } catch (error) {
+    if (query === listQuery()) showListError(query, error.message);
+    return false;
+  }
 }
 
-async function refreshJob() {
-  const chosen = () => location.hash.slice(1) || sampleJobId;
+async function refreshJob(isListed) {
+  const chosen = () => chosenJob() || sampleJobId;
   const id = chosen();
-  if (!id) return showNoJob("No job has completed yet.");
+  if (!id) return showNoJob(isListed ? "No job to show." : "The jobs cannot be listed.");
   try {
     const job = await ask(`v1/jobs/${encodeURIComponent(id)}`);
     if (id === chosen()) showJob(job);
   } catch (error) {
-    if (id !== chosen()) return;
+    // A job stays on the page through an outage, and leaves it only once it is known to be gone.
+    if (id !== chosen() || (error.status !== 404 && isShown(id))) return;
     if (id === sampleJobId) sampleJobId = null;
     showNoJob(error.message);
+  }
+  if (id === chosenJob() && id !== scrolledToId) {
+    scrolledToId = id;
+    byId("timeline").scrollIntoView();
   }
 }
 
 async function refreshJobs() {
-  await refreshList().catch((error) => byId("jobs").replaceChildren(error.message));
-  await refreshJob();
+  await refreshJob(await refreshList());
 }
 
 async function poll() {
@@ -108,6 +128,5 @@ byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = byId("job-id").value.trim();
 });
-byId("filter").addEventListener("change", refreshJobs);
-addEventListener("hashchange", refreshJob);
+watchFilters(refreshJobs);
 poll();

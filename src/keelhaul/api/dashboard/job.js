@@ -1,19 +1,12 @@
-// Recent jobs, and one job's timeline with the reasons for its routing.
+// One job's timeline with the reasons for its routing.
 
-import { byId, colourOf, compact, el, meter, modelName, seconds, span, table, whole } from "./elements.js";
+import { byId, colourOf, el, meter, modelName, price, seconds, span, table, whole } from "./elements.js";
 
-const SHOWN_CHARACTERS = 20000;
+// What routing aims at for a job that has no deadline.
+const USUAL_DEADLINE_S = 60;
 let drawn = { id: null, version: null };
 
-export function showJobs(jobs) {
-  const rows = jobs.map((job) => [
-    el("a", { href: `#${encodeURIComponent(job.id)}`, title: job.id }, job.id),
-    job.tenant,
-    span(job.status, job.status.replace("_", " ")),
-    new Date(job.created_at * 1000).toLocaleTimeString("en-GB"),
-  ]);
-  byId("jobs").replaceChildren(rows.length ? table(["job", "tenant", "status", ">created"], rows) : span("soft", "None."));
-}
+export const isShown = (id) => drawn.id === id;
 
 export function showNoJob(cause) {
   drawn = { id: null, version: null };
@@ -37,13 +30,15 @@ export function showJob(job) {
   );
 }
 
-function headline({ status, duration_s, deadline_s, tenant, workflow, error }) {
-  const late = deadline_s !== null && duration_s > deadline_s;
+function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated }) {
+  const late_s = duration_s - (deadline_s ?? USUAL_DEADLINE_S);
   return [
     span(status, status.replace("_", " ")),
     duration_s === null ? "" : ` in ${seconds(duration_s)}`,
-    deadline_s === null ? "" : span(late ? "warn" : "", `, deadline ${seconds(deadline_s)}`),
-    span("soft", ` · ${tenant}${workflow ? ` · ${workflow}` : ""}`),
+    deadline_s === null ? "" : `, deadline ${seconds(deadline_s)}`,
+    late_s > 0 ? span("warn", `, late by ${seconds(late_s)}`) : "",
+    truncated ? span("warn", ", with an output that was cut short") : "",
+    ...[tenant, workflow].filter(Boolean).map((label) => span("soft", " · ", el("bdi", {}, label))),
     error ? el("div", { className: "bad" }, `${error.code}: ${error.message}`) : "",
   ];
 }
@@ -63,18 +58,19 @@ function stepRow(step, index, length_s, open) {
     },
   }));
   const facts = span("", modelName(step.model), span("soft", ` ${whole(step.output_tokens)} tokens${scored(step)}`));
-  const text = step.output.slice(0, SHOWN_CHARACTERS) + (step.output.length > SHOWN_CHARACTERS ? " […]" : "");
+  const cut = step.finish_reason === "length" ? el("p", { className: "warn" }, "This output was cut at max_tokens.") : "";
   return el("details", { open },
     el("summary", {}, name, el("div", {}, ...bars), facts),
-    el("div", { className: "reasons" }, ...step.routing.flatMap(reasons), el("pre", {}, text)));
+    el("div", { className: "reasons" }, ...step.routing.flatMap(reasons), cut, el("pre", { dir: "auto", tabIndex: 0 }, step.output)));
 }
 
 const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${quality_score.toFixed(2)}`);
 
 function describe(decision) {
-  const { reason, model, server, outcome, started_s, ended_s } = decision;
+  const { reason, model, server, outcome, started_s, ended_s, queued_s } = decision;
   const why = reason === "first" ? "First attempt" : `Attempt (${reason.replace("_", " ")})`;
-  return `${why} on ${model} at ${server}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.`;
+  const waited = queued_s ? `, having waited ${seconds(queued_s)} for a slot` : "";
+  return `${why} on ${model} at ${server}${waited}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.`;
 }
 
 function reasons(decision) {
@@ -85,7 +81,7 @@ function reasons(decision) {
     meter(option.confidence, colourOf(option.model), option.confidence.toFixed(2)),
     whole(option.predicted_tokens),
     seconds(option.predicted_s),
-    compact(option.price),
+    price(option.price),
     option.model === decision.model ? el("b", {}, "chosen") : "",
   ]);
   const options = table(["option", "confidence", ">tokens", ">time", ">price", ""], rows);

@@ -1,0 +1,16 @@
+// What the reader is looking at lives in the page's address, so that a link shows the same.
+
+const DEFAULTS = { status: "completed", tenant: "", cursor: "" };
+
+export function filters() {
+  return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };
+}
+
+export function setFilters(changes) {
+  const changed = Object.entries({ ...filters(), ...changes }).filter(([name, value]) => value !== DEFAULTS[name]);
+  const address = new URL(location);
+  address.search = new URLSearchParams(changed);
+  history.pushState(null, "", address);
+}
+
+export const chosenJob = () => location.hash.slice(1);
