@@ -6,7 +6,7 @@ Without --answers, the replays of recorded text are left out.
 """
 
 import argparse
-import math
+import itertools
 import multiprocessing
 import os
 import time
@@ -51,8 +51,10 @@ def chosen(options):
         if group not in groups:
             raise SystemExit(f"{group!r} is not one of {', '.join(groups)}.")
         places, cases = groups[group]
+        if options.worlds and group != "text":
+            places = options.worlds.split(",")
         for case in options.cases.split(",") if options.cases else cases:
-            yield group, options.worlds.split(",") if options.worlds else places, case
+            yield group, places, case
 
 
 def stored_for(options, place):
@@ -60,13 +62,18 @@ def stored_for(options, place):
 
 
 def seeds_for(options, places, case):
-    """Enough seeds for the case to measure the wanted number of jobs."""
-    jobs, case = options.jobs or (1 if options.size == "quick" else FULL_JOBS), CASES[case]
+    """Each place's seeds. They take turns to get one more, until the case has enough jobs."""
+    jobs, case = options.jobs or (0 if options.size == "quick" else FULL_JOBS), CASES[case]
     load_s = case.load * case.measured_s
     load_s += sum(surge.extra_load * (surge.end_s - surge.start_s) for surge in case.surges)
-    per_s = sum(stored_for(options, place).capacity for place in places) / CELLS_AT_FULL_SCALE / 60
-    count = math.ceil(jobs / (load_s * per_s * case.pool_share)) if places else 0
-    return range(options.seed, options.seed + count)
+    seeds = {place: [] for place in places}
+    for place in itertools.cycle(places):
+        if jobs <= 0 and seeds[place]:
+            break
+        seeds[place].append(options.seed + len(seeds[place]))
+        per_s = stored_for(options, place).capacity / CELLS_AT_FULL_SCALE / 60
+        jobs -= load_s * per_s * case.pool_share
+    return seeds
 
 
 def best_rival(kept, case, seeds):
@@ -94,8 +101,7 @@ def main():
         options.cache.mkdir(parents=True, exist_ok=True)
     rows, wanted = [], {}
     for group, places, case in chosen(options):
-        seeds = seeds_for(options, places, case)
-        for place in places:
+        for place, seeds in seeds_for(options, places, case).items():
             kept, world = stored_for(options, place), ground_of(place).world.name
             row = verdicts.Row(group, case, world, [], [], [], best_rival(kept, case, seeds))
             rows.append(row)

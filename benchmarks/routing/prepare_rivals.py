@@ -16,10 +16,10 @@ from keelhaul.bench.routing.rivals import RIVALS
 from keelhaul.bench.routing.runner import Runner
 from keelhaul.bench.routing.trial import Trial, ground_of
 
-# Cases that are tuned with only the rivals that came this close at the usual load.
+# Only rivals this close to the best are tuned. A new case goes by their misses at the usual load.
 CLOSE = 0.04
 # In these, a rival that is poor at the usual load may be the best.
-OPEN_TO_ALL = (stored.USUAL_CASE, "overload", "lasting-overload", "scores-none")
+OPEN_TO_ALL = (stored.USUAL_CASE, "overload", "lasting-overload", "scores-none", "scores-58")
 MEASURED_WITHIN = 0.012
 
 
@@ -39,6 +39,13 @@ def main():
         kept[place] = stored_for(options, place) or stored.Stored(tuning.calibrate(runner, place))
         save(place)
 
+    def contenders(place, case):
+        if case in kept[place].settings:
+            return tuning.leaders(kept[place], case, CLOSE)
+        if case in OPEN_TO_ALL:
+            return RIVALS
+        return tuning.leaders(kept[place], stored.USUAL_CASE, CLOSE)
+
     def tune(task):
         place, case, rival = task
         for _ in tuning.tune(runner, place, kept[place], case, rival, options.rounds):
@@ -49,25 +56,14 @@ def main():
         runner.map(load, every_place)
         if options.rounds < 0:
             return
-        runner.map(
-            tune,
-            [
-                (place, case, rival)
-                for places, case in wanted
-                for place in places
-                for rival in (
-                    RIVALS
-                    if case in OPEN_TO_ALL
-                    else tuning.leaders(kept[place], stored.USUAL_CASE, CLOSE)
-                )
-            ],
-        )
+        pairs = dict.fromkeys((place, case) for places, case in wanted for place in places)
+        runner.map(tune, [(*pair, rival) for pair in pairs for rival in contenders(*pair)])
         trials = [
             Trial.tuned(kept[place], place, case, rival, seed)
             for places, case in wanted
-            for place in places
+            for place, seeds in seeds_for(options, places, case).items()
             for rival in tuning.leaders(kept[place], case, MEASURED_WITHIN)
-            for seed in seeds_for(options, places, case)
+            for seed in seeds
         ]
         results = measure_all(pool, trials, None, options.seed)
     for trial, result in zip(trials, results, strict=True):

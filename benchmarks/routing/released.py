@@ -57,8 +57,9 @@ class Released:
         setattr(self, name, method)
         return method
 
-    def failed(self, now, attempt, fault, message, *evidence):
-        self._router.failed(now, attempt, self._old.Fault[fault.name], message)
+    def failed(self, now, attempt, failure):
+        fault = getattr(self._old.Fault, failure.fault.name, self._old.Fault.BROKEN)
+        self._router.failed(now, attempt, fault, failure.message)
 
     def take_actions(self):
         return [

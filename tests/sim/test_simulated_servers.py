@@ -94,6 +94,28 @@ async def test_an_answer_is_whole_chunked_counted_and_recorded(server):
     assert after.busy_s > before.busy_s
 
 
+async def test_messages_of_any_shape_make_one_prompt(server):
+    messages = [
+        {"role": "system", "content": "Be brief."},
+        {"role": "assistant", "content": None, "tool_calls": []},
+        {"role": "user", "content": [{"type": "text", "text": PROMPT}]},
+    ]
+    assert (await read(await server.post(messages=messages))).finish == "stop"
+    assert server.records()[0].prompt == f"Be brief.\n\n\n\n{PROMPT}"
+
+
+async def test_a_server_with_a_cache_reports_the_prefix_that_it_found():
+    with LocalPool(PoolSpec.sized(counts=(1, 1, 1), world="library", speed=50)) as pool:
+        url, found = f"{pool.spec.urls('small')[0]}/chat/completions", []
+        body = {"stream": True, "max_tokens": 20, "stream_options": {"include_usage": True}}
+        async with aiohttp.ClientSession() as session:
+            for prompt in ("word" * 300 + "one" * 200, "word" * 300 + "two" * 200, "other" * 400):
+                messages = [{"role": "user", "content": prompt}]
+                reply = await read(await session.post(url, json=body | {"messages": messages}))
+                found.append(reply.usage["prompt_tokens_details"]["cached_tokens"])
+    assert found == [0, 256, 0]
+
+
 async def test_max_tokens_cuts_the_answer_and_usage_must_be_asked_for(server):
     reply = await read(await server.post(max_tokens=13, stream_options=None))
     assert (len(reply.text), reply.finish, reply.usage) == (52, "length", None)

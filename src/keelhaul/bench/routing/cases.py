@@ -106,7 +106,7 @@ FURTHER = (
         measured_s=600,
         lead_out_s=60,
     ),
-    Case("speed", "At 15% load, every job prefers speed", 0.15, prefer="speed", measured_s=480),
+    Case("speed", "At 10% load, every job prefers speed", 0.1, prefer="speed", measured_s=720),
     Case(
         "bad-server",
         "One large server falls below the first model",

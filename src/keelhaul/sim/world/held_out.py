@@ -76,6 +76,7 @@ def _brief_or_lengthy(size: float) -> float:
 ESTUARY = World(
     name="estuary",
     about="Four models; short jobs, most of them easy; fair scores that favour brevity",
+    jobs_per_minute=17_200,
     tiers=(
         Tier("edge", 216, 8, 5, 0.35, 30_000, skill=0.7, score_bias=1.2, score_scale=0.7),
         Tier("base", 180, 12, 9, 0.3, 18_000, skill=1.25, verbosity=1.2, score_bias=0.2),
@@ -102,6 +103,7 @@ ESTUARY = World(
 QUARRY = World(
     name="quarry",
     about="Three models; long jobs, brief or lengthy; a sharp judge with blind spots",
+    jobs_per_minute=22_300,
     tiers=(
         Tier("light", 288, 24, 6, 0.25, 28_000, skill=1.35, free_batch=6, score_bias=0.5),
         Tier("middle", 228, 20, 10, 0.45, 14_000, skill=1.85, free_batch=6, score_scale=1.3),
@@ -131,6 +133,7 @@ QUARRY = World(
 MEADOW = World(
     name="meadow",
     about="Two models with good topics of their own; no scores; arbitrary deadlines",
+    jobs_per_minute=14_500,
     tiers=(
         Tier("compact", 384, 12, 7, 0.3, 22_000, skill=1.5, loops=0.05),
         Tier("grand", 216, 16, 15, 0.45, 9_000, skill=2.4, verbosity=1.1),
@@ -154,6 +157,7 @@ _REASONS = (("solve", 0.45), ("check", 0.5), ("explain", -0.4))
 SUMMIT = World(
     name="summit",
     about="Six models, one a reasoner; tight deadlines; vague scores that are partly confidence",
+    jobs_per_minute=26_800,
     tiers=(
         Tier("m1", 120, 12, 4, 0.2, 50_000, skill=1.1, score_bias=0.9, score_sharpness=0.7),
         Tier("m2", 132, 16, 6, 0.2, 35_000, skill=1.55, score_bias=0.3, score_scale=0.5),
@@ -184,6 +188,7 @@ SUMMIT = World(
 TRIBUNAL = World(
     name="tribunal",
     about="Caches; long documents behind a few shared prefixes; three scored models",
+    jobs_per_minute=12_900,
     tiers=(
         Tier("clerk", 300, 16, 6, 0.3, 18_000, 1.3, cache_tokens=180_000, prefill_stall=0.7),
         Tier("counsel", 204, 16, 11, 0.4, 9_000, 2.05, cache_tokens=160_000, prefill_stall=0.7),
@@ -203,6 +208,7 @@ TRIBUNAL = World(
 PARLOUR = World(
     name="parlour",
     about="Caches; many tenants' prefixes and long conversations; two models and no scores",
+    jobs_per_minute=31_600,
     tiers=(
         Tier("swift", 396, 16, 7, 0.25, 12_000, 1.25, cache_tokens=140_000, prefill_stall=0.85),
         Tier("sage", 204, 16, 15, 0.35, 5_000, 2.3, cache_tokens=170_000, prefill_stall=0.85),

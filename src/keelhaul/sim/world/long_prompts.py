@@ -10,6 +10,7 @@ LIBRARY = replace(
     QUILLMARK,
     name="library",
     about="Each job brings a document of its own; prefill is slow and nearly stops the batch",
+    jobs_per_minute=19_900,
     tiers=tuple(
         replace(tier, prefill_tokens_per_s=rate, cache_tokens=memory, prefill_stall=0.8)
         for tier, rate, memory in zip(
@@ -24,6 +25,7 @@ HELPDESK = replace(
     MUTE,
     name="helpdesk",
     about="No scores; long shared prefixes and conversations, which no one server can all hold",
+    jobs_per_minute=16_800,
     tiers=(
         Tier("small", 300, 16, 7, 0.2, 20_000, 1.2, cache_tokens=150_000, prefill_stall=0.6),
         Tier("medium", 204, 16, 11, 0.3, 9_000, 2.0, cache_tokens=120_000, prefill_stall=0.6),
