@@ -9,7 +9,7 @@ import pytest
 import keelhaul
 
 ROOT = Path(keelhaul.__file__).parent
-CORES = {"jobs", "routing", "replication"}
+CORES = {"jobs", "routing", "replication", "leader", "executor"}
 TOOLS = {"sim", "bench", "chaos"}
 TOOL_COMMANDS = {"bench", "chaos", "demo", "load", "sim"}
 EFFECTS = {
@@ -92,7 +92,7 @@ def test_imports_run_one_way():
     ("package", "layers"),
     [
         ("routing", ["estimates", "pool", "learning", "cell", "mechanics", "router"]),
-        ("node", ["disk", "running", "serving", "job_path", "worker", "process"]),
+        ("node", ["disk", "serving", "job_path", "partition", "roles", "process"]),
     ],
 )
 def test_imports_run_one_way_inside_the_large_packages(package, layers):

@@ -47,7 +47,8 @@ class LogMember:
         disk = open_worker_disk(folder, identity, 0, time.monotonic(), vouched=False)
         self.replica = disk.replica
         self.peers = LanePeers(
-            *(identity, 0, 1, lambda: config),
+            *(identity, 0, lambda: config),
+            guests=None,
             serve=None,
             in_reach=self.replica.roster.in_reach,
             on_message=lambda *what: self.feed(self.replica.receive, *what),

@@ -13,7 +13,8 @@ from keelhaul.bench.routing.engine import Engine
 from keelhaul.bench.routing.ground import Ground
 from keelhaul.bench.routing.summary import run_and_summarise
 from keelhaul.config.schema import Model
-from keelhaul.node.running.shares import Deal
+from keelhaul.leader.sizing import executors_wanted
+from keelhaul.leader.slots import partition_slots
 from keelhaul.routing import create_router
 from keelhaul.sim.world import QUILLMARK
 
@@ -26,7 +27,10 @@ MODELS = [Model(tier.name, (tier.name,), slots=1) for tier in WORLD.tiers]
 # The routers, and whether each believes that it holds every slot.
 LAYOUTS = {
     "one shared queue": (1, False),
-    "3 nodes, as keelhaul deals them": (Deal(MODELS, NODES, lane=0, lanes=1).cells, False),
+    "3 nodes, as keelhaul deals them": (
+        executors_wanted(partition_slots(MODELS, 0, 1), 1, 0),
+        False,
+    ),
     "3 nodes that each use every server": (NODES, True),
 }
 

@@ -97,7 +97,7 @@ def test_accepted_addresses(load, content):
             "already used by models[0].servers[0]",
         ),
         (MINIMAL.replace("7500", "7400"), "already used by nodes[0].api"),
-        (MINIMAL + SECOND_NODE + "[cluster]\nworkers = 2", "it takes 2 ports"),
+        (MINIMAL + SECOND_NODE + "[cluster]\npartitions = 2", "it takes 2 ports"),
         (MINIMAL + "[cluster]\nworkers = 17", "cluster.workers: must be from 1 to 16"),
         (MINIMAL + "[cluster]\nretention_s = nan", "cluster.retention_s: must be above 0"),
         (MINIMAL.replace(":7400", ""), "nodes[0].api: "),

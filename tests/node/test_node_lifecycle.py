@@ -76,14 +76,20 @@ def test_two_empty_nodes_do_not_form_a_cluster_beside_the_one_that_is_away(tmp_p
         eventually(lambda: "waits for n3, to form a new cluster" in waits_for(cluster, "n1"))
 
 
-def test_several_workers_serve_each_others_jobs_and_stop_together(tmp_path):
-    settings = {"cluster": Cluster(workers=2)}
+@pytest.mark.parametrize("later_workers", [1, 3])
+def test_workers_serve_each_others_jobs_and_their_number_can_change(tmp_path, later_workers):
+    settings = {"cluster": Cluster(workers=2, partitions=2)}
     with running_cluster(tmp_path, nodes=2, settings=settings) as (cluster, _):
         jobs = completed(cluster.urls[0], 20)
         assert cluster.stop() == [0, 0]
+        changed = msgspec.structs.replace(cluster.config, cluster=Cluster(workers=later_workers))
+        write_config(cluster.config_path, changed)
         cluster.start()
         cluster.wait_ready()
         assert_kept(cluster.urls[1], jobs)
+        jobs += completed(cluster.urls[0], 20)
+        status = json.loads(fetch(f"{cluster.urls[0]}/v1/status")[1])
+        assert [node["load"]["workers"] for node in status["nodes"]] == [later_workers] * 2
         listed = json.loads(fetch(f"{cluster.urls[0]}/v1/jobs?limit=100")[1])["jobs"]
         assert sorted(job["id"] for job in listed) == sorted(job["id"] for job in jobs)
         with Client(cluster.urls) as client:
@@ -100,11 +106,11 @@ def test_an_ended_job_is_kept_for_its_retention_and_no_longer(tmp_path):
         assert time.monotonic() - before > 2
 
 
-@pytest.mark.parametrize("change", ["nodes", "workers"])
+@pytest.mark.parametrize("change", ["nodes", "partitions"])
 def test_a_change_that_could_split_the_cluster_is_refused(tmp_path, change):
     with running_cluster(tmp_path, nodes=2) as (cluster, _):
         cluster.kill()
-        fields = {"nodes": cluster.config.nodes[:1], "workers": Cluster(workers=3)}
+        fields = {"nodes": cluster.config.nodes[:1], "partitions": Cluster(partitions=3)}
         changed = {"nodes" if change == "nodes" else "cluster": fields[change]}
         write_config(cluster.config_path, msgspec.structs.replace(cluster.config, **changed))
         cluster.start("n1")

@@ -45,6 +45,9 @@ class End:
     def received(self, link, message):
         self.calls.received(link, msgspec.msgpack.decode(message, type=CallMessage))
 
+    def connected(self, peer, link):
+        pass
+
     def disconnected(self, link):
         self.calls.disconnected(link)
 

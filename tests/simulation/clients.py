@@ -14,7 +14,7 @@ from keelhaul.node.requests import Read
 from keelhaul.node.serving import naming
 from simulation.checks import require
 from simulation.promises import Promises
-from simulation.worker import Worker
+from simulation.worker import SLOTS_AN_EXECUTOR, Worker
 
 _TENANT = "acme"
 _ANSWERED_WITHIN_S = 10.0
@@ -34,6 +34,7 @@ class JobWorkload:
         self._patches = ExitStack()
         seeded = SimpleNamespace(urandom=random.randbytes)
         self._patches.enter_context(patch.object(naming, "os", seeded))
+        self._patches.enter_context(patch.object(*SLOTS_AN_EXECUTOR))
         self._bodies = {}
         packing = patch("keelhaul.node.serving.front.pack_request", lambda r: self._bodies[id(r)])
         self._patches.enter_context(packing)
@@ -53,7 +54,7 @@ class JobWorkload:
         return not any(
             load.running or load.reserved_tokens
             for process in self._cluster.running()
-            for load in process.application.router.server_loads(process.now)
+            for load in process.application.executor.router.server_loads(process.now)
         )
 
     def close(self):

@@ -96,7 +96,9 @@ BUGS = {
     "the old segment goes too soon": Bug(
         "replication.writes", "(len(shards), 1))", "(len(shards), len(shards)))"
     ),
-    "accepted before the commit": _job_bug("node.serving.owner", "shard.commit < index", "False"),
+    "accepted before the commit": _job_bug(
+        "leader.leader", "= Stage.PROPOSED, now", "= Stage.ACCEPTED, now; self.decided += self.jobs"
+    ),
     "keys are not looked up on disk": _job_bug(
         "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
     ),
@@ -107,13 +109,19 @@ BUGS = {
         "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"
     ),
     "retention counts from a proposal": _job_bug(
-        "node.running.cell",
+        "leader.timekeeping",
         "next_expiry(ledger.last_expiry,",
         "next_expiry(type(ledger.last_expiry)(0.0),",
     ),
-    "a new owner forgets committed steps": _job_bug("node.running.cell", "job.results,", "[],"),
+    "a new owner forgets committed steps": _job_bug("executor.run", "job.results,", "[],"),
     "a new owner misreads the clock": _job_bug(
-        "node.running.cell", "job.accepted_s - shard.clock_offset_s", "job.accepted_s"
+        "leader.leader", "history[0].time_s - shard.clock_offset_s", "history[0].time_s"
+    ),
+    "an executor takes another's output for its own": _job_bug(
+        "leader.handout", "claim.attempt == self._last_attempt(job) != 0", "claim.attempt"
+    ),
+    "a repeated output is proposed again": _job_bug(
+        "leader.leader", "job.output is None and record.step == job.steps", "True"
     ),
 }
 

@@ -4,27 +4,41 @@ Only the sockets, the archive, the measure of strain and the model servers are s
 """
 
 import asyncio
+import itertools
+from random import Random
 from types import SimpleNamespace
 
 import msgspec
 
 from keelhaul.config.schema import Model
+from keelhaul.executor.executor import Executor
+from keelhaul.leader import sizing
+from keelhaul.leader.executors import LOCAL
+from keelhaul.leader.leader import Leader
+from keelhaul.leader.protocol import Notices, Orders, Profile
 from keelhaul.node.job_path import JobPath
 from keelhaul.node.requests import JobsRequest, ReadArchive
-from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
 from keelhaul.peers.calls import CallMessage, Calls
+from keelhaul.peers.link import framed
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
 from keelhaul.telemetry.tally import Tally
 from simulation.event_loop import EventLoop
 
-_MODELS = [
+MODELS = [
     Model("small", ("http://a", "http://b"), slots=4),
     Model("large", ("http://c",), slots=4),
 ]
-_decode_call = msgspec.msgpack.Decoder(CallMessage).decode
+# So that this small pool has three executors, as a large one would.
+SLOTS_AN_EXECUTOR = sizing, "_SLOTS_AN_EXECUTOR", 4
+_encode = msgspec.msgpack.encode
+_decode = msgspec.msgpack.Decoder(CallMessage | Orders | Notices).decode
 _decode_request = msgspec.msgpack.Decoder(JobsRequest).decode
+
+
+def _raise(error):
+    raise error
 
 
 class Worker:
@@ -33,18 +47,28 @@ class Worker:
         self._cluster, replica = process.cluster, process.replica
         self._random = self._cluster.random
         self._promises, self._retention_s = promises, retention_s
-        self._attempts = set()
-        self._will_start = False
+        self._name = str(process.me)
+        self._will_start = self._will_send = False
+        # By node. Requests and an executor's notices go out on a connection, and orders come back.
         self._outgoing, self._incoming = {}, {}
-        self.router = create_router(self._random.getrandbits(32))
-        slots = {server: model.slots for model in _MODELS for server in model.servers}
-        self.router.hold(process.now, _MODELS, slots)
+        self._guests, self._numbers = {}, itertools.count(-1, -1)
+        self.executor = Executor(
+            process.now,
+            Profile(self._name, 0),
+            create_router,
+            Random(self._random.getrandbits(32)),
+            overload=_Strain(self._random).refusal,
+            on_bug=_raise,
+        )
+        self.executor.configure(process.now, MODELS)
+        self.leader = Leader(replica, 0, 1, Tally(), on_bug=_raise, learned=bytes)
+        self.leader.executors.configure(MODELS)
+        self.leader.executors.connected(LOCAL)
         with self.loop.running():
-            self.cell = Cell(replica, self.router, Tally())
             self.calls = Calls(self._serve)
             self._path = JobPath(
                 replica,
-                self.cell,
+                self.leader,
                 _Archiver(process),
                 SimpleNamespace(mesh=SimpleNamespace(outgoing=self._outgoing), calls=self.calls),
                 Condition(replica, tuple(map(str, range(self._cluster.size))), {}),
@@ -56,25 +80,36 @@ class Worker:
             self.front._throttle = _Strain(self._random)
 
     def handle(self, event):
-        self.cell.handle(self.process.now, event)
+        self.leader.handle(self.process.now, event)
         self._path.handle(event)
 
     def pump(self):
-        if self.cell.ready and not self._will_start:
-            self._will_start = True
-            self.loop.call_later(self._random.choice((0, 0, 0.001, 0.05)), self._start_some)
-        for request in self.cell.take_requests(self.process.now):
+        now, executor = self.process.now, self.executor
+        for connection, orders in self.leader.take_orders(now):
+            if connection == LOCAL:
+                executor.receive(now, self._name, orders)
+            else:
+                self._guests[connection].write(framed(_encode(Orders(orders))))
+        for request in executor.take_requests(now):
             if isinstance(request, Send):
                 self._send(request.attempt)
-            elif isinstance(request, Close):
-                self._attempts.discard(request.attempt)
-            else:
-                self.loop.call_later(0.01, self._probed, request.server)
+            elif not isinstance(request, Close):
+                self.loop.call_later(0.01, self._probed, request)
+        if executor.ready and not self._will_start:
+            self._will_start = True
+            self.loop.call_later(self._random.choice((0, 0, 0.001, 0.05)), self._start_some)
+        if executor.attachment.outbox and not self._will_send:
+            self._will_send = True
+            self.loop.call_soon(self._send_notices)
         self._path.review()
 
     def tick(self):
+        now = self.process.now
         self._path.tick()
-        self.cell.tick(self.process.now, self._retention_s)
+        self.leader.tick(now, self._retention_s)
+        if self.process.replica.leaving:
+            self.executor.drain(now)
+        self.executor.tick(now)
         self._redial()
         self.process.settle()
 
@@ -85,11 +120,30 @@ class Worker:
     def close(self):
         self.loop.close()
 
+    def received(self, end, message):
+        if isinstance(message, Orders):
+            self.executor.receive(self.process.now, end.other.worker._name, message.orders)
+        elif isinstance(message, Notices):
+            self.leader.receive(self.process.now, end.number, message.notices)
+        else:
+            with self.loop.running():
+                self.calls.received(end, message)
+        self.process.settle()
+
     def _start_some(self):
         self._will_start = False
-        while self.cell.start_next(self.process.now) and self._random.random() < 0.9:
+        while self.executor.start_next(self.process.now) and self._random.random() < 0.9:
             pass
         self.process.settle()
+
+    def _send_notices(self):
+        self._will_send = False
+        node, notices = self.executor.attachment.node, self.executor.take_notices()
+        if node == self._name:
+            self.leader.receive(self.process.now, LOCAL, notices)
+            self.process.settle()
+        elif node is not None:
+            self._outgoing[int(node)].write(framed(_encode(Notices(notices))))
 
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
@@ -103,6 +157,11 @@ class Worker:
         if (end := ends.pop(peer, None)) is not None:
             end.closed = True
             self.calls.disconnected(end)
+            if end.dialled:
+                self.executor.disconnected(self.process.now, str(peer))
+            else:
+                self.leader.executors.disconnected(end.number)
+                del self._guests[end.number]
             end.send(end.other.worker._hung_up, end.other)
 
     def _hung_up(self, end):
@@ -123,9 +182,14 @@ class Worker:
                 near, far = _End(self, dialled=True), _End(process.application, dialled=False)
                 near.other, far.other = far, near
                 self._outgoing[peer], process.application._incoming[me] = near, far
+                process.application._welcome(far)
+
+    def _welcome(self, end):
+        end.number = next(self._numbers)
+        self._guests[end.number] = end
+        self.leader.executors.connected(end.number)
 
     def _send(self, attempt):
-        self._attempts.add(attempt)
         output = self._promises.step_requested(attempt.task)
         hangs = self._cluster.workload.active and self._random.random() < 0.02
         self.loop.call_later(
@@ -133,26 +197,25 @@ class Worker:
         )
 
     def _answer(self, attempt, output):
-        if attempt not in self._attempts:
+        if attempt not in self.executor.attempts:
             return
-        self._attempts.remove(attempt)
         now = self.process.now
         if self._random.random() < 0.1:
-            self.router.failed(now, attempt, Failure(Fault.BROKEN, "The stream broke."))
+            self.executor.failed(now, attempt, Failure(Fault.BROKEN, "The stream broke."))
         else:
             attempt.first_heard_at = attempt.last_heard_at = now
             attempt.streamed_chars = len(output)
             completion = Completion(output, "stop", 10, quality_score=self._random.random())
-            self.router.finished(now, attempt, completion)
+            self.executor.finished(now, attempt, completion)
         self.process.settle()
 
-    def _probed(self, server):
-        self.router.probed(self.process.now, server, True)
+    def _probed(self, probe):
+        self.executor.probed(self.process.now, probe, True)
         self.process.settle()
 
 
 class _End:
-    """One end of a connection that carries calls."""
+    """One end of a connection."""
 
     def __init__(self, worker, *, dialled):
         self.worker, self.dialled = worker, dialled
@@ -161,7 +224,7 @@ class _End:
 
     def write(self, framed):
         if not self.closed:
-            self.send(self.other.read, _decode_call(framed[4:]))
+            self.send(self.other.read, _decode(framed[4:]))
 
     def send(self, action, argument):
         sender, target = self.worker.process, self.other.worker.process
@@ -170,8 +233,7 @@ class _End:
 
     def read(self, message):
         if self.worker.process.may_run(self.read, message) and not self.closed:
-            with self.worker.loop.running():
-                self.worker.calls.received(self, message)
+            self.worker.received(self, message)
 
 
 class _Strain:

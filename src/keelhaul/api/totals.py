@@ -73,7 +73,8 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         shards_owned=sum(worker.shards_owned for worker in workers),
         jobs_in_flight=sum(worker.jobs_in_flight for worker in workers),
         cpu_s=sum(worker.cpu_s for worker in workers),
-        disk_free_bytes=min(worker.disk_free_bytes for worker in workers),
+        # Workers share the disk, and one that keeps no partition reports 0.
+        disk_free_bytes=max(worker.disk_free_bytes for worker in workers),
         # Growth stops when old jobs start to expire, so a later date never comes.
         disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
         tally=combine([worker.tally for worker in workers]),

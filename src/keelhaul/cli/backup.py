@@ -39,6 +39,6 @@ def command(data: Path, target: Path) -> None:
 
 def _require_every_worker(data: Path) -> None:
     if (identity := read_identity(data)) and identity.charter:
-        for lane in range(identity.charter.workers):
+        for lane in range(identity.charter.partitions):
             if not (folder := worker_folder(data, lane)).is_dir():
                 raise Damaged(f"{folder} is missing")

@@ -25,10 +25,14 @@ from keelhaul.storage.errors import StorageError
     help="Trust this disk as current, for this start. If it is not, jobs can be lost.",
 )
 @click.option("--worker", default=0, hidden=True)
-def command(config: Path, name: str, data: Path, vouch: bool, worker: int) -> None:
+@click.option("--workers", type=int, hidden=True)
+def command(
+    config: Path, name: str, data: Path, vouch: bool, worker: int, workers: int | None
+) -> None:
     """Run one node in the foreground.
 
-    SIGHUP rereads the file. SIGTERM hands the node's work over, then exits.
+    SIGHUP rereads the file. SIGTERM hands the node's work over, lets running steps finish, and
+    exits within 30 s.
     """
     # Signals may come during the slow imports, before the node has handlers of its own.
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
@@ -37,6 +41,6 @@ def command(config: Path, name: str, data: Path, vouch: bool, worker: int) -> No
     from keelhaul.node.process import Options, run_node
 
     try:
-        run_node(Options(config, name, data, vouch, worker))
+        run_node(Options(config, name, data, vouch, worker, workers))
     except (ConfigError, CannotStart, StorageError, OSError) as error:
         raise click.ClickException(str(error)) from error

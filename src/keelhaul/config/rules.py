@@ -72,9 +72,9 @@ def _require_label(value: str, key: str) -> None:
 def _check_cluster(config: Config) -> None:
     cluster = config.cluster
     _require(0 < cluster.retention_s < math.inf, "cluster.retention_s", "must be above 0")
-    if cluster.workers is not None:
-        holds = 1 <= cluster.workers <= MAX_WORKERS
-        _require(holds, "cluster.workers", f"must be from 1 to {MAX_WORKERS}")
+    for name, count in ("workers", cluster.workers), ("partitions", cluster.partitions):
+        holds = count is None or 1 <= count <= MAX_WORKERS
+        _require(holds, f"cluster.{name}", f"must be from 1 to {MAX_WORKERS}")
     if cluster.secret is not None:
         _require(cluster.secret != (), "cluster.secret", "must not be an empty list")
         holds = min(map(len, cluster.secrets)) >= MIN_SECRET_CHARS
@@ -83,24 +83,24 @@ def _check_cluster(config: Config) -> None:
 
 def _check_nodes(config: Config) -> None:
     _require(bool(config.nodes), "nodes", "needs at least one node")
-    workers = config.cluster.workers or 1
+    ports = config.cluster.partitions or 1
     listeners = []
     for index, node in enumerate(config.nodes):
         key = f"nodes[{index}]"
         cause = 'must be 1 to 64 letters, digits, "_", "." or "-", and not start with "." or "-"'
         _require(bool(_NODE_NAME.fullmatch(node.name)), f"{key}.name", cause)
         api_host, api_port = _address(node.api, f"{key}.api", 1)
-        peer_host, peer_port = _address(node.peer, f"{key}.peer", workers)
+        peer_host, peer_port = _address(node.peer, f"{key}.peer", ports)
         if api_host in ("0.0.0.0", "::"):
             api_host = peer_host  # every interface of the machine that the peer address names
         if len(config.nodes) > 1:
             cause = "must be an address that the other nodes can connect to"
             _require(peer_host not in ("0.0.0.0", "::"), f"{key}.peer", cause)
         listeners.append((f"{key}.api", f"{api_host}:{api_port}"))
-        for worker in range(workers):
-            reach = f" (with cluster.workers = {workers}, it takes {workers} ports)"
-            owner = f"{key}.peer{reach if worker else ''}"
-            listeners.append((owner, f"{peer_host}:{peer_port + worker}"))
+        for offset in range(ports):
+            reach = f" (with cluster.partitions = {ports}, it takes {ports} ports)"
+            owner = f"{key}.peer{reach if offset else ''}"
+            listeners.append((owner, f"{peer_host}:{peer_port + offset}"))
     _require_distinct((f"nodes[{i}].name", node.name) for i, node in enumerate(config.nodes))
     _require_distinct(listeners)
 
@@ -147,7 +147,7 @@ def _check_model(model: Model, key: str) -> None:
     for index, url in enumerate(model.servers):
         _check_url(url, f"{key}.servers[{index}]")
         cause = 'must stop before "/chat/completions", as in "http://127.0.0.1:9000/v1"'
-        holds = not url.rstrip("/").endswith("/chat/completions") and "?" not in url
+        holds = not urlsplit(url).path.rstrip("/").endswith("/chat/completions")
         _require(holds, f"{key}.servers[{index}]", cause)
     servers = set(model.servers)
     for index, url in enumerate(model.draining):

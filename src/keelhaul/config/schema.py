@@ -14,8 +14,10 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 class Cluster(Section, frozen=True):
     secret: str | tuple[str, ...] | None = None
     retention_s: float = 86_400
-    # Processes on each node, 1 to 16, fixed when the cluster forms. Default: sized to the pool.
+    # Processes on each node, 1 to 16. Default: sized to the pool and the machine.
     workers: int | None = None
+    # 1 to 16, fixed when the cluster forms. Default: sized to the pool, or to `workers`.
+    partitions: int | None = None
 
     @property
     def secrets(self) -> tuple[str, ...]:

@@ -10,7 +10,9 @@ from pathlib import Path
 
 import msgspec
 
+from keelhaul.config.rules import MAX_WORKERS
 from keelhaul.config.schema import Config, split_address
+from keelhaul.leader.sizing import default_partitions
 from keelhaul.node.identity import (
     CannotStart,
     Charter,
@@ -25,7 +27,6 @@ from keelhaul.node.identity import (
     read_identity,
     worker_folder,
 )
-from keelhaul.node.running.shares import default_workers
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.replication.replay import founding_batch
@@ -95,6 +96,9 @@ class Formation:
         self._heard[peer.name] = asyncio.get_running_loop().time(), peer
         raise Unwelcome("")
 
+    def connected(self, peer: int, link: Link) -> None:
+        """Nobody is welcome yet."""
+
     def received(self, link: Link, message: memoryview) -> None:
         """Nobody is welcome yet, so nothing arrives."""
 
@@ -124,24 +128,20 @@ class Formation:
             self.waiting_for = f"{own.nodes[0]} to form the cluster"
         else:
             founders = tuple(node.disk_id for node in (own, *peers.values()))
-            return Charter(os.urandom(16), self._workers(), founders)
+            return Charter(os.urandom(16), self._partitions(), founders)
         return None
 
-    def _workers(self) -> int:
+    def _partitions(self) -> int:
         config = self._config()
-        if config.cluster.workers is not None:
-            return config.cluster.workers
         peers = sorted(split_address(node.peer) for node in config.nodes)
-        neighbours = max(Counter(host for host, _ in peers).values())
-        # A worker needs a port, and nodes on one host may sit on consecutive ones.
-        gaps = [b[1] - a[1] for a, b in pairwise(peers) if a[0] == b[0]]
-        # A machine that runs several nodes is likely to run their clients and servers too.
-        cores = len(os.sched_getaffinity(0)) // neighbours - (neighbours > 1)
-        return default_workers(config.models, len(peers), min([cores, *gaps]))
+        # A partition needs a port, and nodes on one host may sit on consecutive ones.
+        ports = min([MAX_WORKERS, *(b[1] - a[1] for a, b in pairwise(peers) if a[0] == b[0])])
+        cluster = config.cluster
+        return cluster.partitions or default_partitions(config.models, cluster.workers, ports)
 
     def _join(self, charter: Charter) -> Identity:
         own = self._identity
-        for lane in range(charter.workers):
+        for lane in range(charter.partitions):
             folder = worker_folder(self._data, lane)
             if folder.exists():
                 set_aside(folder)
@@ -153,5 +153,5 @@ class Formation:
                 log.close()
         identity = msgspec.structs.replace(own, charter=charter, orphaned=False)
         identity.save(self._data)
-        _log.info("joined the cluster", extra={"workers": charter.workers})
+        _log.info("joined the cluster", extra={"partitions": charter.partitions})
         return identity

@@ -24,7 +24,7 @@ class Charter(msgspec.Struct, frozen=True):
     """What was fixed when the cluster formed."""
 
     id: bytes
-    workers: int
+    partitions: int = msgspec.field(name="workers")
     # The disks that were empty then. One that has not yet joined has lost nothing.
     founders: tuple[bytes, ...]
 
@@ -82,14 +82,17 @@ def check_settings(identity: Identity, config: Config) -> None:
             "move clients to it"
         )
     charter = identity.charter
-    if charter is not None and config.cluster.workers not in (None, charter.workers):
+    if charter is not None and config.cluster.partitions not in (None, charter.partitions):
         raise CannotStart(
-            f"cluster.workers was fixed at {charter.workers} when this cluster formed"
+            f"cluster.partitions was fixed at {charter.partitions} when this cluster formed"
         )
 
 
 def read_greeting(encoded: bytes, own: Identity) -> Greeting:
-    greeting = msgspec.msgpack.decode(encoded, type=Greeting)
+    try:
+        greeting = msgspec.msgpack.decode(encoded, type=Greeting)
+    except msgspec.ValidationError:
+        raise Unwelcome("it is not a node") from None
     if greeting.identity.nodes != own.nodes:
         raise Unwelcome(f"it has another list of nodes: {', '.join(greeting.identity.nodes)}")
     return greeting

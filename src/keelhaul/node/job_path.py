@@ -8,11 +8,13 @@ from typing import Any
 
 import msgspec
 
+from keelhaul.admission.strain import Strain
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest
+from keelhaul.leader.leader import Leader
 from keelhaul.node import requests
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.lane_peers import LanePeers
-from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.ended_jobs import EndedJobs
@@ -21,16 +23,16 @@ from keelhaul.node.serving.listing import list_jobs
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
 from keelhaul.node.serving.owner_calls import OwnerCalls
-from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.outbox import Event
 from keelhaul.replication.replica import Replica
+from keelhaul.runtime.bugs import request_failed
 
 
 class JobPath:
     def __init__(
         self,
         replica: Replica,
-        cell: Cell,
+        leader: Leader,
         archiver: Archiver,
         peers: LanePeers,
         condition: Condition,
@@ -44,11 +46,19 @@ class JobPath:
         self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
         self._jobs = jobs = LocalJobs(replica, self._archived)
         self._confirmations = confirmations = Confirmations(replica, condition.unusable, pump)
-        self._owner = Owner(replica, cell, jobs, confirmations, strain, disk_trouble, pump)
+        self._owner = Owner(replica, leader, jobs, confirmations, strain, disk_trouble, pump)
         self._owners = OwnerCalls(replica, self._owner, peers.mesh, peers.calls, condition.unusable)
         self.front = Front(replica, jobs, self._owners, condition, confirmations)
 
     async def serve(self, request: requests.JobsRequest) -> Any:
+        try:
+            return await self._serve(request)
+        except Problem:
+            raise
+        except Exception as error:
+            raise request_failed(error) from None
+
+    async def _serve(self, request: requests.JobsRequest) -> Any:
         match request:
             case requests.Read():
                 return await self.front.read(request)
@@ -73,6 +83,7 @@ class JobPath:
 
     def review(self) -> None:
         """Wake the requests that what the replica has just heard may have settled."""
+        self._owner.review()
         self._owners.notice_new_owners()
         self._confirmations.review()
 

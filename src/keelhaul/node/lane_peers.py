@@ -1,4 +1,4 @@
-"""A worker's peers: its lane on the other nodes, and the other workers of its own node."""
+"""A partition's peers: the same partition on the other nodes, and its guests."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
@@ -7,32 +7,34 @@ from typing import Any
 import msgspec
 
 from keelhaul.config.schema import Config
+from keelhaul.leader.protocol import Notices
+from keelhaul.node.disk.troubles import DiskTrouble
+from keelhaul.node.guests import Guests, read_guest
 from keelhaul.node.identity import Greeting, Identity, peer_address, peer_security, read_greeting
 from keelhaul.node.requests import Request
-from keelhaul.node.running.holding import Gossip
 from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.replication.messages import Message
 
 _ASK_ALL_S = 1.0
-_decode = msgspec.msgpack.Decoder(Message | CallMessage | Gossip).decode
+_decode = msgspec.msgpack.Decoder(Message | CallMessage | DiskTrouble | Notices).decode
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 
 
 class LanePeers:
-    """Peer n is node n's worker in this lane. Peer N + w is this node's worker w."""
+    """Peer n is node n's copy of this partition. Guests have negative numbers."""
 
     def __init__(
         self,
         identity: Identity,
         lane: int,
-        lanes: int,
         config: Callable[[], Config],
+        guests: Guests,
         *,
         in_reach: Callable[[], Iterable[int]],
         serve: Callable[[Request], Awaitable[Any]],
-        on_message: Callable[[int, Message | Gossip], None],
+        on_message: Callable[[int, Message | DiskTrouble], None],
         on_disconnect: Callable[[int], None],
     ) -> None:
         self.others = [node for node in range(len(identity.nodes)) if node != identity.number]
@@ -41,7 +43,7 @@ class LanePeers:
         self.mesh = Mesh(self._addresses, greeting, peer_security(config), self)
         self._identity = identity
         self._lane = lane
-        self._lanes = lanes
+        self._guests = guests
         self._config = config
         self._in_reach = in_reach
         self._on_message = on_message
@@ -54,13 +56,13 @@ class LanePeers:
         """The peer address of every member of the cluster, by name."""
         return {node.name: node.peer for node in self._config().nodes}
 
-    def sibling(self, lane: int) -> Link | None:
-        return self.mesh.outgoing.get(len(self._identity.nodes) + lane)
-
     async def ask_all(self, request: Request) -> list[msgspec.Raw]:
-        """The answers of this lane's other workers, leaving out those that are slow."""
+        """The answers of the other nodes in reach, leaving out those that are slow."""
         links = [self.mesh.outgoing.get(node) for node in self._in_reach()]
-        replies = [self.calls.call(link, request) for link in links if link is not None]
+        return await self.ask([link for link in links if link is not None], request)
+
+    async def ask(self, links: list[Link], request: Request) -> list[msgspec.Raw]:
+        replies = [self.calls.call(link, request) for link in links]
         if not replies:
             return []
         try:
@@ -71,6 +73,8 @@ class LanePeers:
         return [reply.result() for reply in done if reply.exception() is None]
 
     def identify(self, greeting: bytes) -> int:
+        if (guest := read_guest(greeting)) is not None:
+            return self._guests.identify(guest)
         own, hello = self._identity, read_greeting(greeting, self._identity)
         peer = hello.identity
         if peer.charter is None:
@@ -79,25 +83,30 @@ class LanePeers:
             raise Unwelcome("its disk belongs to another cluster")
         if peer.name != own.name and hello.lane == self._lane:
             return peer.number
-        if peer.disk_id == own.disk_id and hello.lane != self._lane:
-            return len(own.nodes) + hello.lane
-        raise Unwelcome(f"it answers as worker {hello.lane} of node {peer.name}")
+        raise Unwelcome(f"it answers as partition {hello.lane} of node {peer.name}")
+
+    def connected(self, peer: int, link: Link) -> None:
+        if peer < 0:
+            self._guests.connected(peer, link)
 
     def received(self, link: Link, message: memoryview) -> None:
         decoded = _decode(message)
         if isinstance(decoded, (Call, Reply, Refused, Abandon)):
             self.calls.received(link, decoded)
-        elif link.peer is not None:
+        elif link.peer is None:
+            return
+        elif isinstance(decoded, Notices):
+            self._guests.received(link.peer, decoded)
+        else:
             self._on_message(link.peer, decoded)
 
     def disconnected(self, link: Link) -> None:
         self.calls.disconnected(link)
         if link.peer in self.others:
             self._on_disconnect(link.peer)
+        elif link.peer is not None and link.peer < 0:
+            self._guests.disconnected(link.peer)
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
         config, own = self._config(), self._identity
-        addresses = {n: peer_address(config, own.nodes[n], self._lane) for n in self.others}
-        for lane in set(range(self._lanes)) - {self._lane}:
-            addresses[len(own.nodes) + lane] = peer_address(config, own.name, lane)
-        return addresses
+        return {n: peer_address(config, own.nodes[n], self._lane) for n in self.others}

@@ -6,33 +6,34 @@ import os
 import resource
 import signal
 import sys
-import traceback
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import uvloop
 
 from keelhaul.api.listener import bind
-from keelhaul.api.server import start_api
+from keelhaul.api.server import ApiServer, start_api
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import api_context, renew_certificates
-from keelhaul.jobs.problem import Problem
-from keelhaul.node.disk.keeper import ArchiveDamaged
-from keelhaul.node.disk.opening import open_worker_disk
+from keelhaul.leader.protocol import Profile
+from keelhaul.leader.sizing import default_workers
 from keelhaul.node.formation import Formation, open_identity
-from keelhaul.node.garbage import collect_garbage
-from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names, worker_folder
+from keelhaul.node.identity import CannotStart, Identity, check_settings, node_names
 from keelhaul.node.reloading import take_reloadable
+from keelhaul.node.roles import Worker
 from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
-from keelhaul.node.worker import Worker
-from keelhaul.storage.files import lock_folder, make_private_folder, set_aside
+from keelhaul.runtime.bugs import handle_loop_error
+from keelhaul.runtime.garbage import collect_garbage
+from keelhaul.storage.files import lock_folder, make_private_folder
 from keelhaul.telemetry.logs import configure_logging
 
 _log = logging.getLogger(__name__)
+
+# A node exits within 30 s of SIGTERM. Steps may run on until this long after it.
+_FINISH_S = 26.0
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,9 @@ class Options:
     name: str
     data: Path
     vouch: bool
-    lane: int
+    worker: int
+    # Worker 0 decides this, and tells the others.
+    workers: int | None
 
 
 def run_node(options: Options) -> None:
@@ -52,14 +55,14 @@ def run_node(options: Options) -> None:
         known = ", ".join(node_names(config))
         raise CannotStart(f"{options.config} has no node {options.name!r}; it has {known}")
     os.umask(0o077)
-    if options.lane == 0:
+    if options.worker == 0:
         make_private_folder(options.data)
         lock_folder(options.data)
         _check_api_is_free(config, options.name)
     else:
         exit_with_parent()
     identity = open_identity(options.data, options.name, config)
-    configure_logging(f"{options.name}/{options.lane}" if options.lane else options.name)
+    configure_logging(f"{options.name}/{options.worker}" if options.worker else options.name)
     _tune_process()
     uvloop.run(_Process(options, config, identity).run())
 
@@ -82,33 +85,25 @@ def _tune_process() -> None:
     sys.setswitchinterval(0.001)
 
 
-def _stop_on_bug(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """An exception that escaped replication or the node may have left state half updated.
-
-    Any other, such as from parsing a stranger's bytes, must not be a way to stop the node.
-    """
-    error = context.get("exception")
-    frames = traceback.walk_tb(error.__traceback__) if error else ()
-    modules = [frame.f_globals.get("__name__", "") for frame, _ in frames]
-    ours = any(module.startswith(("keelhaul.node.", "keelhaul.replication.")) for module in modules)
-    if not ours or isinstance(error, Problem):
-        _log.warning(context["message"], exc_info=error)
-        return
-    _log.critical("stopping on an internal error", exc_info=error)
-    os._exit(70)
+def _count_workers(config: Config, name: str) -> int:
+    hosts = {node.name: split_address(node.peer)[0] for node in config.nodes}
+    neighbours = list(hosts.values()).count(hosts[name])
+    # A machine that runs several nodes is likely to run their clients and servers too.
+    cores = len(os.sched_getaffinity(0)) // neighbours - (neighbours > 1)
+    return config.cluster.workers or default_workers(config.models, len(config.nodes), cores)
 
 
 class _Process:
     def __init__(self, options: Options, config: Config, identity: Identity) -> None:
         self._options = options
         self._identity = identity
-        self._service = NodeService(options.name, options.lane, config)
-        self._siblings = Siblings()
+        self._service = NodeService(options.name, config)
+        self._siblings = Siblings(first=options.worker == 0)
         self._stop = asyncio.Event()
 
     async def run(self) -> None:
         loop, service = asyncio.get_running_loop(), self._service
-        loop.set_exception_handler(_stop_on_bug)
+        loop.set_exception_handler(handle_loop_error)
         loop.add_signal_handler(signal.SIGTERM, self._stop.set)
         loop.add_signal_handler(signal.SIGINT, self._stop.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload)
@@ -120,14 +115,7 @@ class _Process:
                 working = tasks.create_task(self._work(tasks))
                 collecting = tasks.create_task(collect_garbage())
                 await self._stop.wait()
-                self._siblings.stop()
-                if service.worker is not None:
-                    await service.worker.hand_over()
-                closing = tasks.create_task(api.stop())
-                if service.worker is not None:
-                    service.worker.path.end_waits()
-                await closing
-                await self._siblings.wait()
+                await self._stop_working(api)
                 working.cancel()
                 collecting.cancel()
         except* (OSError, CannotStart) as errors:
@@ -138,30 +126,42 @@ class _Process:
         if self._identity.charter is None:
             service.formation = Formation(options.data, self._identity, lambda: service.config)
             self._identity = await service.formation.run()
-        service.charter = charter = self._identity.charter
-        if options.lane == 0 and charter is not None and not self._stop.is_set():
-            for lane in range(1, charter.workers):
-                tasks.create_task(self._siblings.run(self._arguments(lane)))
-        folder, vouched = worker_folder(options.data, options.lane), options.vouch
-        while True:
-            now = asyncio.get_running_loop().time()
-            disk = await asyncio.to_thread(
-                open_worker_disk, folder, self._identity, options.lane, now, vouched=vouched
-            )
-            worker = Worker(self._identity, options.lane, service.config, disk, service.tally)
-            service.worker = worker
-            try:
-                await worker.run()
-            except* ArchiveDamaged:
-                _log.error("the archive is damaged; copying it again from the other nodes")
-            service.worker, vouched = None, False
-            set_aside(folder / "archive")
+        if (charter := self._identity.charter) is None or self._stop.is_set():
+            return
+        workers = options.workers or _count_workers(service.config, options.name)
+        for number in range(1, workers) if options.worker == 0 else ():
+            tasks.create_task(self._siblings.run(self._arguments(number, workers)))
+        profile = Profile(options.name, options.worker)
+        worker = Worker(profile, workers, charter, lambda: service.config, service.tally)
+        service.worker = worker
+        async with asyncio.TaskGroup() as roles:
+            for number in worker.kept:
+                keeping = worker.keep(number, options.data, self._identity, vouched=options.vouch)
+                roles.create_task(keeping)
+            await worker.run()
 
-    def _arguments(self, lane: int) -> list[str]:
+    async def _stop_working(self, api: ApiServer) -> None:
+        """Let callers and then steps finish. Either may need another worker, so all wait."""
+        worker, siblings = self._service.worker, self._siblings
+        until = asyncio.get_running_loop().time() + _FINISH_S
+        siblings.stop()
+        if worker is not None:
+            await worker.hand_over()
+        await siblings.meet()
+        closing = asyncio.create_task(api.stop())
+        if worker is not None:
+            for partition in worker.partitions.values():
+                partition.path.end_waits()
+            await worker.finish_steps(until)
+        await closing
+        await siblings.meet()
+        await siblings.wait()
+
+    def _arguments(self, number: int, workers: int) -> list[str]:
         options = self._options
         return [
-            *("--config", str(options.config), "--name", options.name),
-            *("--data", str(options.data), "--worker", str(lane)),
+            *("node", "--config", str(options.config), "--name", options.name),
+            *("--data", str(options.data), "--worker", str(number), "--workers", str(workers)),
             *(["--vouch"] if options.vouch else []),
         ]
 
@@ -176,7 +176,7 @@ class _Process:
             return
         service.config = config
         if service.worker is not None:
-            service.worker.configure(config)
+            service.worker.configure()
         self._siblings.signal(signal.SIGHUP)
         if not quietly:
             _log.info("reloaded the settings")

@@ -75,7 +75,8 @@ class ListJobs(_Request, frozen=True, tag=15):
 
 
 class Report(_Request, frozen=True, tag=16):
-    whole_lane: bool
+    # A node's name or a runner's address, or None for the whole cluster.
+    machine: str | None
 
 
 class Health(_Request, frozen=True, tag=17):

@@ -1,7 +1,7 @@
-"""The API's way into a node: sends each request to the worker whose lane has its job."""
+"""The API's way into a node: sends each request to the process that keeps its partition."""
 
 import asyncio
-from typing import Any, TypeVar, cast
+from typing import TypeVar, cast
 
 import msgspec
 
@@ -12,12 +12,10 @@ from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
 from keelhaul.node import requests
 from keelhaul.node.formation import Formation
-from keelhaul.node.identity import Charter
+from keelhaul.node.roles import Worker
 from keelhaul.node.serving.listing import newest
 from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
 from keelhaul.node.serving.owner_calls import PATIENCE_S
-from keelhaul.node.worker import Worker
-from keelhaul.peers.calls import Interrupted
 from keelhaul.telemetry.tally import Tally
 
 _T = TypeVar("_T")
@@ -25,22 +23,21 @@ _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
 class NodeService:
-    def __init__(self, name: str, lane: int, config: Config) -> None:
+    def __init__(self, name: str, config: Config) -> None:
         self.name = name
         self.config = config
         self.tally = Tally()
         # Set in turn as the node starts.
         self.formation: Formation | None = None
-        self.charter: Charter | None = None
         self.worker: Worker | None = None
-        self._lane = lane
 
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
-        worker, charter = self._started()
+        worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
-        slot = random_slot() if key is None else slot_of_key(charter.id, tenant, key)
-        if (lane := lane_of(slot, charter.workers)) == self._lane:
-            return await worker.path.front.submit(slot, request, keyed=key is not None)
+        slot = random_slot() if key is None else slot_of_key(worker.charter.id, tenant, key)
+        lane = lane_of(slot, worker.charter.partitions)
+        if (partition := worker.partitions.get(lane)) is not None:
+            return await partition.path.front.submit(slot, request, keyed=key is not None)
         submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
         return await self._ask(lane, submit, tuple[Rendered, bool], changes=True)
 
@@ -79,13 +76,14 @@ class NodeService:
         return newest(jobs, limit)
 
     async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
-        if whole_cluster:
-            if (cause := self._started()[0].condition.outnumbered()) is not None:
-                raise unavailable(cause)
-        elif self.worker is None:
+        if self.worker is None and not whole_cluster:
             return []
-        lanes = await self._ask_every_lane(requests.Report(whole_cluster), list[WorkerReport])
-        return [report for lane in lanes if not isinstance(lane, Problem) for report in lane]
+        query = requests.Report(None if whole_cluster else self.name)
+        lanes = await self._ask_every_lane(query, list[WorkerReport])
+        answered = [lane for lane in lanes if not isinstance(lane, Problem)]
+        if whole_cluster and not answered:
+            raise cast(Problem, lanes[0])
+        return [report for lane in answered for report in lane]
 
     async def nodes(self) -> list[NodeState]:
         order = [node.name for node in self.config.nodes]
@@ -99,7 +97,7 @@ class NodeService:
         cause, views = None, []
         if self.worker is not None:
             for lane in await self._ask_every_lane(
-                requests.Health(), tuple[str | None, list[NodeState]]
+                requests.Health(), tuple[str | None, list[NodeState], list[str]]
             ):
                 if isinstance(lane, Problem):
                     cause = "One of this node's workers is starting or does not answer."
@@ -120,21 +118,23 @@ class NodeService:
         return NodeState(name, "recovering" if heard else "down")
 
     def _starting(self) -> str:
-        forming = self.formation is not None and self.charter is None
+        forming = self.formation is not None and self.worker is None
         waiting_for = self.formation.waiting_for if forming and self.formation else "its disk"
         return f"This node is starting, and waits for {waiting_for}."
 
-    def _started(self) -> tuple[Worker, Charter]:
-        if self.worker is None or self.charter is None:
+    def _started(self) -> Worker:
+        if self.worker is None:
             raise unavailable(self._starting())
         # Every request passes here, and a flood of them makes for long turns of the loop.
-        self.worker.show_life()
-        return self.worker, self.charter
+        self.worker.stir(asyncio.get_running_loop().time())
+        return self.worker
 
     def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:
         if (slot := slot_of_id(job_id)) is None:
             raise not_found()
-        return lane_of(slot, self._started()[1].workers), requests.Read(slot, job_id, tenant)
+        return lane_of(slot, self._started().charter.partitions), requests.Read(
+            slot, job_id, tenant
+        )
 
     async def _ask_every_lane(
         self, request: requests.Request, result: type[_T]
@@ -145,7 +145,7 @@ class NodeService:
             except Problem as problem:
                 return problem
 
-        return await asyncio.gather(*map(ask, range(self._started()[1].workers)))
+        return await asyncio.gather(*map(ask, range(self._started().charter.partitions)))
 
     async def _ask(
         self,
@@ -156,18 +156,15 @@ class NodeService:
         wait_s: float = 0.0,
         changes: bool = False,
     ) -> _T:
-        worker = self._started()[0]
-        answer: Any
-        if lane == self._lane:
-            answer = await worker.serve(request)
-        elif (link := worker.peers.sibling(lane)) is None:
-            raise unavailable("One of this node's workers is starting.")
-        else:
-            try:
-                async with asyncio.timeout(wait_s + PATIENCE_S + 1):
-                    raw = await worker.peers.calls.call(link, request)
-            except (Interrupted, TimeoutError):
-                silent = unavailable("One of this node's workers does not answer.")
-                raise outcome_unknown() if changes else silent from None
-            answer = msgspec.msgpack.decode(raw, type=result)
-        return cast(_T, answer)
+        worker = self._started()
+        if (partition := worker.partitions.get(lane)) is not None:
+            return cast(_T, await partition.serve(request))
+        if lane in worker.kept:
+            raise unavailable(self._starting())
+        try:
+            async with asyncio.timeout(wait_s + PATIENCE_S + 1):
+                raw = await worker.uplinks[lane].call(request, changes=changes)
+        except TimeoutError:
+            silent = unavailable("The process that keeps this job does not answer.")
+            raise outcome_unknown() if changes else silent from None
+        return msgspec.msgpack.decode(raw, type=result)

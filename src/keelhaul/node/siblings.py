@@ -8,18 +8,30 @@ import threading
 
 from keelhaul.node.identity import CannotStart
 
+_BARRIERS = "KEELHAUL_STOP_BARRIERS"
+_MEETINGS = 2
+
 
 class Siblings:
-    def __init__(self) -> None:
+    def __init__(self, *, first: bool) -> None:
+        # Pipes that nothing is written to. A reader sees the end of one once every worker has
+        # closed its copy of the other end, or has died.
+        self._barriers = (
+            [end for _ in range(_MEETINGS) for end in os.pipe()]
+            if first
+            else [int(end) for end in os.environ[_BARRIERS].split()]
+        )
         self._processes: list[asyncio.subprocess.Process] = []
         self._stopping = False
 
     async def run(self, arguments: list[str]) -> None:
-        """Run one worker. If it dies, the whole node must, since its lane would lack a copy."""
+        """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         process = await asyncio.create_subprocess_exec(
             # With -P, no file in the working directory can stand in for a module.
-            *(sys.executable, "-P", "-m", "keelhaul", "node", *arguments),
+            *(sys.executable, "-P", "-m", "keelhaul", *arguments),
             stdin=asyncio.subprocess.PIPE,
+            pass_fds=self._barriers,
+            env=os.environ | {_BARRIERS: " ".join(map(str, self._barriers))},
             # A reload must not kill a worker that has no handler yet.
             preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_IGN),
         )
@@ -39,6 +51,12 @@ class Siblings:
     def stop(self) -> None:
         self._stopping = True
         self.signal(signal.SIGTERM)
+
+    async def meet(self) -> None:
+        """Return once every worker has got this far in stopping."""
+        reader, writer, *self._barriers = self._barriers
+        os.close(writer)
+        await asyncio.to_thread(os.read, reader, 1)
 
     async def wait(self) -> None:
         for process in self._processes:

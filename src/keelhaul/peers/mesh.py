@@ -26,6 +26,8 @@ class Listener(Protocol):
     def identify(self, greeting: bytes) -> int:
         """Say which peer this is, or raise `Unwelcome`."""
 
+    def connected(self, peer: int, link: Link) -> None: ...
+
     def received(self, link: Link, message: memoryview) -> None: ...
 
     def disconnected(self, link: Link) -> None: ...
@@ -183,6 +185,7 @@ class Mesh:
         link.peer = peer
         link.on_message = self._listener.received
         self.refusals.pop(peer, None)
+        self._listener.connected(peer, link)
 
     def _closed(self, link: Link) -> None:
         self._links.discard(link)

@@ -25,8 +25,8 @@ _LONGEST_CYCLE_S = 0.011
 # A new job's cycle comes early, since its client is waiting. These are shares of a cycle: the least
 # gap, the least on average, and how far a burst of jobs may get ahead of that average.
 _EARLIEST, _LEAST_MEAN, _BURST = 0.25, 0.7, 3.0
-# For a worker that is short of CPU, and for one that only has to wait for a core.
-_STRAINED_STRETCH, _CROWDED_STRETCH = 2.5, 1.25
+# For a process that is short of CPU.
+_STRAINED_STRETCH = 2.5
 _OVERDUE_S = 0.12
 # A frame does not wait for the sync of a write this large, such as a checkpoint.
 _SLOW_WRITE_BYTES = 512 << 10
@@ -44,14 +44,9 @@ class GroupCommit:
         mesh: Mesh,
         tally: Tally,
         pump: Callable[[], None],
-        last_call: Callable[[float], None] = lambda now: None,
     ) -> None:
-        """`pump` follows whatever may give the replica events.
-
-        `last_call` precedes a cycle's write, and again its frame.
-        """
+        """`pump` follows whatever may give the replica events."""
         self.failure = ""
-        self._last_call = last_call
         self._replica = replica
         self._wal = log
         self._mesh = mesh
@@ -81,17 +76,15 @@ class GroupCommit:
             self._send_frame(now)
             self._mesh.pulse()
 
-    def economize(self, crowding: float, *, strained: bool) -> None:
-        stretch = _STRAINED_STRETCH if strained else 1 + crowding * (_CROWDED_STRETCH - 1)
-        self._cycle_s = self._usual_cycle_s * stretch
+    def economize(self, *, strained: bool) -> None:
+        self._cycle_s = self._usual_cycle_s * (_STRAINED_STRETCH if strained else 1)
 
-    def schedule(self, now: float, *, awaited: bool = False) -> None:
-        """A cycle is `awaited` if `last_call` has something to propose."""
+    def schedule(self, now: float) -> None:
         replica = self._replica
         self.show_life(now)
         due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
         if due_at < self._timer_at and (
-            awaited or replica.wants_frame or (replica.wants_write and self._writing_since is None)
+            replica.wants_frame or (replica.wants_write and self._writing_since is None)
         ):
             if self._timer is not None:
                 self._timer.cancel()
@@ -119,7 +112,6 @@ class GroupCommit:
         if self._closed:
             return
         now = self._cycled_at = self._loop.time()
-        self._last_call(now)
         self._timer, self._timer_at = None, math.inf
         cycle_s = self._cycle_s
         self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
@@ -175,6 +167,5 @@ class GroupCommit:
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
-        self._last_call(now)
         self._send_frame(now)
         self._pump()

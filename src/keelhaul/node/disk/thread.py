@@ -6,7 +6,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from keelhaul.node.napping import end_nap
+from keelhaul.runtime.napping import end_nap
 
 _T = TypeVar("_T")
 

@@ -7,7 +7,7 @@ from keelhaul.jobs.history import JobState, pack_request, same_request, version_
 from keelhaul.jobs.ledger import acceptance, steps_done
 from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
-from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.jobs.view import Rendered
 from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read
 from keelhaul.node.serving.condition import Condition
@@ -93,10 +93,11 @@ class Front:
         self, slot: bytes, request: JobRequest, keyed: bool, doubt: Doubt
     ) -> tuple[Rendered, bool]:
         tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
+        limits_s = request.timeout_s or DEFAULT_TIMEOUT_S, request.deadline_s or DEFAULT_DEADLINE_S
         tries: dict[str, Accepted] = {}
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
-            record = Accepted(slot, new_job_id(slot), tenant, time.time(), body)
+            record = Accepted(slot, new_job_id(slot), tenant, time.time(), body, *limits_s)
             tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
             accept = Accept(shard, record, keyed or doubt.raised)

@@ -1,30 +1,31 @@
-"""What a shard's owner does for a client's request, whichever node the client called."""
+"""What a shard's leader does for a client's request, whichever node the client called."""
 
 import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
-from keelhaul.jobs.history import JobState, unpack_request
+from keelhaul.admission.strain import Strain
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.problem import Problem, busy, not_found
 from keelhaul.jobs.records import Deleted, Entry
+from keelhaul.leader.job import Stage
+from keelhaul.leader.leader import Leader
 from keelhaul.node.requests import Accept, Cancel, Erase, Label, OwnerRequest
-from keelhaul.node.running.cell import Cell
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
-from keelhaul.node.serving.strain import Strain
 from keelhaul.replication.replica import Replica
-from keelhaul.routing.interface import Refusal, Task
+from keelhaul.routing.interface import Refusal
 
 # Between workers only. The first says that nothing was done; the second, that something may be.
 NOT_OWNER = "not_owner"
 DEPOSED = "deposed"
+_MOVED = "The shard has moved."
 
 # Every node keeps the packed text of every unfinished job in memory.
-_LIVE_BYTES_A_LANE = 1280 << 20
-# Its owner also keeps it unpacked, and repetitive text is thousands of times larger so.
-_UNPACKED_BYTES_A_CELL = 1280 << 20
+_LIVE_BYTES = 1280 << 20
+# Its executor also keeps it unpacked, and repetitive text is thousands of times larger so.
+_UNPACKED_BYTES = 1280 << 20
 # A tenant may hold this many times what is still free, so that one alone leaves a fifth.
 _HELD_FOR_EACH_FREE = 4
 _LABELS_REMEMBERED = 16_384
@@ -34,7 +35,7 @@ class Owner:
     def __init__(
         self,
         replica: Replica,
-        cell: Cell,
+        leader: Leader,
         jobs: LocalJobs,
         confirmations: Confirmations,
         strain: Strain,
@@ -42,7 +43,7 @@ class Owner:
         pump: Callable[[], None],
     ) -> None:
         self._replica = replica
-        self._cell = cell
+        self._leader = leader
         self._jobs = jobs
         self._confirmations = confirmations
         self._strain = strain
@@ -51,6 +52,7 @@ class Owner:
         self._now = asyncio.get_running_loop().time
         self._locked: set[bytes] = set()
         self._unlocked = Signals()
+        self._decided = Signals()
         self._labels: OrderedDict[Label, None] = OrderedDict()
 
     async def serve(self, request: OwnerRequest) -> str | None:
@@ -70,6 +72,13 @@ class Owner:
             await self._confirm(request.shard, term)
         raise busy(outcome.cause, outcome.retry_after_s, over_share=outcome.over_share)
 
+    def review(self) -> None:
+        """Wake the requests whose new jobs the leader has decided on."""
+        if decided := self._leader.decided:
+            for slot in decided:
+                self._decided.wake(slot)
+            decided.clear()
+
     @asynccontextmanager
     async def _turn(self, slot: bytes) -> AsyncIterator[None]:
         """One request at a time for a slot, so what it finds there stays true while it acts."""
@@ -87,15 +96,23 @@ class Owner:
         history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
-        refusal = (
-            self._no_room(shard, record.tenant)
-            or self._strain.refusal(record.tenant)
-            or self._cell.accept(self._now(), shard, record, unpack_request(record.body))
-        )
+        refusal = self._no_room(record.tenant) or self._strain.refusal(record.tenant)
         if refusal is not None:
             return refusal
-        await self._settle(shard, term, DEPOSED)
-        return record.job_id
+        job = self._leader.offer(self._now(), shard, record)
+        try:
+            self._pump()
+            while job.stage is not Stage.ACCEPTED and not job.ending:
+                await self._decided.wait(record.slot)
+        finally:
+            self._leader.withdraw(job)
+        if job.stage is Stage.ACCEPTED:
+            return record.job_id
+        if job.refusal is not None:
+            return job.refusal
+        if job.stage is Stage.REFUSED:
+            raise Problem(500, "internal", "Admitting this job raised an error. It was not saved.")
+        raise Problem(503, NOT_OWNER if job.stage is Stage.OFFERED else DEPOSED, _MOVED)
 
     async def _change(self, request: Cancel | Erase | Label, term: int) -> None:
         shard, slot = request.shard, request.slot
@@ -105,43 +122,41 @@ class Owner:
             raise not_found()
         now = self._now()
         if isinstance(request, Label):
-            self._learn(now, request, history)
+            self._learn(request, history)
             return
         if isinstance(request, Erase):
             self._replica.propose(now, shard, Deleted(slot))
-        elif (run := self._cell.runs.get(slot)) is not None:
-            self._cell.fail(now, run, "cancelled", "The job was cancelled.")
+        elif (job := self._leader.jobs.get(slot)) is not None:
+            self._leader.fail(now, job, "cancelled", "The job was cancelled.")
         await self._settle(shard, term, DEPOSED)
 
-    def _learn(self, now: float, label: Label, history: list[Entry]) -> None:
+    def _learn(self, label: Label, history: list[Entry]) -> None:
         """Clients repeat requests, and a repeated label is no more evidence than the first."""
         if label in self._labels:
             return
         self._labels[label] = None
         if len(self._labels) > _LABELS_REMEMBERED:
             self._labels.popitem(last=False)
-        job = JobState.from_history(history)
-        self._cell.router.feedback(
-            now, Task(label.job_id, job.request, now, job.results), label.correct
-        )
+        self._leader.label(history, label.correct)
+        self._pump()
 
     async def _find(
         self, shard: int, term: int, slot: bytes, *, on_disk: bool
     ) -> list[Entry] | None:
-        if (run := self._cell.runs.get(slot)) is not None and not run.accepted:
+        if (job := self._leader.jobs.get(slot)) is not None and job.stage is Stage.PROPOSED:
             # An earlier request proposed this job, and gave up waiting for it.
             await self._settle(shard, term, NOT_OWNER)
         history = await self._jobs.find(shard, slot, on_disk=on_disk)
         self._check(shard, term, NOT_OWNER)
         return history
 
-    def _no_room(self, number: int, tenant: str) -> Refusal | None:
-        replica, held = self._replica, self._cell.request_bytes
+    def _no_room(self, tenant: str) -> Refusal | None:
+        replica, held = self._replica, self._leader.request_bytes
         if trouble := self._disk_trouble():
             return Refusal(trouble, 10.0)
-        shard, unpacked_bytes = replica.shards[number], held.total()
-        packed_bytes = (shard.ledger.live_bytes + shard.log.size) * len(replica.shards)
-        used = max(packed_bytes / _LIVE_BYTES_A_LANE, unpacked_bytes / _UNPACKED_BYTES_A_CELL)
+        unpacked_bytes = held.total()
+        packed_bytes = sum([shard.ledger.live_bytes + shard.log.size for shard in replica.shards])
+        used = max(packed_bytes / _LIVE_BYTES, unpacked_bytes / _UNPACKED_BYTES)
         if replica.congested or used >= 1:
             return Refusal("Too much text is already in flight.", 2.0)
         if used * held[tenant] > _HELD_FOR_EACH_FREE * (1 - used) * unpacked_bytes:
@@ -158,7 +173,7 @@ class Owner:
             await self._jobs.progressed.wait(number)
         # Under a later term, other entries may have taken those places.
         if shard.term != term:
-            raise Problem(503, code, "The shard has moved.")
+            raise Problem(503, code, _MOVED)
 
     async def _confirm(self, shard: int, term: int) -> None:
         try:
@@ -170,4 +185,4 @@ class Owner:
 
     def _check(self, shard: int, term: int, code: str) -> None:
         if self._replica.shards[shard].term != term or not self._replica.serves(shard):
-            raise Problem(503, code, "The shard has moved.")
+            raise Problem(503, code, _MOVED)

@@ -4,8 +4,8 @@ from statistics import mean
 
 import pytest
 
+from keelhaul.admission.strain import Strain
 from keelhaul.jobs.problem import busy
-from keelhaul.node.serving.strain import Strain
 from keelhaul.node.serving.throttle import Throttle
 
 TICK_S = 0.05

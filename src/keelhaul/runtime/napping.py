@@ -8,7 +8,7 @@ import asyncio
 import threading
 import time
 
-_NAP_S, _CROWDED_NAP_S = 0.001, 0.0025
+_NAP_S = 0.001
 # A turn of the loop that is this short found nothing to do.
 _EMPTY_TURN_S = 0.000_025
 # Napping starts once this many events have come within the time below.
@@ -31,15 +31,11 @@ def end_nap() -> None:
 class Napping:
     def __init__(self) -> None:
         self._call_soon = asyncio.get_running_loop().call_soon
-        self._nap_s = _NAP_S
         self._watching = False
         self._events = 0
         self._counting_since = 0.0
         self._turned_at = 0.0
         self._just_napped = False
-
-    def economize(self, crowding: float) -> None:
-        self._nap_s = _NAP_S + crowding * (_CROWDED_NAP_S - _NAP_S)
 
     def stir(self, now: float) -> None:
         """Something happened."""
@@ -58,6 +54,6 @@ class Napping:
             self._watching = False
             return
         if empty:
-            _alarm.acquire(timeout=self._nap_s)
+            _alarm.acquire(timeout=_NAP_S)
         self._just_napped, self._turned_at = empty, time.perf_counter()
         self._call_soon(self._turn)

@@ -1,0 +1,1 @@
+"""Whether a new job is taken on."""

@@ -1,0 +1,408 @@
+"""Runs jobs for a partition's leader, with one router and the slots that the leader gave it.
+
+A step starts only from outputs that the leader has confirmed as committed. Nothing is stored, and
+losing the leader loses nothing: requests run on, and their outputs go to the next leader.
+
+After each call, the driver performs `take_requests()` and sends `take_notices()`.
+"""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+from random import Random
+from typing import cast
+
+from keelhaul.config.schema import Model
+from keelhaul.executor.attachment import Attachment
+from keelhaul.executor.guard import RouterGuard, suspects
+from keelhaul.executor.holding import Holding
+from keelhaul.executor.ready import Ready
+from keelhaul.executor.run import Run
+from keelhaul.jobs.history import pack_result
+from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.leader import protocol
+from keelhaul.leader.protocol import Notice, Order, Output, Profile, Release, Setback, Status
+from keelhaul.routing.interface import (
+    Attempt,
+    Close,
+    Commit,
+    Completion,
+    Fail,
+    Failure,
+    Probe,
+    Refusal,
+    Router,
+    Send,
+    SpendRetry,
+)
+
+_STATUS_S = 0.5
+# By then its jobs have long been handed to others, if there is a leader at all.
+_LEADERLESS_S = 20.0
+_RELEASED_A_TICK = 500
+# The pause keeps a fault that recurs from flooding the servers with restarted steps.
+_ROUTER_PAUSE_S = 0.5
+# One error may be chance, so a job is failed only when it is at hand for a second one.
+_MOST_STRIKES = 2
+_BUG = "internal_error", "Running this job raised an error."
+
+
+class Executor:
+    def __init__(
+        self,
+        now: float,
+        profile: Profile,
+        create_router: Callable[[int], Router],
+        random: Random,
+        *,
+        overload: Callable[[str], Refusal | None],
+        on_bug: Callable[[Exception], None],
+    ) -> None:
+        """Call `configure` next. `overload` refuses a tenant's job if the process is too busy."""
+        self.runs: dict[bytes, Run] = {}
+        self.job_counts = Counter[str]()
+        self.ready = Ready()
+        self.attachment = Attachment()
+        self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
+        self.router = cast(Router, self._guard)
+        self.holding = Holding(now, self.router, random)
+        # The open requests to model servers.
+        self.attempts: dict[Attempt, None] = {}
+        self._profile = profile
+        self._create_router = create_router
+        self._random = random
+        self._overload = overload
+        self._on_bug = on_bug
+        self._requests: list[Send | Close | Probe] = []
+        self._status = Status()
+        self._status_at = self._led_at = now
+        self._replace_router_at: float | None = None
+        self._saved: bytes | None = None
+        self._is_cold = True
+        self._has_orders = self._is_draining = self._is_stopping = self._is_strained = False
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether stopping now would lose no work."""
+        return not self.attempts and not any(run.pending for run in self.runs.values())
+
+    def configure(self, now: float, models: Sequence[Model]) -> None:
+        self.holding.configure(now, models)
+
+    def restore(self, saved: bytes) -> bool:
+        self._is_cold = not self.router.restore(saved)
+        return not self._is_cold
+
+    def save(self) -> bytes:
+        self._saved = saved = self.router.save()
+        return saved
+
+    def drain(self, now: float) -> None:
+        """Ask to be relieved. If no other executor can take over, the jobs go on here."""
+        self._is_draining = True
+        self._report(now)
+
+    def stop_starting(self) -> None:
+        self._is_stopping = True
+        self.holding.pause(True)
+
+    def economize(self, on: bool) -> None:
+        self._is_strained = on
+        self.router.economize(on)
+
+    def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
+        for order in orders:
+            if isinstance(order, protocol.Invite | protocol.Resign):
+                self._follow(now, node, order if isinstance(order, protocol.Invite) else None)
+            elif node == self.attachment.node:
+                self._obey(now, order)
+
+    def disconnected(self, now: float, node: str) -> None:
+        self._follow(now, node, None)
+
+    def start_next(self, now: float) -> bool:
+        """Tell the router of one step that is ready. True if more are."""
+        if self.ready and self.runs.get((run := self.ready.pop()).slot) is run:
+            self.router.advance(now, run)
+        return bool(self.ready)
+
+    def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
+        if (run := self._close(attempt)) is not None:
+            self.holding.reached_at = run.drafted_at = now
+            self.router.finished(now, attempt, completion)
+
+    def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
+        if (run := self._close(attempt)) is not None:
+            self.router.failed(now, attempt, failure)
+            if run.obstacle != run.told_obstacle:
+                self._tell_obstacle(run)
+
+    def raised(self, now: float, attempt: Attempt, error: Exception) -> None:
+        """The driver could not even make the request."""
+        self._on_bug(error)
+        if (run := self._close(attempt)) is not None:
+            self._fail(now, run, *_BUG)
+
+    def probed(self, now: float, probe: Probe, alive: bool) -> None:
+        if alive:
+            self.holding.probed(now, probe)
+        self.router.probed(now, probe.server, alive)
+
+    def tick(self, now: float) -> None:
+        """Call every `routing.interface.TICK_S`."""
+        if self._guard.router is None:
+            self._replace_router(now)
+        self.router.tick(now)
+        if self.attachment.node is not None:
+            self._led_at = now
+        elif now - self._led_at > _LEADERLESS_S:
+            for run in list(self.runs.values()):
+                self._forget(now, run)
+        if self.runs and self._has_orders and not self.holding.hold.slots:
+            self._release_waiting(now, _RELEASED_A_TICK)
+        if (probes := self.holding.survey(now)) is not None:
+            self._requests += probes
+            self._report(now, self.router.share(now))
+            for run in self.runs.values():
+                if run.obstacle != run.told_obstacle:
+                    self._tell_obstacle(run)
+        elif (
+            now - self._status_at >= _STATUS_S
+            or self._status.overstays
+            or self._status.reaches_servers != self.holding.reaches_servers(now)
+        ):
+            self._report(now)
+
+    def take_requests(self, now: float) -> list[Send | Close | Probe]:
+        """Act on what the router decided, and return what it wants from the model servers."""
+        while actions := self.router.take_actions():
+            for action in actions:
+                if isinstance(action, Send):
+                    self._open(action)
+                elif isinstance(action, Close):
+                    self._close(action.attempt)
+                    self._requests.append(action)
+                elif isinstance(action, Probe):
+                    self._requests.append(action)
+                elif self.runs.get((run := cast(Run, action.task)).slot) is run:
+                    self._tell_leader(now, run, action)
+        requests, self._requests = self._requests, []
+        return requests
+
+    def take_notices(self) -> list[Notice]:
+        """For `attachment.node`."""
+        notices, self.attachment.outbox = self.attachment.outbox, []
+        return notices
+
+    def _follow(self, now: float, node: str, invite: protocol.Invite | None) -> None:
+        if not self.attachment.update(node, invite):
+            return
+        # The slots may be another's by now, so nothing starts until a leader says otherwise.
+        self._has_orders, self._led_at = False, now
+        self.holding.pause(True)
+        if (invite := self.attachment.invite) is None:
+            return
+        self.holding.hold = hold = protocol.Hold(0, self.holding.hold.slots, {})
+        claims = [run.claim() for run in self.runs.values()]
+        status, is_cold, self._is_cold = self._describe(now), self._is_cold, False
+        send = self.attachment.send
+        send(protocol.Attach(invite.session, self._profile, status, hold.slots, claims, is_cold))
+        for run in self.runs.values():
+            run.told_obstacle = ""
+            if run.pending is not None:
+                send(run.pending[1])
+
+    def _obey(self, now: float, order: Order) -> None:
+        match order:
+            case protocol.Committed():
+                self._committed(now, order)
+            case protocol.Offer(record):
+                self.attachment.send(self._judge(now, record))
+            case protocol.Assign(history, age_s):
+                self._inherit(now, history, now - age_s)
+            case protocol.Drop(slot, nonce):
+                if (run := self.runs.get(slot)) is not None and run.nonce == nonce:
+                    self._forget(now, run)
+            case protocol.Hold():
+                has_moved = order.version != self.holding.hold.version
+                self._has_orders = True
+                self.holding.take(now, order)
+                self.holding.pause(self._is_stopping)
+                if has_moved:
+                    self._report(now)
+            case protocol.Shed(jobs):
+                self._release_waiting(now, jobs)
+            case protocol.Learned(state, whole=True):
+                self.restore(state)
+            case protocol.Learned(state):
+                self.router.absorb(now, state)
+            case protocol.Label(history, correct):
+                try:
+                    self.router.feedback(now, Run.from_history(history, now), correct)
+                except Exception as error:
+                    self._on_bug(error)
+
+    def _judge(self, now: float, record: Accepted) -> protocol.Verdict:
+        if (refusal := self._overload(record.tenant)) is not None:
+            return protocol.Verdict(record.slot, record.nonce, refusal)
+        run = None
+        try:
+            run = Run.from_history([Entry(0, 0.0, record)], now)
+            refusal = self.router.admit(now, run)
+        except Exception as error:
+            self._on_bug(error)
+            if run is not None:
+                self.router.drop(now, run)
+            return protocol.Verdict(record.slot, record.nonce, raised=True)
+        if refusal is None:
+            self._enter(now, run)
+        return protocol.Verdict(record.slot, record.nonce, refusal)
+
+    def _inherit(self, now: float, history: list[Entry], accepted_at: float) -> None:
+        try:
+            run = Run.from_history(history, accepted_at)
+        except Exception as error:
+            self._on_bug(error)
+            record = acceptance(history)
+            self.attachment.send(Setback(Failed(record.slot, *_BUG, record.nonce)))
+            return
+        run.accepted = True
+        self._enter(now, run)
+        self.ready.inherit(run)
+
+    def _committed(self, now: float, committed: protocol.Committed) -> None:
+        run = self.runs.get(committed.slot)
+        if run is None or run.nonce != committed.nonce:
+            self.attachment.send(Release(committed.slot, committed.nonce))
+        elif not committed.attempt:
+            if not run.accepted:
+                run.accepted = True
+                self.ready.add(now, run)
+        elif run.pending is None or run.pending[1].record.attempt != committed.attempt:
+            # Another output won the step, and only the leader has its text.
+            self._release(now, run)
+        else:
+            result, output = run.pending
+            run.commit(result)
+            if output.record.last:
+                self.router.advance(now, run)
+                self._forget(now, run)
+            elif self.holding.hold.slots:
+                self.ready.add(now, run)
+            else:
+                self._release(now, run)
+
+    def _tell_leader(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
+        step = len(run.results)
+        if isinstance(action, Fail):
+            self._fail(now, run, action.code, action.message)
+        elif isinstance(action, SpendRetry):
+            run.failures += 1
+            self.attachment.send(Setback(RetrySpent(run.slot, run.nonce, step, run.failures)))
+        elif run.pending is None:
+            result, last = action.result, step + 1 == len(run.request.steps)
+            attempt = self._random.randrange(1, 1 << 63)
+            try:
+                record = StepDone(run.slot, step, last, pack_result(result), run.nonce, attempt)
+            except Exception as error:
+                self._on_bug(error)
+                self._fail(now, run, *_BUG)
+                return
+            run.pending = result, Output(record, result.model, result.output_tokens)
+            self.attachment.send(run.pending[1])
+
+    def _tell_obstacle(self, run: Run) -> None:
+        run.told_obstacle = run.obstacle
+        self.attachment.send(protocol.Obstacle(run.slot, run.nonce, run.obstacle))
+
+    def _open(self, send: Send) -> None:
+        attempt = send.attempt
+        self.attempts[attempt] = None
+        self.holding.running[attempt.server] += 1
+        cast(Run, attempt.task).requests += 1
+        self._requests.append(send)
+
+    def _close(self, attempt: Attempt) -> Run | None:
+        if attempt not in self.attempts:
+            return None
+        del self.attempts[attempt]
+        self.holding.running[attempt.server] -= 1
+        run = cast(Run, attempt.task)
+        run.requests -= 1
+        return run
+
+    def _enter(self, now: float, run: Run) -> None:
+        if (older := self.runs.get(run.slot)) is not None:
+            self._forget(now, older)
+        self.runs[run.slot] = run
+        self.job_counts[run.tenant] += 1
+
+    def _forget(self, now: float, run: Run) -> None:
+        del self.runs[run.slot]
+        self.job_counts[run.tenant] -= 1
+        if not self.job_counts[run.tenant]:
+            del self.job_counts[run.tenant]
+        self.router.drop(now, run)
+
+    def _fail(self, now: float, run: Run, code: str, message: str) -> None:
+        if self.runs.get(run.slot) is run:
+            self._forget(now, run)
+            self.attachment.send(Setback(Failed(run.slot, code, message, run.nonce)))
+
+    def _release(self, now: float, run: Run) -> None:
+        self._forget(now, run)
+        self.attachment.send(Release(run.slot, run.nonce))
+
+    def _release_waiting(self, now: float, most: int) -> None:
+        # The router may have just decided on some of them.
+        self._requests = self.take_requests(now)
+        waiting = [run for run in self.runs.values() if run.may_move(now)]
+        # With slots the most patient go, and with none the most urgent go first.
+        choose = heapq.nlargest if self.holding.hold.slots else heapq.nsmallest
+        for run in choose(most, waiting, key=lambda run: run.due_at):
+            self._release(now, run)
+
+    def _describe(self, now: float, learned: bytes | None = None) -> Status:
+        holding, self._status_at = self.holding, now
+        self._status = Status(
+            holding.hold.version,
+            holding.down,
+            holding.overstays(),
+            holding.reaches_servers(now),
+            self._is_draining,
+            self._is_strained,
+            learned,
+        )
+        return self._status
+
+    def _report(self, now: float, learned: bytes | None = None) -> None:
+        self.attachment.send(self._describe(now, learned))
+
+    def _router_failed(self, error: Exception) -> None:
+        self._on_bug(error)
+        for task in suspects(error):
+            cast(Run, task).strikes += 1
+
+    def _replace_router(self, now: float) -> None:
+        if self._replace_router_at is None:
+            self._replace_router_at = now + _ROUTER_PAUSE_S
+            for attempt in list(self.attempts):
+                self._close(attempt)
+                self._requests.append(Close(attempt))
+        if now < self._replace_router_at:
+            return
+        self._replace_router_at, self.ready = None, Ready()
+        for run in list(self.runs.values()):
+            run.inherited_failures, run.drafted_at = run.failures, -math.inf
+            if run.strikes >= _MOST_STRIKES and run.accepted:
+                self._fail(now, run, *_BUG)
+            elif run.accepted and run.pending is None:
+                self.ready.inherit(run)
+        self._guard.router = self._create_router(self._random.getrandbits(32))
+        self.configure(now, self.holding.models)
+        # Only once, in case these bytes are what breaks it.
+        if saved := self._saved:
+            self._saved = None
+            self.restore(saved)

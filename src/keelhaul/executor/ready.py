@@ -1,0 +1,43 @@
+"""Jobs whose next step the router has not been told of yet."""
+
+import heapq
+import itertools
+from collections import deque
+
+from keelhaul.executor.run import Run
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
+
+# One tenant's impossible deadlines must not pass for a process that is behind.
+_SHORTEST_DEADLINE_S = 5.0
+
+
+class Ready:
+    """Inherited jobs come by the thousand and say nothing about the load, so they queue apart."""
+
+    def __init__(self) -> None:
+        self._flowing: deque[tuple[float, Run]] = deque()
+        self._inherited: list[tuple[float, int, Run]] = []
+        self._order = itertools.count()
+
+    def __bool__(self) -> bool:
+        return bool(self._flowing or self._inherited)
+
+    def add(self, now: float, run: Run) -> None:
+        self._flowing.append((now, run))
+
+    def inherit(self, run: Run) -> None:
+        heapq.heappush(self._inherited, (run.due_at, next(self._order), run))
+
+    def pop(self) -> Run:
+        flowing, inherited = self._flowing, self._inherited
+        if inherited and (not flowing or inherited[0][0] < flowing[0][1].due_at):
+            return heapq.heappop(inherited)[2]
+        return flowing.popleft()[1]
+
+    def lag(self, now: float) -> float:
+        """The share of its time that a job loses if every step waits as long as the next has."""
+        if not self._flowing:
+            return 0.0
+        since, run = self._flowing[0]
+        deadline_s = min(run.request.deadline_s or DEFAULT_DEADLINE_S, DEFAULT_DEADLINE_S)
+        return (now - since) * len(run.request.steps) / max(deadline_s, _SHORTEST_DEADLINE_S)

@@ -1,0 +1,67 @@
+"""A job, as the executor that runs it knows it."""
+
+import math
+from dataclasses import dataclass
+
+from keelhaul.jobs.history import JobState
+from keelhaul.jobs.records import Entry
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
+from keelhaul.jobs.result import StepResult
+from keelhaul.leader.protocol import Claim, Output
+from keelhaul.routing.interface import Task
+
+# A step that has a draft would lose it in a move, so the router gets this long to commit it.
+_DRAFT_KEPT_S = 2.0
+
+
+@dataclass(slots=True, eq=False)
+class Run(Task):
+    slot: bytes = b""
+    nonce: str = ""
+    tenant: str = ""
+    # False until the job's acceptance is known to be committed.
+    accepted: bool = False
+    # The current step's result and the message that carries it, until the leader confirms it.
+    pending: tuple[StepResult, Output] | None = None
+    # Of the current step: its failed attempts, its open requests, and when one last finished.
+    failures: int = 0
+    requests: int = 0
+    drafted_at: float = -math.inf
+    # As the leader last heard it.
+    told_obstacle: str = ""
+    # How often it was at hand when the router raised an error.
+    strikes: int = 0
+
+    @classmethod
+    def from_history(cls, history: list[Entry], accepted_at: float) -> "Run":
+        job = JobState.from_history(history)
+        record = job.accepted
+        return cls(
+            record.job_id,
+            job.request,
+            accepted_at,
+            job.results,
+            inherited_failures=job.retries_spent,
+            slot=record.slot,
+            nonce=record.nonce,
+            tenant=record.tenant,
+            failures=job.retries_spent,
+        )
+
+    @property
+    def due_at(self) -> float:
+        return self.accepted_at + (self.request.deadline_s or DEFAULT_DEADLINE_S)
+
+    def claim(self) -> Claim:
+        attempt = 0 if self.pending is None else self.pending[1].record.attempt
+        return Claim(self.slot, self.nonce, len(self.results), attempt)
+
+    def commit(self, result: StepResult) -> None:
+        self.results.append(result)
+        self.pending, self.drafted_at = None, -math.inf
+        self.failures = self.inherited_failures = 0
+
+    def may_move(self, now: float) -> bool:
+        """Whether another executor could take it with no work lost."""
+        is_waiting = self.accepted and self.pending is None and not self.requests
+        return is_waiting and now - self.drafted_at > _DRAFT_KEPT_S

@@ -1,0 +1,280 @@
+"""The executors that a leader knows: which are attached, what they hold, and who gets a new job.
+
+Times here are on the pause-aware clock, so that a stall of the leader condemns no executor.
+"""
+
+import math
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from keelhaul.config.schema import Model
+from keelhaul.leader.job import LiveJob
+from keelhaul.leader.protocol import (
+    Attach,
+    Hold,
+    Invite,
+    Learned,
+    Order,
+    Profile,
+    Resign,
+    Shed,
+    Slots,
+    Status,
+)
+from keelhaul.leader.sizing import Demand, executors_wanted
+from keelhaul.leader.slots import assign, partition_slots
+
+# The connection of the executor in the leader's own process. All others are negative.
+LOCAL = 0
+
+_SILENCE_S = 2.0
+# How long a new leader waits for executors to say what they run, if some do not answer.
+_SETTLE_S = 1.0
+# An executor with this many times its due of the jobs, and a queue, gives the excess back.
+_OVERLOADED = 1.15
+_MOST_SHED = 500
+_REVIEW_S = 0.25
+# The bounds on how far an executor's load changes its part of the new jobs.
+_LEAST_PULL, _MOST_PULL = 0.25, 2.0
+
+
+@dataclass(slots=True, eq=False)
+class Attached:
+    connection: int
+    profile: Profile
+    status: Status
+    heard_at: float
+    slots: Slots
+    # The last `Hold` that it was sent.
+    hold: Hold | None = None
+    # Counts the changes to `slots`. `overstays` is a guess until a status echoes this.
+    version: int = 0
+    overstays: Slots = field(default_factory=dict)
+    working_slots: int = 0
+    jobs: dict[bytes, LiveJob] = field(default_factory=dict)
+    # It has let an offer wait too long, and gets no other until it is heard again.
+    is_suspect: bool = False
+    # For stride scheduling: the executor with the least `turn` gets the next new job.
+    turn: float = 0.0
+    stride: float = 1.0
+
+
+class Executors:
+    def __init__(
+        self, partition: int, partitions: int, on_detached: Callable[[Attached], None]
+    ) -> None:
+        self.attached: dict[int, Attached] = {}
+        # Those that have slots, and so take jobs.
+        self.holders: list[Attached] = []
+        self.demand = Demand(0.0)
+        self.outbox: dict[int, list[Order]] = defaultdict(list)
+        # That of the invitations, or None while this process does not lead.
+        self.term: int | None = None
+        self._partition, self._partitions = partition, partitions
+        self._on_detached = on_detached
+        self._pool: list[Slots] = []
+        # By connection: the number of the last invitation.
+        self._sessions: dict[int, int] = {}
+        self._settling_until: float | None = None
+        self._review_at = 0.0
+        self._is_stale = False
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether what nobody has claimed may be handed out."""
+        return self.term is not None and self._settling_until is None
+
+    def configure(self, models: Sequence[Model]) -> None:
+        self._pool = partition_slots(models, self._partition, self._partitions)
+        self._is_stale = True
+
+    def lead(self, now: float, term: int) -> None:
+        self.term, self._settling_until = term, now + _SETTLE_S
+        for connection in self._sessions:
+            self._invite(connection)
+
+    def resign(self) -> None:
+        if self.term is not None:
+            self.term = None
+            for connection in self._sessions:
+                self._detach(connection)
+                self.outbox[connection].append(Resign())
+
+    def connected(self, connection: int) -> None:
+        self._sessions[connection] = 0
+        self._invite(connection)
+
+    def disconnected(self, connection: int) -> None:
+        self._detach(connection)
+        self._sessions.pop(connection, None)
+        self.outbox.pop(connection, None)
+
+    def attach(self, now: float, connection: int, attach: Attach) -> Attached | None:
+        if self.term is None or attach.session != self._sessions.get(connection):
+            return None
+        self._detach(connection)
+        # A latecomer's slots have gone to others.
+        slots = {} if self.is_settled else attach.slots
+        executor = Attached(connection, attach.profile, attach.status, now, slots)
+        self.attached[connection] = executor
+        self._is_stale = True
+        self.hear(executor, attach.status)
+        return executor
+
+    def hear(self, executor: Attached, status: Status) -> None:
+        last, executor.status = executor.status, status
+        if status.learned is not None:
+            for other in self.attached.keys() - {executor.connection}:
+                self.outbox[other].append(Learned(status.learned))
+        if status.version == executor.version and status.overstays != executor.overstays:
+            executor.overstays = dict(status.overstays)
+            self._send_holds()
+        if (status.down, _fitness(status)) != (last.down, _fitness(last)):
+            self._is_stale = True
+
+    def tick(self, now: float) -> None:
+        if now < self._review_at or self.term is None:
+            return
+        self._review_at = now + _REVIEW_S
+        for executor in [e for e in self.attached.values() if now - e.heard_at > _SILENCE_S]:
+            self._detach(executor.connection)
+            # It will read this when it wakes.
+            self._invite(executor.connection)
+        if self.is_settled:
+            before = self.demand.executors
+            strained = any(executor.status.strained for executor in self.holders)
+            self.demand.observe(now, len(self.holders) + 1 if strained else 1)
+            self._is_stale |= self.demand.executors != before
+            self._weigh_loads()
+            self._shed()
+
+    def review(self, now: float) -> None:
+        """Bring the slot assignment up to date, if anything that it depends on has changed."""
+        until = self._settling_until
+        if self.term is None or (until is None and not self._is_stale):
+            return
+        if until is not None and (now >= until or len(self.attached) == len(self._sessions)):
+            self._settling_until, self._is_stale = None, True
+            nodes = [e for e in self.attached.values() if e.slots and not e.profile.is_runner]
+            self.demand = Demand(now, max(1, len(nodes)))
+        if not self._is_stale:
+            return
+        self._is_stale = False
+        if self.is_settled:
+            self._assign_slots()
+        self.holders = [executor for executor in self.attached.values() if executor.slots]
+        for executor in self.holders:
+            down = set(executor.status.down)
+            executor.working_slots = sum(n for url, n in executor.slots.items() if url not in down)
+        self._weigh_loads()
+        self._send_holds()
+
+    def next_in_turn(self) -> Attached | None:
+        """Who should be offered a new job.
+
+        Each gets jobs in proportion to its slots, somewhat corrected for its load. The emptiest
+        does not simply get all, since another's load may be patient jobs that give way to new ones.
+        """
+        chosen = None
+        for executor in self.holders:
+            if not executor.is_suspect and (chosen is None or executor.turn < chosen.turn):
+                chosen = executor
+        if chosen is not None:
+            chosen.turn += chosen.stride
+        return chosen
+
+    def emptiest(self) -> Attached | None:
+        sound = (executor for executor in self.holders if not executor.is_suspect)
+        return min(sound, key=_load, default=None)
+
+    def _invite(self, connection: int) -> None:
+        if self.term is not None:
+            self._sessions[connection] += 1
+            self.outbox[connection].append(Invite(self.term, self._sessions[connection]))
+
+    def _detach(self, connection: int) -> None:
+        if (executor := self.attached.pop(connection, None)) is not None:
+            self.holders = [other for other in self.holders if other is not executor]
+            self._is_stale = True
+            self._on_detached(executor)
+
+    def _assign_slots(self) -> None:
+        chosen = self._choose_holders()
+        down = {url for e in chosen for url in e.status.down if url in e.slots}
+        shares = dict(zip(chosen, assign(self._pool, [e.slots for e in chosen], down), strict=True))
+        for executor in self.attached.values():
+            if (slots := shares.get(executor, {})) != executor.slots:
+                lost = Counter(executor.slots) - Counter(slots)
+                executor.overstays = dict(Counter(executor.overstays) + lost)
+                executor.slots = slots
+                executor.version += 1
+
+    def _choose_holders(self) -> list[Attached]:
+        best = max((_fitness(executor.status) for executor in self.attached.values()), default=0)
+        fit = [e for e in self.attached.values() if _fitness(e.status) == best]
+        runners = sum(executor.profile.is_runner for executor in fit)
+        count = executors_wanted(self._pool, self.demand.executors, runners)
+
+        def rank(executor: Attached) -> tuple[int, ...]:
+            profile, is_local = executor.profile, executor.connection == LOCAL
+            return (
+                not profile.is_runner,
+                # Under load the leader's own process is busy enough. Otherwise it saves a hop.
+                is_local and count > 1,
+                not executor.slots,
+                not is_local,
+                # A machine's last workers are the likeliest to keep no partition.
+                -profile.worker,
+                zlib.crc32(f"{self._partition} {profile.machine}".encode()),
+            )
+
+        return sorted(fit, key=rank)[:count]
+
+    def _send_holds(self) -> None:
+        overstays = Counter[str]()
+        for executor in self.attached.values():
+            overstays.update(executor.overstays)
+        for executor in self.attached.values():
+            slots, own = executor.slots, executor.overstays
+            occupied = {
+                url: min(count - own.get(url, 0), slots[url])
+                for url, count in overstays.items()
+                if url in slots and count > own.get(url, 0)
+            }
+            if (hold := Hold(executor.version, slots, occupied)) != executor.hold:
+                executor.hold = hold
+                self.outbox[executor.connection].append(hold)
+
+    def _mean_load(self) -> float:
+        slots = sum([executor.working_slots for executor in self.holders])
+        return sum([len(executor.jobs) + 1 for executor in self.holders]) / max(slots, 1)
+
+    def _weigh_loads(self) -> None:
+        mean = self._mean_load()
+        first = min((e.turn for e in self.holders if not e.is_suspect), default=0.0)
+        for executor in self.holders:
+            pull = min(max((mean / _load(executor)) ** 2, _LEAST_PULL), _MOST_PULL)
+            pull *= _LEAST_PULL if executor.status.strained else 1
+            executor.stride = 1 / (pull * max(executor.working_slots, 0.01))
+            # One that was passed over, or is new, must not get a run of jobs to make up for it.
+            executor.turn = min(max(executor.turn - first, 0.0), executor.stride)
+
+    def _shed(self) -> None:
+        mean = self._mean_load()
+        if len(self.holders) < 2 or not any(e.working_slots for e in self.holders):
+            return
+        for executor in self.holders:
+            jobs, due = len(executor.jobs), mean * executor.working_slots
+            if jobs > _OVERLOADED * max(due, executor.working_slots) + 1:
+                excess = min(math.floor(jobs - due), _MOST_SHED)
+                self.outbox[executor.connection].append(Shed(excess))
+
+
+def _fitness(status: Status) -> int:
+    return 2 * status.reaches_servers + (not status.draining)
+
+
+def _load(executor: Attached) -> float:
+    return (len(executor.jobs) + 1) / max(executor.working_slots, 0.01)

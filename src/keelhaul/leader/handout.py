@@ -1,0 +1,113 @@
+"""Which executor has each job, and the jobs that wait for one."""
+
+import heapq
+import itertools
+
+from keelhaul.jobs.records import Entry, StepDone
+from keelhaul.leader.executors import Attached, Executors
+from keelhaul.leader.job import LiveJob, Stage
+from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer
+from keelhaul.replication.replica import Replica
+
+# For each tick, so that new jobs and running steps never queue behind a take-over's thousands.
+_JOBS_A_TICK = 200
+_BYTES_A_TICK = 4 << 20
+
+
+class Handout:
+    def __init__(self, replica: Replica, partition: int, partitions: int) -> None:
+        self.executors = Executors(partition, partitions, self._take_back_all)
+        # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
+        self.offers: dict[LiveJob, float] = {}
+        self._replica = replica
+        # The one that is due first is on top. An entry is stale if its job no longer needs one.
+        self._waiting: list[tuple[float, int, LiveJob]] = []
+        self._order = itertools.count()
+        self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
+
+    def offer(self, job: LiveJob) -> bool:
+        """Ask an executor to admit the job, in place of any that was asked before."""
+        if (executor := self.executors.next_in_turn()) is None:
+            return False
+        self.take_back(job, tell=True)
+        self._give(job, executor)
+        self.offers[job] = self._replica.roster.waking_s
+        self.executors.outbox[executor.connection].append(Offer(job.record))
+        return True
+
+    def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
+        """Leave a job with the executor that runs it, if that is level with the log."""
+        outbox = self.executors.outbox[executor.connection]
+        if job is None or job.executor is not None or job.stage is Stage.OFFERED:
+            outbox.append(Drop(claim.slot, claim.nonce))
+        elif claim.steps == job.steps:
+            self._give(job, executor)
+            if job.stage is Stage.ACCEPTED and not job.steps:
+                self.tell_committed(job, 0)
+        elif claim.steps + 1 == job.steps and claim.attempt == self._last_attempt(job) != 0:
+            self._give(job, executor)
+            self.tell_committed(job, claim.attempt)
+        else:
+            outbox.append(Drop(claim.slot, claim.nonce))
+
+    def tell_committed(self, job: LiveJob, attempt: int) -> None:
+        if job.executor is None:
+            self.queue(job)
+        else:
+            committed = Committed(job.record.slot, job.nonce, attempt)
+            self.executors.outbox[job.executor].append(committed)
+
+    def take_back(self, job: LiveJob, *, tell: bool) -> None:
+        if job.executor is not None:
+            del self.executors.attached[job.executor].jobs[job.record.slot]
+            if tell:
+                self.executors.outbox[job.executor].append(Drop(job.record.slot, job.nonce))
+            job.executor = None
+
+    def queue(self, job: LiveJob) -> None:
+        if _needs_executor(job):
+            due_at = job.accepted_at + job.deadline_s
+            heapq.heappush(self._waiting, (due_at, next(self._order), job))
+
+    def tick(self) -> None:
+        self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
+
+    def forget_ended(self) -> None:
+        self._waiting = [place for place in self._waiting if not place[2].ending]
+        heapq.heapify(self._waiting)
+
+    def hand_out(self, now: float) -> None:
+        waiting = self._waiting
+        while waiting and self.executors.is_settled and min(self._jobs_left, self._bytes_left) > 0:
+            if _needs_executor(job := waiting[0][2]):
+                if (executor := self.executors.emptiest()) is None:
+                    return
+                history = list(self._history(job))
+                self._give(job, executor)
+                assign = Assign(history, now - job.accepted_at)
+                self.executors.outbox[executor.connection].append(assign)
+                self._jobs_left -= 1
+                self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
+            heapq.heappop(waiting)
+
+    def _give(self, job: LiveJob, executor: Attached) -> None:
+        job.executor = executor.connection
+        executor.jobs[job.record.slot] = job
+
+    def _take_back_all(self, executor: Attached) -> None:
+        for job in executor.jobs.values():
+            job.executor = None
+            self.queue(job)
+
+    def _history(self, job: LiveJob) -> list[Entry]:
+        return self._replica.shards[job.shard].ledger.live[job.record.slot]
+
+    def _last_attempt(self, job: LiveJob) -> int:
+        records = (entry.record for entry in reversed(self._history(job)))
+        return next(record.attempt for record in records if isinstance(record, StepDone))
+
+
+def _needs_executor(job: LiveJob) -> bool:
+    """A job whose output is on its way through the log is queued again once that is committed."""
+    is_idle = job.executor is None and job.output is None
+    return is_idle and job.stage is Stage.ACCEPTED and not job.ending

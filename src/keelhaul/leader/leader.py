@@ -1,0 +1,340 @@
+"""Decides what becomes of the jobs of the shards that this process leads.
+
+Only the leader proposes records, and it knows what it has proposed, so it lets through exactly one
+output for each step, whoever made it and however often it is sent. An error that one job raises
+here fails that job and no more: it would otherwise follow the job to every new leader.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.leader.executors import LOCAL, Attached
+from keelhaul.leader.handout import Handout
+from keelhaul.leader.job import LiveJob, Stage
+from keelhaul.leader.protocol import (
+    Attach,
+    Drop,
+    Label,
+    Learned,
+    Notice,
+    Obstacle,
+    Order,
+    Output,
+    Release,
+    Setback,
+    Status,
+    Verdict,
+)
+from keelhaul.leader.timekeeping import Timekeeping
+from keelhaul.replication.outbox import Applied, Event, Gained, Lost
+from keelhaul.replication.replica import Replica
+from keelhaul.routing.interface import Refusal
+from keelhaul.telemetry.tally import Tally, add
+
+_SWEEP_S = 0.5
+# After this long with no verdict, another executor is asked.
+_OFFER_S = 0.4
+# A partition's shards change leader one by one. Executors are invited once all are here, or then.
+_GATHER_S = 1.0
+# While no executor can be asked, as just after an election, this many jobs are taken unasked.
+_MOST_UNASKED = 1024
+_BUG = "internal_error", "Handling this job raised an error."
+
+
+class Leader:
+    def __init__(
+        self,
+        replica: Replica,
+        partition: int,
+        partitions: int,
+        tally: Tally,
+        *,
+        on_bug: Callable[[Exception], None],
+        learned: Callable[[], bytes],
+    ) -> None:
+        """`learned` gives what a router that is new to the cluster should start from."""
+        self.jobs: dict[bytes, LiveJob] = {}
+        # By tenant: how many they are, and the size of their requests when unpacked.
+        self.job_counts = Counter[str]()
+        self.request_bytes = Counter[str]()
+        self.shards: set[int] = set()
+        # The slots of new jobs that were just accepted, refused or lost. The driver clears it.
+        self.decided: list[bytes] = []
+        self._handout = Handout(replica, partition, partitions)
+        self.executors = self._handout.executors
+        self._timekeeping = Timekeeping(replica)
+        self._replica = replica
+        self._tally = tally
+        self._on_bug = on_bug
+        self._learned = learned
+        self._unasked = 0
+        self._shards_changed_at = self._sweep_at = 0.0
+        # Or earlier. It spares most sweeps a look at every job.
+        self._first_time_out_at = math.inf
+
+    def offer(self, now: float, shard: int, record: Accepted) -> LiveJob:
+        """Begin to accept a job. Its slot shows in `decided` when its stage is final."""
+        job = LiveJob.of(record, shard, now, Stage.OFFERED)
+        self._enter(job)
+        try:
+            self._ask(now, job)
+        except Exception as error:
+            self._blame(now, job, error)
+        return job
+
+    def withdraw(self, job: LiveJob) -> None:
+        """Nobody waits for the job any more, so it must not be proposed unless it has been."""
+        if job.stage is Stage.OFFERED and not job.ending:
+            self._refuse(job, None)
+
+    def fail(self, now: float, job: LiveJob, code: str, message: str) -> None:
+        if job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
+            job.ending = True
+            self._handout.take_back(job, tell=True)
+            self._replica.propose(now, job.shard, Failed(job.record.slot, code, message, job.nonce))
+
+    def label(self, history: list[Entry], correct: bool) -> None:
+        if (executor := self.executors.emptiest()) is not None:
+            self.executors.outbox[executor.connection].append(Label(history, correct))
+
+    def receive(self, now: float, connection: int, notices: Iterable[Notice]) -> None:
+        waking_s = self._replica.roster.waking_s
+        for notice in notices:
+            if isinstance(notice, Attach):
+                self._attach(waking_s, connection, notice)
+            elif (executor := self.executors.attached.get(connection)) is not None:
+                executor.heard_at, executor.is_suspect = waking_s, False
+                if isinstance(notice, Status):
+                    self.executors.hear(executor, notice)
+                else:
+                    self._hear_of_job(now, executor, notice)
+
+    def handle(self, now: float, event: Event) -> None:
+        if isinstance(event, Applied):
+            if event.shard in self.shards:
+                self._apply(now, event)
+        elif isinstance(event, Gained):
+            self._take_over(now, event.shard)
+        elif isinstance(event, Lost):
+            self._give_up(event.shard)
+
+    def tick(self, now: float, retention_s: float) -> None:
+        waking_s = self._replica.roster.waking_s
+        self._invite_if_gathered()
+        self._handout.tick()
+        self.executors.tick(waking_s)
+        for job, offered_at in list(self._handout.offers.items()):
+            if job.executor is None:
+                self._ask(now, job)
+            elif waking_s - offered_at > _OFFER_S:
+                self.executors.attached[job.executor].is_suspect = True
+                self._handout.offer(job)
+        if now < self._sweep_at:
+            return
+        self._sweep_at = now + _SWEEP_S
+        if now > self._first_time_out_at:
+            self._time_out(now)
+        for number in self.shards:
+            if self._replica.serves(number):
+                self._timekeeping.keep(now, number, retention_s)
+
+    def take_orders(self, now: float) -> list[tuple[int, list[Order]]]:
+        """What to send on each connection. Call it after the replica's events are handled."""
+        self.executors.review(self._replica.roster.waking_s)
+        self._handout.hand_out(now)
+        if not (outbox := self.executors.outbox):
+            return []
+        orders = [(connection, sent) for connection, sent in outbox.items() if sent]
+        outbox.clear()
+        return orders
+
+    def _ask(self, now: float, job: LiveJob) -> None:
+        if self._handout.offer(job):
+            self._unasked = 0
+        elif self._unasked < _MOST_UNASKED:
+            self._unasked += 1
+            self._propose_acceptance(now, job)
+        else:
+            self._refuse(job, Refusal("No executor answers.", 1.0))
+
+    def _propose_acceptance(self, now: float, job: LiveJob) -> None:
+        if self._replica.serves(job.shard):
+            self._replica.propose(now, job.shard, job.record)
+            job.stage, job.accepted_at = Stage.PROPOSED, now
+            self._handout.offers.pop(job, None)
+            self._note_time_out(job)
+
+    def _refuse(self, job: LiveJob, refusal: Refusal | None) -> None:
+        job.stage, job.refusal = Stage.REFUSED, refusal
+        self._handout.take_back(job, tell=refusal is None)
+        self._forget(job)
+        self.decided.append(job.record.slot)
+
+    def _attach(self, waking_s: float, connection: int, attach: Attach) -> None:
+        if (executor := self.executors.attach(waking_s, connection, attach)) is None:
+            return
+        for claim in attach.claims:
+            self._handout.claim(executor, claim, self._find(claim.slot, claim.nonce))
+        if attach.is_cold and connection != LOCAL and (learned := self._learned()):
+            self.executors.outbox[connection].append(Learned(learned, whole=True))
+
+    def _find(self, slot: bytes, nonce: str) -> LiveJob | None:
+        job = self.jobs.get(slot)
+        return job if job is not None and job.nonce == nonce else None
+
+    def _hear_of_job(
+        self,
+        now: float,
+        executor: Attached,
+        notice: Verdict | Output | Setback | Obstacle | Release,
+    ) -> None:
+        named = notice.record if isinstance(notice, Output | Setback) else notice
+        job = self._find(named.slot, named.nonce)
+        if job is None or job.executor != executor.connection:
+            if isinstance(notice, Output):
+                self.executors.outbox[executor.connection].append(Drop(named.slot, named.nonce))
+            return
+        try:
+            if isinstance(notice, Release):
+                self._handout.take_back(job, tell=False)
+                self._handout.queue(job)
+            elif isinstance(notice, Obstacle):
+                job.obstacle = notice.text
+            elif isinstance(notice, Verdict):
+                self._take_verdict(now, job, notice)
+            elif job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
+                self._propose(now, job, notice)
+        except Exception as error:
+            self._blame(now, job, error)
+
+    def _take_verdict(self, now: float, job: LiveJob, verdict: Verdict) -> None:
+        if job.stage is not Stage.OFFERED:
+            return
+        if verdict.raised or verdict.refusal is not None:
+            self._refuse(job, verdict.refusal)
+        else:
+            self._propose_acceptance(now, job)
+
+    def _propose(self, now: float, job: LiveJob, notice: Output | Setback) -> None:
+        record = notice.record
+        if isinstance(record, Failed):
+            self.fail(now, job, record.code, record.message)
+        elif job.output is None and record.step == job.steps:
+            if isinstance(notice, Output):
+                self._replica.propose(now, job.shard, record)
+                job.output, job.ending, job.failures = notice, notice.record.last, 0
+            elif isinstance(record, RetrySpent) and record.failures > job.failures:
+                self._replica.propose(now, job.shard, record)
+                job.failures = record.failures
+
+    def _blame(self, now: float, job: LiveJob, error: Exception) -> None:
+        self._on_bug(error)
+        if job.stage is Stage.OFFERED:
+            self.withdraw(job)
+        elif self.jobs.get(job.record.slot) is job:
+            self.fail(now, job, *_BUG)
+
+    def _apply(self, now: float, event: Applied) -> None:
+        clock_s = self._replica.shards[event.shard].clock(now)
+        for entry in event.entries:
+            record = entry.record
+            if not isinstance(record, Accepted | StepDone | Failed):
+                continue
+            self._tally.commit_duration.observe(clock_s - entry.time_s)
+            if (job := self.jobs.get(record.slot)) is not None:
+                try:
+                    self._committed(now, job, record)
+                except Exception as error:
+                    self._blame(now, job, error)
+
+    def _committed(self, now: float, job: LiveJob, record: Accepted | StepDone | Failed) -> None:
+        tally = self._tally
+        if isinstance(record, Accepted):
+            job.stage = Stage.ACCEPTED
+            self.decided.append(record.slot)
+            self._handout.tell_committed(job, 0)
+            tally.jobs_accepted += 1
+        elif isinstance(record, Failed):
+            self._forget(job)
+            add(tally.jobs_failed, record.code)
+        elif (output := job.output) is not None:
+            job.output, job.steps = None, job.steps + 1
+            self._handout.tell_committed(job, record.attempt)
+            self.executors.demand.steps += 1
+            add(tally.steps_committed, output.model)
+            add(tally.output_tokens, output.model, output.tokens)
+            if record.last:
+                self._forget(job)
+                took_s = now - job.accepted_at
+                tally.jobs_completed += 1
+                tally.jobs_on_time += took_s <= job.deadline_s
+                tally.job_duration.observe(took_s)
+
+    def _take_over(self, now: float, number: int) -> None:
+        self.shards.add(number)
+        self._tally.elections_won += 1
+        shard = self._replica.shards[number]
+        for slot, history in shard.ledger.live.items():
+            record, accepted_at = acceptance(history), history[0].time_s - shard.clock_offset_s
+            try:
+                job = LiveJob.of(record, number, accepted_at, Stage.ACCEPTED)
+            except Exception as error:
+                self._on_bug(error)
+                if self._replica.serves(number):
+                    self._replica.propose(now, number, Failed(slot, *_BUG, record.nonce))
+                continue
+            job.steps, job.failures = steps_done(history), retries_spent(history)
+            self._enter(job)
+            self._note_time_out(job)
+            self._handout.queue(job)
+        self._shards_changed_at = self._replica.roster.waking_s
+        self._invite_if_gathered()
+
+    def _give_up(self, number: int) -> None:
+        """Executors are told to drop nothing, since the shard's next leader will want its steps."""
+        self.shards.discard(number)
+        self._shards_changed_at = self._replica.roster.waking_s
+        for job in [job for job in self.jobs.values() if job.shard == number]:
+            self._forget(job)
+            if job.stage is not Stage.ACCEPTED:
+                self.decided.append(job.record.slot)
+        self.executors.resign()
+        self._handout.forget_ended()
+
+    def _invite_if_gathered(self) -> None:
+        replica = self._replica
+        if self.executors.term is None and 0 in self.shards:
+            has_waited = replica.roster.waking_s - self._shards_changed_at > _GATHER_S
+            if has_waited or len(self.shards) == len(replica.shards):
+                self.executors.lead(replica.roster.waking_s, replica.shards[0].term)
+
+    def _time_out(self, now: float) -> None:
+        self._first_time_out_at = math.inf
+        for job in self.jobs.values():
+            if job.stage is not Stage.OFFERED:
+                self._note_time_out(job)
+                if now - job.accepted_at > job.timeout_s:
+                    message = f"The job did not end within {job.timeout_s:g} s. {job.obstacle}"
+                    self.fail(now, job, "timed_out", message.rstrip())
+
+    def _note_time_out(self, job: LiveJob) -> None:
+        self._first_time_out_at = min(self._first_time_out_at, job.accepted_at + job.timeout_s)
+
+    def _enter(self, job: LiveJob) -> None:
+        self.jobs[job.record.slot] = job
+        self.job_counts[job.record.tenant] += 1
+        self.request_bytes[job.record.tenant] += job.request_bytes
+
+    def _forget(self, job: LiveJob) -> None:
+        tenant = job.record.tenant
+        job.ending = True
+        self._handout.take_back(job, tell=False)
+        self._handout.offers.pop(job, None)
+        del self.jobs[job.record.slot]
+        self.job_counts[tenant] -= 1
+        self.request_bytes[tenant] -= job.request_bytes
+        if not self.job_counts[tenant]:
+            del self.job_counts[tenant], self.request_bytes[tenant]

@@ -1,0 +1,171 @@
+"""What a leader and its executors tell each other, in order, over one connection.
+
+None of it is replicated, and safety rests on none of it: an executor's word becomes a record only
+if it fits the job as the leader's log has it. A job is named by its slot and its nonce.
+"""
+
+import msgspec
+
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.routing.interface import Refusal
+
+# A number of slots for each server's URL.
+Slots = dict[str, int]
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Invite(_Message, frozen=True, tag=1):
+    """The sender leads the partition. An executor attaches to the highest term that it has seen."""
+
+    term: int
+    session: int
+
+
+class Resign(_Message, frozen=True, tag=2):
+    """The invitation is void. Jobs run on, for the next leader to hear of."""
+
+
+class Hold(_Message, frozen=True, tag=3):
+    version: int
+    slots: Slots
+    # Of those, the ones that an earlier holder's requests still fill.
+    occupied: Slots
+
+
+class Offer(_Message, frozen=True, tag=4):
+    """Asks for a `Verdict` on a new job. If it is admitted, `Committed` or `Drop` follows."""
+
+    record: Accepted
+
+
+class Assign(_Message, frozen=True, tag=5):
+    """A job that was accepted earlier, and may have committed steps."""
+
+    history: list[Entry]
+    age_s: float
+
+
+class Committed(_Message, frozen=True, tag=6):
+    """The output of this attempt is committed or, for attempt 0, the job's acceptance is."""
+
+    slot: bytes
+    nonce: str
+    attempt: int
+
+
+class Drop(_Message, frozen=True, tag=7):
+    slot: bytes
+    nonce: str
+
+
+class Shed(_Message, frozen=True, tag=8):
+    """Release up to this many jobs that are only waiting, since other executors have more room."""
+
+    jobs: int
+
+
+class Label(_Message, frozen=True, tag=9):
+    history: list[Entry]
+    correct: bool
+
+
+class Learned(_Message, frozen=True, tag=10):
+    """What another executor's router has learned: lately, or with `whole`, since it began."""
+
+    state: bytes
+    whole: bool = False
+
+
+Order = Invite | Resign | Hold | Offer | Assign | Committed | Drop | Shed | Label | Learned
+
+
+class Status(_Message, frozen=True, tag=1):
+    """Sent twice a second as a sign of life, and at once when it matters."""
+
+    # That of the last `Hold`.
+    version: int = 0
+    # Held servers that take no work.
+    down: list[str] = []
+    # Requests that fill slots which are no longer held.
+    overstays: Slots = {}
+    reaches_servers: bool = False
+    draining: bool = False
+    # Its process is short of CPU.
+    strained: bool = False
+    learned: bytes | None = None
+
+
+class Claim(_Message, frozen=True):
+    slot: bytes
+    nonce: str
+    # The steps that the executor knows to be committed.
+    steps: int
+    # Of its output for the next step, or 0 if it has none yet.
+    attempt: int
+
+
+class Profile(_Message, frozen=True):
+    # A node's name, or a runner's API address.
+    machine: str
+    worker: int
+    is_runner: bool = False
+
+
+class Attach(_Message, frozen=True, tag=2):
+    """Answers an `Invite`, with what the executor holds and runs."""
+
+    session: int
+    profile: Profile
+    status: Status
+    slots: Slots
+    claims: list[Claim]
+    # Its router has learned nothing yet.
+    is_cold: bool
+
+
+class Verdict(_Message, frozen=True, tag=3):
+    slot: bytes
+    nonce: str
+    refusal: Refusal | None = None
+    # Judging the job raised an error.
+    raised: bool = False
+
+
+class Output(_Message, frozen=True, tag=4):
+    record: StepDone
+    # For the metrics, so that the leader need not unpack the record.
+    model: str
+    tokens: int
+
+
+class Setback(_Message, frozen=True, tag=5):
+    record: RetrySpent | Failed
+
+
+class Obstacle(_Message, frozen=True, tag=7):
+    """What is holding the job up, for the message of a time-out."""
+
+    slot: bytes
+    nonce: str
+    text: str
+
+
+class Release(_Message, frozen=True, tag=6):
+    """The executor has let go of the job, which needs another."""
+
+    slot: bytes
+    nonce: str
+
+
+Notice = Status | Attach | Verdict | Output | Setback | Obstacle | Release
+
+
+class Orders(msgspec.Struct, array_like=True, tag=31):
+    orders: list[Order]
+
+
+class Notices(msgspec.Struct, array_like=True, tag=32):
+    notices: list[Notice]

@@ -1,0 +1,26 @@
+"""Expires a shard's ended jobs, and gets its clock onto disk while any job depends on it."""
+
+from keelhaul.jobs.expiry import expiry_period_s, next_expiry
+from keelhaul.replication.replica import Replica
+
+# How much of a shard's clock a power loss on every node can cost a time-out.
+_SAVE_CLOCK_S = 2.0
+
+
+class Timekeeping:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._expire_at: dict[int, float] = {}
+
+    def keep(self, now: float, number: int, retention_s: float) -> None:
+        shard = self._replica.shards[number]
+        clock_s, ledger = shard.clock(now), shard.ledger
+        retains = ledger.last_ended_s > ledger.expired_through_s
+        if retains and now >= self._expire_at.get(number, 0.0):
+            self._expire_at[number] = now + expiry_period_s(retention_s)
+            waiting = shard.log.after(shard.commit)
+            settled_s = waiting[0].time_s if waiting else clock_s
+            expiry = next_expiry(ledger.last_expiry, clock_s, settled_s, retention_s)
+            self._replica.propose(now, number, expiry)
+        elif ledger.live and clock_s - shard.log.last.time_s > _SAVE_CLOCK_S:
+            self._replica.propose(now, number, None)

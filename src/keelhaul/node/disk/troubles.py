@@ -1,0 +1,36 @@
+"""What the other nodes say is wrong with their disks."""
+
+import msgspec
+
+from keelhaul.replication.roster import Roster
+
+_NEWS_LASTS_S = 3.0
+
+
+class DiskTrouble(msgspec.Struct, array_like=True, tag=30):
+    """Repeated every second while it lasts. An empty cause ends it."""
+
+    cause: str
+
+
+class DiskTroubles:
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self._heard: dict[int, tuple[float, str]] = {}
+        self._said = ""
+
+    @property
+    def are_too_many(self) -> bool:
+        return len(self.current()) > self._roster.size - self._roster.quorum
+
+    def news(self, own: str) -> DiskTrouble | None:
+        """What to tell the others now, if anything."""
+        before, self._said = self._said, own
+        return DiskTrouble(own) if own or before else None
+
+    def hear(self, node: int, trouble: DiskTrouble) -> None:
+        self._heard[node] = self._roster.waking_s, trouble.cause
+
+    def current(self) -> dict[int, str]:
+        since = self._roster.waking_s - _NEWS_LASTS_S
+        return {node: cause for node, (at, cause) in self._heard.items() if cause and at > since}

@@ -1,0 +1,107 @@
+"""A partition's guests: the processes that dial it without keeping a copy of it.
+
+They are the executors of other nodes and of runners, and workers that pass on clients' requests.
+"""
+
+import itertools
+from collections.abc import Callable
+
+import msgspec
+
+from keelhaul.leader.leader import Leader
+from keelhaul.leader.protocol import Notices, Order, Orders, Profile
+from keelhaul.peers.link import Link, framed
+from keelhaul.peers.mesh import Unwelcome
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Guest(msgspec.Struct, frozen=True):
+    """A guest's greeting."""
+
+    profile: Profile
+    partition: int
+    has_executor: bool
+    # The cluster's id. A runner does not know it until a node has greeted it.
+    cluster: bytes | None
+
+
+class Members(msgspec.Struct, array_like=True, tag=33):
+    """Peer addresses by name. After a change of membership, a guest's file is out of date."""
+
+    peers: dict[str, str]
+
+
+def read_guest(greeting: bytes) -> Guest | None:
+    try:
+        return msgspec.msgpack.decode(greeting, type=Guest)
+    except msgspec.ValidationError:
+        return None
+
+
+class Guests:
+    """Each has a negative number, which is never used again."""
+
+    def __init__(
+        self,
+        cluster: bytes,
+        partition: int,
+        leader: Leader,
+        now: Callable[[], float],
+        pump: Callable[[], None],
+    ) -> None:
+        self.links: dict[Link, Guest] = {}
+        self._cluster = cluster
+        self._partition = partition
+        self._leader = leader
+        self._now = now
+        self._pump = pump
+        self._numbers = itertools.count(-1, -1)
+        self._greeted: dict[int, Guest] = {}
+        self._by_number: dict[int, Link] = {}
+        self._members = Members({})
+
+    def identify(self, guest: Guest) -> int:
+        if guest.cluster not in (None, self._cluster) or guest.partition != self._partition:
+            raise Unwelcome("it belongs to another cluster")
+        number = next(self._numbers)
+        self._greeted[number] = guest
+        return number
+
+    def connected(self, number: int, link: Link) -> None:
+        self.links[link] = guest = self._greeted.pop(number)
+        self._by_number[number] = link
+        link.write(framed(_encode(self._members)))
+        if guest.has_executor:
+            self._leader.executors.connected(number)
+            self._pump()
+
+    def received(self, number: int, notices: Notices) -> None:
+        self._leader.receive(self._now(), number, notices.notices)
+        self._pump()
+
+    def disconnected(self, number: int) -> None:
+        del self.links[self._by_number.pop(number)]
+        self._leader.executors.disconnected(number)
+        self._pump()
+
+    def send(self, number: int, orders: list[Order]) -> None:
+        self._by_number[number].write(framed(_encode(Orders(orders))))
+
+    def tell_members(self, peers: dict[str, str]) -> None:
+        if peers != self._members.peers:
+            self._members = Members(peers)
+            for link in self.links:
+                link.write(framed(_encode(self._members)))
+
+    def executors(self, machine: str | None) -> list[Link]:
+        """Those of one machine, or of all."""
+        return [
+            link
+            for link, guest in self.links.items()
+            if guest.has_executor and machine in (None, guest.profile.machine)
+        ]
+
+    def runners(self) -> list[str]:
+        profiles = (guest.profile for guest in self.links.values() if guest.has_executor)
+        return sorted({profile.machine for profile in profiles if profile.is_runner})

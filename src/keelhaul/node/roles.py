@@ -1,0 +1,162 @@
+"""What one worker process does: the partitions that it keeps, and the executors that it runs.
+
+Every machine runs an executor for every partition, and a node also keeps a copy of each. Its
+workers take the partitions in turn, so their number is free. Workers beyond that add executors.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+from keelhaul.api.service import WorkerReport
+from keelhaul.config.schema import Config
+from keelhaul.leader.protocol import Profile
+from keelhaul.node.disk.keeper import ArchiveDamaged
+from keelhaul.node.disk.opening import open_worker_disk
+from keelhaul.node.guests import Guest
+from keelhaul.node.identity import Charter, Identity, worker_folder
+from keelhaul.node.partition import Partition
+from keelhaul.node.uplink import Uplink
+from keelhaul.runtime.executor_host import ExecutorHost
+from keelhaul.runtime.napping import Napping
+from keelhaul.storage.files import set_aside
+from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.vitals import VitalsRecorder
+
+_log = logging.getLogger(__name__)
+_POLL_S = 0.02
+# An election is over by then. With no leader for longer, no output could be committed.
+_LEADERLESS_S = 1.5
+
+
+class Worker:
+    def __init__(
+        self,
+        profile: Profile,
+        workers: int,
+        charter: Charter,
+        config: Callable[[], Config],
+        tally: Tally,
+    ) -> None:
+        self.charter = charter
+        # Those that are open.
+        self.partitions: dict[int, Partition] = {}
+        own = range(profile.worker, charter.partitions, workers)
+        self.kept = range(0) if profile.is_runner else own
+        self._profile = profile
+        self._config = config
+        self._tally = tally
+        self._now = asyncio.get_running_loop().time
+        self._vitals = VitalsRecorder(tally)
+        self._napping = Napping()
+        self.executors = {
+            number: ExecutorHost(profile, config(), tally, self.stir)
+            for number in own or [profile.worker % charter.partitions]
+        }
+        self.uplinks = {number: self._uplink(number) for number in range(charter.partitions)}
+
+    def configure(self) -> None:
+        for executor in self.executors.values():
+            executor.configure(self._config())
+        for partition in self.partitions.values():
+            partition.configure()
+
+    def stir(self, now: float) -> None:
+        """Call whenever there was work to do. In a flood, no timer may run for a long while."""
+        self._napping.stir(now)
+        for partition in self.partitions.values():
+            partition.show_life(now)
+
+    async def run(self) -> None:
+        """Run the executors until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for executor in self.executors.values():
+                tasks.create_task(executor.run())
+            for uplink in self.uplinks.values():
+                tasks.create_task(uplink.mesh.dial())
+            while True:
+                self._vitals.observe(self._now(), self._config())
+                await asyncio.sleep(1.0)
+
+    async def keep(self, number: int, data: Path, identity: Identity, *, vouched: bool) -> None:
+        """Keep this node's copy of a partition until cancelled."""
+        folder, executor = worker_folder(data, number), self.executors[number]
+        while True:
+            disk = await asyncio.to_thread(
+                open_worker_disk, folder, identity, number, self._now(), vouched=vouched
+            )
+            self.partitions[number] = partition = Partition(
+                identity,
+                self.charter,
+                number,
+                self._config,
+                disk,
+                self._tally,
+                executor=executor,
+                report=partial(self.report, number),
+                on_busy=self._napping.stir,
+            )
+            try:
+                await partition.run()
+            except* ArchiveDamaged:
+                _log.error("the archive is damaged; copying it again from the other nodes")
+            del self.partitions[number]
+            vouched = False
+            set_aside(folder / "archive")
+
+    async def hand_over(self) -> None:
+        """Give up leadership, slots and waiting jobs, as far as others can take them."""
+        for executor in self.executors.values():
+            executor.drain()
+        await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
+
+    async def finish_steps(self, until: float) -> None:
+        """Start no more steps, and wait for the running ones to be committed."""
+        cores, led_at = [executor.core for executor in self.executors.values()], self._now()
+        for core in cores:
+            core.stop_starting()
+        while (busy := [core for core in cores if not core.is_idle]) and self._now() < until:
+            if any(core.attachment.node is not None for core in busy):
+                led_at = self._now()
+            elif self._now() - led_at > _LEADERLESS_S:
+                break
+            await asyncio.sleep(_POLL_S)
+
+    async def report(self, partition: int) -> list[WorkerReport]:
+        """Every partition's executors are asked, so a process answers for its first only."""
+        if partition != min(self.executors):
+            return []
+        now, kept = self._now(), self.partitions.values()
+        routers = [executor.core.router for executor in self.executors.values()]
+        full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
+        report = WorkerReport(
+            node=self._profile.machine,
+            worker=self._profile.worker,
+            shards_owned=sum(len(p.leader.shards) for p in kept),
+            jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
+            servers=[load for router in routers for load in router.server_loads(now)],
+            models=[load for router in routers for load in router.model_loads(now)],
+            tally=self._tally,
+            cpu_s=time.process_time(),
+            disk_free_bytes=min((p.space.free_bytes for p in kept), default=0),
+            disk_full_in_s=min(full_in, default=None),
+            backfill_jobs_copied=sum(p.backfill.jobs_copied for p in kept),
+            backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
+            vitals=self._vitals.report(now),
+        )
+        return [report]
+
+    def _uplink(self, number: int) -> Uplink:
+        profile, executor = self._profile, self.executors.get(number)
+
+        def dials(node: str) -> bool:
+            if node == profile.machine:
+                return number not in self.kept
+            return profile.is_runner or executor is not None
+
+        guest = Guest(profile, number, executor is not None, self.charter.id)
+        report: Callable[[], Awaitable[object]] = partial(self.report, number)
+        return Uplink(guest, self._config, dials, executor, report)

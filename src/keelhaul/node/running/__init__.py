@@ -1,1 +1,0 @@
-"""Running an owner's jobs on the server slots that it holds."""

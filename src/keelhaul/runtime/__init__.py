@@ -1,0 +1,1 @@
+"""Processes, timers and sockets: what drives the cores."""

@@ -1,0 +1,41 @@
+"""What a process does when its own code raises an error."""
+
+import asyncio
+import logging
+import os
+import traceback
+from typing import Any, NoReturn
+
+from keelhaul.jobs.problem import Problem
+
+_log = logging.getLogger(__name__)
+_STATEFUL = ("node", "replication", "leader", "executor", "runtime")
+
+
+def log_job_bug(error: Exception) -> None:
+    """For an error that is confined to one job or one router."""
+    _log.error("handling a job raised an error", exc_info=error)
+
+
+def request_failed(error: Exception) -> Problem:
+    """A request that stopped its process would be retried at the next, and stop that too."""
+    _log.error("a request raised an error", exc_info=error)
+    detail = "The node met an error, which its log describes. The outcome is unknown."
+    return Problem(500, "internal", detail)
+
+
+def stop_process(error: BaseException | None) -> NoReturn:
+    """For an error that may have left replicated state half updated. The other nodes carry on."""
+    _log.critical("stopping on an internal error", exc_info=error)
+    os._exit(70)
+
+
+def handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An error from elsewhere, such as parsing a stranger's bytes, must not stop the process."""
+    error = context.get("exception")
+    frames = traceback.walk_tb(error.__traceback__) if error else ()
+    modules = [frame.f_globals.get("__name__", "") for frame, _ in frames]
+    prefixes = tuple(f"keelhaul.{package}." for package in _STATEFUL)
+    if any(module.startswith(prefixes) for module in modules) and not isinstance(error, Problem):
+        stop_process(error)
+    _log.warning(context["message"], exc_info=error)

@@ -1,0 +1,142 @@
+"""Drives an executor: gives it time, model servers and a way to its leader."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Iterable
+from random import Random
+from typing import Any
+
+from keelhaul.admission.strain import Strain
+from keelhaul.backends.client import ModelClient
+from keelhaul.config.schema import Config, Model
+from keelhaul.executor.executor import Executor
+from keelhaul.leader.protocol import Notice, Order, Profile
+from keelhaul.routing import create_router
+from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
+from keelhaul.runtime.bugs import log_job_bug, stop_process
+from keelhaul.runtime.starts import Starts
+from keelhaul.telemetry.tally import Tally, add
+
+_log = logging.getLogger(__name__)
+
+
+class ExecutorHost:
+    def __init__(
+        self, profile: Profile, config: Config, tally: Tally, on_busy: Callable[[float], None]
+    ) -> None:
+        """`on_busy` is called with the time whenever there was work to do."""
+        self._loop = asyncio.get_running_loop()
+        self._now = self._loop.time
+        self.core = Executor(
+            self._now(),
+            profile,
+            create_router,
+            Random(),
+            overload=lambda tenant: self._strain.refusal(tenant),
+            on_bug=log_job_bug,
+        )
+        # By node: how to send to it.
+        self.senders: dict[str, Callable[[list[Notice]], None]] = {}
+        self._strain: Strain = Strain(self.core.job_counts)
+        self._client = ModelClient(self._finished, self._failed)
+        self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
+        self._tally = tally
+        self._on_busy = on_busy
+        self._models: dict[str, Model] = {}
+        self._tasks = asyncio.TaskGroup()
+        self._is_running = self._will_send = False
+        self.configure(config)
+
+    def configure(self, config: Config) -> None:
+        # A model that was removed stays known, for requests that the router has already chosen.
+        self._models |= {model.name: model for model in config.models}
+        self.core.configure(self._now(), config.models)
+
+    def restore(self, learned: bytes | None) -> None:
+        if learned and not self.core.restore(learned):
+            _log.info("the router's saved learning cannot be read, so it will learn afresh")
+
+    def receive(self, node: str, orders: Iterable[Order]) -> None:
+        self.core.receive(self._now(), node, orders)
+        self._pump()
+
+    def disconnected(self, node: str) -> None:
+        self.core.disconnected(self._now(), node)
+        self._pump()
+
+    def drain(self) -> None:
+        self.core.drain(self._now())
+        self._pump()
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        try:
+            async with self._tasks:
+                self._is_running, due_at = True, self._now()
+                while True:
+                    now = self._now()
+                    self._strain.observe(TICK_S, now - due_at, self.core.ready.lag(now))
+                    self.core.economize(self._strain.is_felt)
+                    self.core.tick(now)
+                    self._pump()
+                    due_at = now + TICK_S
+                    await asyncio.sleep(TICK_S)
+        finally:
+            self._is_running = False
+            await self._client.aclose()
+
+    def _pump(self) -> None:
+        """Carry out whatever the executor now wants."""
+        if not self._is_running:
+            return
+        now, core = self._now(), self.core
+        try:
+            while requests := core.take_requests(now):
+                for request in requests:
+                    self._perform(now, request)
+        except Exception as error:
+            stop_process(error)
+        if core.ready:
+            self._starts.wake()
+        if core.attachment.outbox and not self._will_send:
+            # All that one turn of the loop yields goes in one message.
+            self._will_send = True
+            self._loop.call_soon(self._send)
+        self._on_busy(now)
+
+    def _send(self) -> None:
+        self._will_send = False
+        node, notices = self.core.attachment.node, self.core.take_notices()
+        if notices and node in self.senders:
+            self.senders[node](notices)
+
+    def _perform(self, now: float, request: Send | Close | Probe) -> None:
+        if isinstance(request, Send):
+            try:
+                self._client.send(request.attempt, self._models[request.attempt.model])
+            except Exception as error:
+                self.core.raised(now, request.attempt, error)
+        elif isinstance(request, Close):
+            self._client.close(request.attempt)
+        else:
+            self._spawn(self._probe(request))
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        try:
+            self._tasks.create_task(work)
+        except RuntimeError:  # The process is stopping.
+            work.close()
+
+    async def _probe(self, probe: Probe) -> None:
+        alive = await self._client.probe(probe.server, self._models[probe.model])
+        self.core.probed(self._now(), probe, alive)
+        self._pump()
+
+    def _finished(self, attempt: Attempt, completion: Completion) -> None:
+        self.core.finished(self._now(), attempt, completion)
+        self._pump()
+
+    def _failed(self, attempt: Attempt, failure: Failure) -> None:
+        add(self._tally.attempts_failed, failure.fault.value)
+        self.core.failed(self._now(), attempt, failure)
+        self._pump()

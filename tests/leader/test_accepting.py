@@ -1,0 +1,115 @@
+"""A leader's side of clients' requests, on one node whose disk and network take no time."""
+
+import asyncio
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from support.scripted_partition import ScriptedPartition
+
+from keelhaul.admission.strain import Strain
+from keelhaul.jobs.problem import Problem
+from keelhaul.node.requests import Accept, Cancel, Label
+from keelhaul.node.serving import owner
+from keelhaul.node.serving.confirmations import Confirmations
+from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.routing.interface import Refusal
+
+
+class Alone(ScriptedPartition):
+    def __init__(self):
+        self.router = Mock(
+            **{"admit.return_value": None, "take_actions.return_value": []},
+            **{"server_loads.return_value": [], "share.return_value": None},
+        )
+        super().__init__(make_router=lambda seed: self.router)
+        self.executor = self.add_executor()
+        self.jobs, self.trouble = LocalJobs(self.replica, None), None
+        self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
+        self.confirmations = Confirmations(self.replica, lambda: self.trouble, self.settle)
+        strain = Strain(self.leader.job_counts)
+        self.owner = owner.Owner(
+            self.replica, self.leader, self.jobs, self.confirmations, strain, str, self.settle
+        )
+
+    def settle(self):
+        self.pump()
+        self.owner.review()
+        self.confirmations.review()
+
+    async def accept(self, text, tenant="tenant", may_exist=False, **options):
+        record = self.record(text, 1, tenant, **options)
+        return 0, record.slot, await self.owner.serve(Accept(0, record, may_exist))
+
+
+@pytest.fixture
+async def alone():
+    return Alone()
+
+
+async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch):
+    monkeypatch.setattr(owner, "_UNPACKED_BYTES", 1_500_000)
+    jobs = [await alone.accept("a" * 1_000_000) for _ in range(2)]
+    with pytest.raises(Problem, match="Too much text"):
+        await alone.accept("a")
+    for job in jobs:
+        await alone.owner.serve(Cancel(*job))
+    assert not alone.leader.request_bytes
+    await alone.accept("a")
+
+
+@pytest.mark.parametrize("limit", ["_UNPACKED_BYTES", "_LIVE_BYTES"])
+async def test_one_tenant_cannot_take_all_the_room_for_text(alone, monkeypatch, limit):
+    monkeypatch.setattr(owner, limit, 1_000_000)
+    text = Random(0).randbytes(10_000).hex()
+    for tenant in "first", "second":
+        with pytest.raises(Problem) as refusal:
+            for _ in range(200):
+                await alone.accept(text, tenant)
+        assert (refusal.value.status, refusal.value.code) == (429, "busy")
+    assert alone.leader.job_counts["first"] >= 35
+    assert alone.leader.job_counts["second"] >= 5
+    await alone.accept(text, "third")
+
+
+async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone):
+    alone.router.admit.return_value = Refusal("Full.", 1.0)
+    alone.trouble = "No majority."
+    with pytest.raises(Problem) as refusal:
+        await alone.accept("Why?", may_exist=True)
+    assert refusal.value.code == owner.NOT_OWNER
+
+
+async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
+    job = await alone.accept("Why?")
+    for correct in True, True, False, True, False:
+        await alone.owner.serve(Label(*job, correct))
+    assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
+
+
+async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
+    shard, slot, _ = await alone.accept("a" * 1_000_000)
+    history = alone.jobs.live(shard, slot)
+    readers = [asyncio.create_task(alone.jobs.unpack(history)) for _ in range(10)]
+    done = [0]
+    while done[-1] < len(readers):
+        await asyncio.sleep(0)
+        done.append(sum(reader.done() for reader in readers))
+    assert set(done) == set(range(11))
+
+
+async def test_a_job_whose_caller_gave_up_before_the_verdict_is_never_saved(alone):
+    alone.pause(alone.executor)
+    accepting = asyncio.create_task(alone.accept("Why?"))
+    await asyncio.sleep(0)
+    accepting.cancel()
+    await asyncio.sleep(0)
+    alone.resume(alone.executor)
+    assert not (alone.replica.shards[0].ledger.live or alone.leader.jobs or alone.executor.runs)
+
+
+async def test_an_impossible_deadline_does_not_pass_for_a_process_that_is_behind(alone):
+    _, slot, _ = await alone.accept("Why?", deadline_s=0.01)
+    alone.executor.ready.add(0.0, alone.executor.runs[slot])
+    assert alone.executor.ready.lag(0.05) == pytest.approx(0.01)

@@ -1,0 +1,188 @@
+"""A leader and its executors, through changes of either."""
+
+from collections import Counter
+
+import pytest
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.leader.job import Stage
+
+
+@pytest.fixture
+def partition():
+    scripted = ScriptedPartition()
+    yield scripted
+    assert not scripted.bugs
+
+
+def outputs(partition, job):
+    return [result.output for result in partition.state(job).results]
+
+
+@pytest.mark.parametrize("ends", ["before", "between", "after"])
+def test_a_running_step_survives_a_change_of_leader(partition, ends):
+    executor = partition.add_executor()
+    job = partition.submit(steps=2)
+    for moment, change in (
+        ("before", partition.resign),
+        ("between", partition.elect),
+        ("after", int),
+    ):
+        if moment == ends:
+            partition.answer(executor, "first", pump=False)
+        change()
+    partition.pump()
+    partition.answer(executor, "second")
+    assert outputs(partition, job) == ["first", "second"]
+    assert len(partition.sent) == 2
+    assert not executor.runs and not partition.leader.jobs
+
+
+def test_an_output_committed_just_before_an_election_is_known_for_its_makers(partition):
+    executor = partition.add_executor()
+    job = partition.submit(steps=2)
+    partition.answer(executor, "first", pump=False)
+    executor.take_requests(partition.now)
+    partition.leader.receive(partition.now, job.executor, executor.take_notices())
+    partition.resign()
+    assert outputs(partition, job) == ["first"] and executor.runs[job.record.slot].pending
+    partition.elect()
+    assert [result.output for result in partition.sent[-1].task.results] == ["first"]
+    assert partition.sent[-1].task is partition.sent[0].task
+
+
+def test_a_paused_executors_output_is_never_built_on_once_another_has_won(partition):
+    slow = partition.add_executor()
+    job = partition.submit(steps=2)
+    other = partition.add_executor()
+    partition.pause(slow)
+    partition.run(3)
+    partition.answer(other, "winner")
+    partition.answer(slow, "loser", pump=False)
+    partition.resume(slow)
+    partition.run(1, answering=True)
+    assert outputs(partition, job) == ["winner", "Because."]
+    assert not slow.runs
+    assert {r.output for attempt in partition.sent for r in attempt.task.results[:1]} == {"winner"}
+
+
+def test_a_dead_executors_jobs_and_slots_go_to_another_and_the_rest_run_on(partition):
+    first, second = partition.add_executor(), partition.add_executor()
+    jobs = [partition.submit() for _ in range(8)]
+    assert len(first.attempts) == len(second.attempts) == 4
+    running = list(second.attempts)
+    partition.kill(first)
+    assert list(second.attempts)[:4] == running and len(second.attempts) == 8
+    assert sum(second.holding.hold.slots.values()) == 16
+    partition.answer(second)
+    assert {partition.state(job).status for job in jobs} == {"completed"}
+
+
+def test_an_offer_that_a_paused_executor_sits_on_goes_to_another(partition):
+    paused, other = partition.add_executor(), partition.add_executor()
+    partition.pause(paused)
+    jobs = [partition.submit() for _ in range(2)]
+    partition.run(0.6)
+    assert [job.stage for job in jobs] == [Stage.ACCEPTED] * 2
+    partition.resume(paused)
+    assert (len(paused.runs), len(other.runs)) == (0, 2)
+
+
+def test_a_draining_executor_finishes_its_steps_and_no_slot_is_used_twice(partition):
+    leaving = partition.add_executor()
+    jobs = [partition.submit(steps=2, deadline_s=9999) for _ in range(20)]
+    staying = partition.add_executor()
+    leaving.drain(partition.now)
+    partition.run(0.5)
+    assert (len(leaving.runs), len(leaving.attempts)) == (16, 16)
+    assert (len(staying.runs), len(staying.attempts)) == (4, 0)
+    partition.answer(leaving)
+    partition.run(0.3)
+    assert leaving.is_idle and not leaving.runs
+    assert max(Counter(attempt.server for attempt in staying.attempts).values()) == 4
+    partition.run(1, answering=True)
+    assert {partition.state(job).status for job in jobs} == {"completed"}
+    assert len(partition.sent) == 40
+
+
+def test_the_only_executor_keeps_its_jobs_while_it_drains(partition):
+    executor = partition.add_executor()
+    job = partition.submit(steps=3)
+    executor.drain(partition.now)
+    partition.run(1, answering=True)
+    assert partition.state(job).status == "completed"
+
+
+def test_nodes_run_no_jobs_once_there_are_enough_runners(partition):
+    node = partition.add_executor(is_runner=False)
+    assert node.holding.hold.slots
+    runner = partition.add_executor()
+    for _ in range(5):
+        partition.submit()
+    assert (node.holding.hold.slots, len(node.runs), len(runner.runs)) == ({}, 0, 5)
+
+
+def test_a_small_pool_has_one_router(partition):
+    nodes = [partition.add_executor(is_runner=False) for _ in range(3)]
+    assert [sum(node.holding.hold.slots.values()) for node in nodes] == [16, 0, 0]
+
+
+def test_a_reload_restarts_no_step(partition):
+    executors = [partition.add_executor() for _ in range(2)]
+    for _ in range(16):
+        partition.submit()
+    partition.models = pool((5, 4))
+    partition.leader.executors.configure(partition.models)
+    for executor in executors:
+        executor.configure(partition.now, partition.models)
+    partition.run(1)
+    assert [attempt for e in executors for attempt in e.attempts] == [
+        attempt for e in executors for attempt in partition.sent if attempt.task.slot in e.runs
+    ]
+    assert [sum(e.holding.hold.slots.values()) for e in executors] == [10, 10]
+
+
+def test_a_cancelled_jobs_request_is_closed(partition):
+    executor = partition.add_executor()
+    job = partition.submit()
+    partition.leader.fail(partition.now, job, "cancelled", "No.")
+    partition.pump()
+    assert not executor.attempts and not executor.runs
+
+
+def test_a_time_out_says_what_held_the_job_up(partition):
+    executor = partition.add_executor()
+    job = partition.submit(timeout_s=2)
+    executor.runs[job.record.slot].obstacle = "The quota is spent."
+    partition.run(3)
+    assert partition.state(job).error.message.endswith("2 s. The quota is spent.")
+
+
+def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(partition):
+    first = partition.add_executor()
+    for _ in range(600):
+        partition.submit(deadline_s=30_000, timeout_s=30_000)
+    assert len(first.runs) == 600
+    histories = partition.replica.shards[0].ledger.live.values()
+    second = partition.add_executor()
+    partition.kill(first)
+    for history in histories:
+        second._inherit(partition.now, history, 0.0)
+    assert second.ready.lag(partition.now + 60) == 0
+    urgent = partition.record(deadline_s=20)
+    second._judge(partition.now, urgent)
+    second.ready.add(partition.now, second.runs[urgent.slot])
+    assert second.ready.pop().slot == urgent.slot
+
+
+def test_waiting_jobs_spread_to_a_new_executor_and_new_ones_go_to_both(partition):
+    first = partition.add_executor()
+    for _ in range(600):
+        partition.submit(deadline_s=30_000, timeout_s=30_000)
+    second = partition.add_executor()
+    partition.run(2)
+    assert 250 < len(second.runs) < 350
+    before = len(first.runs)
+    for _ in range(40):
+        partition.submit(deadline_s=30_000, timeout_s=30_000)
+    assert 12 < len(first.runs) - before < 28

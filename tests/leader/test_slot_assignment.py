@@ -1,0 +1,98 @@
+from collections import Counter
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.scripted_partition import pool
+
+from keelhaul.config.schema import Model
+from keelhaul.leader.sizing import Demand, default_partitions, default_workers, executors_wanted
+from keelhaul.leader.slots import assign, partition_slots
+
+QUILLMARK = pool((360, 24), (180, 32), (60, 32))
+TEN_TIMES = pool((3600, 24), (1800, 32), (600, 32))
+sizes = st.lists(st.tuples(st.integers(1, 40), st.integers(1, 64)), min_size=1, max_size=3)
+
+
+def whole(models):
+    return partition_slots(models, 0, 1)
+
+
+def moved(before, after):
+    return sum(
+        (Counter(old) - Counter(new)).total() for old, new in zip(before, after, strict=False)
+    )
+
+
+@settings(derandomize=True, max_examples=150, deadline=None)
+@given(sizes, st.lists(st.integers(1, 12), min_size=1, max_size=3), st.randoms(), st.floats(0, 1))
+def test_every_holder_reaches_every_live_model_and_no_slot_is_held_twice(
+    sizes, counts, random, death_rate
+):
+    models, shares = pool(*sizes), []
+    for count in counts:
+        down = {url for model in models for url in model.servers if random.random() < death_rate}
+        shares = assign(whole(models), (shares + [{}] * count)[:count], down)
+        held = sum(map(Counter, shares), Counter())
+        for model in models:
+            live = set(model.servers) - down
+            assert not live or all(live & share.keys() for share in shares)
+            assert all(held[url] >= model.slots for url in model.servers)
+            if len(live) * model.slots >= count:
+                assert all(held[url] == model.slots for url in model.servers)
+        if all(len(set(m.servers) - down) * m.slots >= count for m in models):
+            assert assign(whole(models), shares, down) == shares
+
+
+def test_a_thirteenth_holder_moves_only_its_own_part():
+    before = assign(whole(QUILLMARK), [{}] * 12, ())
+    assert [len(share) for share in before] == [50] * 12
+    after = assign(whole(QUILLMARK), [*before, {}], ())
+    assert moved(before, after) == sum(after[-1].values())
+    assert abs(sum(after[-1].values()) - 16_320 / 13) <= 3
+    assert moved(before[:-1], assign(whole(QUILLMARK), before[:-1], ())) == 0
+
+
+def test_one_dead_server_moves_nothing_and_many_are_made_up_for():
+    shares = assign(whole(QUILLMARK), [{}] * 12, ())
+    assert assign(whole(QUILLMARK), shares, {next(iter(shares[0]))}) == shares
+    large = set(QUILLMARK[2].servers)
+    down = shares[0].keys() & large
+    shares = assign(whole(QUILLMARK), shares, down)
+    assert min(sum(share.get(url, 0) for url in large - down) for share in shares) >= 55 * 32 // 12
+    assert down <= shares[0].keys(), "their holder must notice when they are well"
+
+
+def test_no_holder_depends_on_a_single_server():
+    shares = [{}]
+    for _ in range(3):
+        shares = assign(whole(pool((3, 16))), [*shares, {}], ())
+        assert {len(share) for share in shares} == {3}
+
+
+def test_partitions_divide_the_pool_and_a_draining_server_gets_no_slots():
+    model = Model("m", tuple(f"http://s{n}" for n in range(9)), draining=("http://s0",))
+    held = Counter()
+    for partition in range(4):
+        for share in assign(partition_slots([model], partition, 4), [{}] * 3, ()):
+            held.update(share)
+    assert dict(held) == {url: 0 if url in model.draining else 16 for url in model.servers}
+
+
+def test_workers_and_partitions_grow_with_the_pool():
+    assert default_workers(QUILLMARK, 12, 8) == 2
+    assert [default_workers(TEN_TIMES, 12, cores) for cores in (0, 2, 8)] == [1, 2, 8]
+    assert [default_partitions(models, None, 16) for models in (QUILLMARK, TEN_TIMES)] == [1, 8]
+    assert default_partitions(pool((600, 8), (2, 4)), 8, 16) == 1
+
+
+def test_there_are_as_few_routers_as_the_pool_the_load_and_the_runners_allow():
+    assert executors_wanted(whole(pool((1, 1), (1, 1))), 5, 5) == 1
+    small = whole(pool((60, 8), (6, 4)))
+    assert [executors_wanted(small, 1, runners) for runners in (0, 3, 50)] == [1, 3, 6]
+    assert executors_wanted(whole(QUILLMARK), 1, 0) == 16
+    demand, counts = Demand(0.0), {}
+    for second in range(200):
+        demand.steps += 900 * (0 < second < 20)
+        demand.observe(second, 1)
+        counts[second] = demand.executors
+    assert [counts[second] for second in (0, 10, 100, 199)] == [1, 3, 3, 1]

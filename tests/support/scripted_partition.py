@@ -1,0 +1,155 @@
+"""A leader on a one-node replica and its executors, with a disk and a network that take no time."""
+
+from random import Random
+
+from keelhaul.config.schema import Model
+from keelhaul.executor.executor import Executor
+from keelhaul.jobs.history import JobState, history_of, pack_request
+from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.leader.leader import Leader
+from keelhaul.leader.protocol import Profile
+from keelhaul.node.serving.naming import new_job_id
+from keelhaul.replication.outbox import Gained, Lost
+from keelhaul.replication.replay import founding_batch
+from keelhaul.replication.replica import Replica
+from keelhaul.routing import create_router
+from keelhaul.routing.interface import Completion, Probe, Send
+from keelhaul.telemetry.tally import Tally
+
+
+def pool(*sizes):
+    """A model for each pair of a count of servers and their slots."""
+    return [
+        Model(f"m{m}", tuple(f"http://m{m}-{s}" for s in range(servers)), slots=slots)
+        for m, (servers, slots) in enumerate(sizes)
+    ]
+
+
+class ScriptedPartition:
+    def __init__(self, models=None, make_router=create_router):
+        self.now, self.models, self.make_router = 0.0, models or pool((4, 4)), make_router
+        self.replica = replica = Replica(1, 0, archived={}, random=Random(0))
+        replica.load(self.now, [founding_batch(1)], "clock")
+        replica.start()
+        self.bugs, self.sent, self.listeners = [], [], []
+        # By connection. A paused executor's orders wait for it.
+        self.executors, self.paused = {}, {}
+        self._random = Random(0)
+        self._new_leader()
+        while not self.leader.shards:
+            self.run(0.1)
+
+    def add_executor(self, *, is_runner=True):
+        connection = -1 - len(self.executors) - self._random.getrandbits(20)
+        self.executors[connection] = executor = Executor(
+            self.now,
+            Profile(str(connection), 0, is_runner),
+            self.make_router,
+            Random(connection),
+            overload=lambda tenant: None,
+            on_bug=self.bugs.append,
+        )
+        executor.configure(self.now, self.models)
+        self.leader.executors.connected(connection)
+        self.run(0.3)
+        return executor
+
+    def kill(self, executor):
+        del self.executors[connection := self._connection(executor)]
+        self.leader.executors.disconnected(connection)
+        self.pump()
+
+    def pause(self, executor):
+        self.paused[self._connection(executor)] = []
+
+    def resume(self, executor):
+        executor.receive(self.now, "node", self.paused.pop(self._connection(executor)))
+        self.pump()
+
+    def resign(self):
+        self.leader.handle(self.now, Lost(0, ""))
+        self.pump()
+
+    def elect(self):
+        """Another leader, which knows only the log."""
+        self._new_leader()
+        for connection in self.executors:
+            self.leader.executors.connected(connection)
+        self.leader.handle(self.now, Gained(0, ""))
+        self.pump()
+
+    def record(self, text="Why?", steps=1, tenant="tenant", **options):
+        slot = self._random.randbytes(16)
+        body = pack_request(JobRequest(text, (StepRequest(),) * steps, tenant=tenant, **options))
+        return Accepted(slot, new_job_id(slot), tenant, 0.0, body)
+
+    def submit(self, *arguments, **options):
+        job = self.leader.offer(self.now, 0, self.record(*arguments, **options))
+        self.pump()
+        return job
+
+    def state(self, job):
+        ledger, slot = self.replica.shards[0].ledger, job.record.slot
+        return JobState.from_history(ledger.live.get(slot) or history_of(ledger.newest_row[slot]))
+
+    def answer(self, executor, text="Because.", *, pump=True):
+        """Finish every request that the executor has open."""
+        for attempt in list(executor.attempts):
+            attempt.first_heard_at = attempt.last_heard_at = self.now
+            executor.finished(self.now, attempt, Completion(text, "stop", 3))
+        if pump:
+            self.pump()
+
+    def run(self, seconds, *, answering=False):
+        for _ in range(round(seconds / 0.1)):
+            self.now += 0.1
+            self.replica.tick(self.now)
+            self.pump()
+            self.leader.tick(self.now, 1000.0)
+            for executor in self._awake().values():
+                executor.tick(self.now)
+                if answering:
+                    self.answer(executor)
+            self.pump()
+
+    def pump(self):
+        while any([self._pump_leader(), *(self._pump(*pair) for pair in self._awake().items())]):
+            pass
+
+    def _pump_leader(self):
+        replica = self.replica
+        while write := replica.take_write():
+            replica.take_frame(self.now)
+            replica.synced(self.now, write)
+        replica.take_frame(self.now)
+        for event in (events := replica.take_events()):
+            for listener in self.leader, *self.listeners:
+                listener.handle(self.now, event)
+        for connection, orders in (sent := self.leader.take_orders(self.now)):
+            if connection in self.paused:
+                self.paused[connection] += orders
+            else:
+                self.executors[connection].receive(self.now, "node", orders)
+        return bool(events or sent)
+
+    def _pump(self, connection, executor):
+        while executor.start_next(self.now):
+            pass
+        for request in (requests := executor.take_requests(self.now)):
+            if isinstance(request, Send):
+                self.sent.append(request.attempt)
+            elif isinstance(request, Probe):
+                executor.probed(self.now, request, True)
+        self.leader.receive(self.now, connection, notices := executor.take_notices())
+        return bool(requests or notices)
+
+    def _awake(self):
+        return {c: executor for c, executor in self.executors.items() if c not in self.paused}
+
+    def _connection(self, executor):
+        return next(c for c, other in self.executors.items() if other is executor)
+
+    def _new_leader(self):
+        self.leader = Leader(self.replica, 0, 1, Tally(), on_bug=self.bugs.append, learned=bytes)
+        self.leader.executors.configure(self.models)
