@@ -72,3 +72,41 @@ unnoticed", no longer loses anything, because recovery now checks every gap what
 safeguard stays for progress: the missing jobs may be only in peers' uncommitted logs, where no page can
 reach them. That case is by reasoning; no schedule has shown it. The old bug "a checkpoint skips the
 pages" is now the design, and "one copy of an ended job is enough" replaces it.
+
+## An archive with gaps
+
+The design above had a hole that only an old cluster shows. With three nodes, one refilling and one down,
+nobody else could make the second copy of a newly ended job, so the refilling node kept it in memory. At
+about 200 MiB it took no more entries, and a majority that was up served nothing until the copy ended:
+532 s with 22 million jobs kept. We had written that down as a limit. Every fault test used a young cluster,
+whose copy ends in seconds.
+
+Reading the code for it showed a second case of the same kind. A refilling node that fell a few seconds behind,
+with too few whole peers in reach, had to page through the *whole* archive before it could follow the log.
+
+| option | finding |
+| --- | --- |
+| Let the node drop new jobs once one peer has them | One copy of each for hours. Refused. |
+| Keep new jobs in the log and stop trimming it | Bounds memory only if the log is read back from disk, makes every start replay hours of it, and keeps deleted text. |
+| A second archive for new jobs, drained into the first | Writes each twice, needs a path of its own for reads, deletions and peers, and a third archive for a second absence. |
+| **One archive that records its gaps** | Chosen. We had dismissed it on paper, for the reasons below, and each turned out to be a few lines. |
+
+An archive's coverage is now an index and a list of gaps. New jobs are stored at once, and pages fill the gaps.
+
+- *Old and new rows would share files, so the disk could double.* A commit of the other kind starts a new
+  file, and a table says which files still hold a kept row.
+- *A deletion may come before its job.* A partial index of deletions is consulted for each page, so that job is never written.
+- *The key index is rebuilt from the newest rows.* It is rebuilt from the end of each range, and written in full when a gap closes.
+
+The gap no longer grows, so a backfill ends however fast jobs do. Peers still count only the part of an
+archive before its first gap, which keeps the rule about enough copies as it was.
+
+`keelhaul chaos --scenario old-cluster --seed 1`: 2 million jobs kept, links of 8 MB/s, and a second node dead for
+180 s during the copy. One run of each, side by side, with the scenario patched into 0.3.0:
+
+| | checks passed | 503 or 504 from a sound majority | misses in minutes 2 to 4 |
+| --- | --- | --- | --- |
+| 0.3.0 | 24 of 30 | 84,876 | 60%, 100%, 99% |
+| with gaps | 30 of 30 | 0 | 12%, 10%, 12%, as in a calm minute |
+
+The simulator has an ending in which the copy never finishes, and 2,555 schedules passed with it.

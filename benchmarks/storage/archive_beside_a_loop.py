@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.row import Row
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.storage.archive import Archive
@@ -29,7 +30,9 @@ class Replica:
 
     def __init__(self):
         ledger = self.ledger = SimpleNamespace(expired_through_s=-1.0)
-        self.shards = [SimpleNamespace(number=n, ledger=ledger) for n in range(SHARDS)]
+        self.shards = [
+            SimpleNamespace(number=n, ledger=ledger, has_skipped=False) for n in range(SHARDS)
+        ]
         self.ended = 0
         self.rows = [[] for _ in range(SHARDS)]
 
@@ -42,10 +45,10 @@ class Replica:
         self.rows[slot[2] % SHARDS].append(row)
 
     def unarchived(self):
-        return [(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]
+        return [Run(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]
 
-    def archived(self, shard, through):
-        self.rows[shard] = [row for row in self.rows[shard] if row.index > through]
+    def archived(self, run):
+        self.rows[run.shard] = [row for row in self.rows[run.shard] if row.index > run.through]
 
 
 async def measure(archive, jobs_per_s, seconds):

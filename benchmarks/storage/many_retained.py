@@ -3,6 +3,7 @@
     python many_retained.py FOLDER fill COUNT [INPUT_CHARS]    # adds COUNT jobs
     python many_retained.py FOLDER measure [JOBS_PER_S]
     python many_retained.py FOLDER refill [JOBS_PER_S]
+    python many_retained.py FOLDER shrink                      # lowers the retention to 5 s
 
 The API would take hours to fill a cluster on a small machine. So `fill` runs one real job, stops
 the nodes, and stores copies of it under new ids through the archive's own code. The rest is done
@@ -10,41 +11,36 @@ by 3 real nodes of 2 workers.
 """
 
 import json
-import math
 import os
 import random
 import shutil
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
-import msgspec
-from msgspec.structs import replace
+import apsw
 
 from keelhaul.bench.cluster import meter
+from keelhaul.chaos.faults.ageing import add_ended_jobs
 from keelhaul.config.schema import Cluster
 from keelhaul.jobs.history import history_of
-from keelhaul.jobs.ledger import LedgerImage
-from keelhaul.jobs.row import Row
 from keelhaul.local.fetch import fetch
-from keelhaul.node.disk.opening import open_worker_disk
-from keelhaul.node.identity import read_identity, worker_folder
-from keelhaul.node.serving.naming import lane_of, new_job_id, shard_of, slot_of_id
-from keelhaul.replication.messages import Transfer
+from keelhaul.node.identity import worker_folder
+from keelhaul.node.serving.naming import lane_of, slot_of_id
 from keelhaul.sim.load.run import LoadRun, run_load
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
 from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.database import connect
 
 NODES, LANES = 3, 2
-BATCH_ROWS = 1000
 SAMPLES_A_FILL = 200
 
 
-def running(folder):
+def running(folder, **settings):
     spec = PoolSpec.sized(24, servers_per_process=24, speed=10)
-    return staged(folder, spec, NODES, cluster=Cluster(workers=LANES))
+    return staged(folder, spec, NODES, cluster=Cluster(workers=LANES, **settings))
 
 
 def fill(folder, count, input_chars=100):
@@ -60,9 +56,8 @@ def fill(folder, count, input_chars=100):
     slot = slot_of_id(job["id"])
     with closing(Archive(worker_folder(nodes[0], lane_of(slot, LANES)) / "archive")) as archive:
         original = archive.find(slot)
-    started, ids = time.process_time(), []
-    for lane in range(LANES):
-        ids += fill_lane(nodes, lane, original, count // LANES)
+    started = time.process_time()
+    ids = add_ended_jobs(nodes, [entry.record for entry in history_of(original)], count)
     with (folder / "samples").open("a") as samples:
         for job_id in random.sample(ids, min(SAMPLES_A_FILL, len(ids))):
             print(json.dumps(job | {"id": job_id}), file=samples)
@@ -70,64 +65,6 @@ def fill(folder, count, input_chars=100):
         f"added {count:,} jobs of {len(original.records)} bytes "
         f"in {time.process_time() - started:.0f} s of CPU"
     )
-
-
-def fill_lane(nodes, lane, original, count):
-    """Returns an id from each batch."""
-    now = time.monotonic()
-    disks = [
-        open_worker_disk(worker_folder(node, lane), read_identity(node), lane, now, vouched=False)
-        for node in nodes
-    ]
-    first, ids = disks[0], []
-    first.archive.store(first.replica.unarchived())
-    logs = [[disk.replica.shards[n].log for disk in disks] for n in range(NODES)]
-    newest = [max(copies, key=lambda log: log.position) for copies in logs]
-    indexes = [log.last_index for log in newest]
-    for _ in range(math.ceil(count / BATCH_ROWS)):
-        rows = [[] for _ in range(NODES)]
-        for _ in range(BATCH_ROWS):
-            slot = slot_in(lane)
-            shard = shard_of(slot, NODES)
-            indexes[shard] += 1
-            rows[shard].append(copy_of(original, slot, indexes[shard], newest[shard].last.time_s))
-        first.archive.store(list(zip(range(NODES), rows, indexes, strict=True)))
-        ids.append(rows[0][0].job_id)
-    for disk in disks:
-        skip_to(disk, indexes, [log.last for log in newest])
-    for disk in disks[1:]:
-        shutil.rmtree(disk.folder / "archive")
-        shutil.copytree(first.folder / "archive", disk.folder / "archive")
-    return ids
-
-
-def slot_in(lane):
-    while lane_of(slot := os.urandom(16), LANES) != lane:
-        pass
-    return slot
-
-
-def copy_of(original, slot, index, ended_s):
-    job_id, history = new_job_id(slot), history_of(original)
-    history = [replace(entry, record=replace(entry.record, slot=slot)) for entry in history]
-    history[0] = replace(history[0], record=replace(history[0].record, job_id=job_id))
-    records = msgspec.msgpack.encode(history)
-    return Row(index, slot, ended_s, records, job_id, original.tenant, False, time.time())
-
-
-def skip_to(disk, indexes, last_entries):
-    """Leaves the log as if it had held the new jobs, and been trimmed since."""
-    for shard, index, last in zip(disk.replica.shards, indexes, last_entries, strict=True):
-        ledger = LedgerImage({}, [], index, shard.ledger.expired_through_s, last.time_s)
-        shard.install(Transfer(shard.number, index, last.term, last.time_s, [], ledger))
-        shard.archived = index
-    disk.replica.compact()
-    disk.log.roll()
-    while write := disk.replica.take_write():
-        disk.log.append(write.payload)
-    disk.log.drop_older(disk.log.segment_number)
-    disk.log.close()
-    disk.archive.close()
 
 
 def read(url, job_id):
@@ -199,6 +136,42 @@ def refill(folder, jobs_per_s=10):
         read_samples(folder, cluster.url(victim))
 
 
+def shrink(folder):
+    """A list of every job finds none, so it must get past all that have expired."""
+    with running(folder, retention_s=5) as stage:
+        node, url = stage.cluster.folder("n1"), f"{stage.cluster.urls[0]}/v1/jobs"
+        while b"job_" in fetch(url)[1]:
+            time.sleep(0.1)
+        started, held, lists = time.perf_counter(), row_bytes(node), []
+        while time.perf_counter() < started + 5 or row_bytes(node) > held / 100:
+            sent = time.perf_counter()
+            lists.append((fetch(url, timeout_s=15)[0], time.perf_counter() - sent))
+            time.sleep(0.1)
+        print(f"{held / 1e9:.2f} GB of rows freed within {time.perf_counter() - started:.0f} s")
+        while count_rows(node):
+            time.sleep(0.5)
+        print(f"the catalog was empty after {time.perf_counter() - started:.0f} s")
+        refused = sum(status != 200 for status, _ in lists)
+        print(f"{len(lists)} lists, {refused} refused; slowest {max(s for _, s in lists):.2f} s")
+
+
+def row_bytes(node):
+    total = 0
+    for path in node.glob("*/archive/rows/*"):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
+def count_rows(node):
+    """Up to one for each worker."""
+    total = 0
+    for path in node.glob("*/archive/catalog.sqlite"):
+        with closing(connect(path, apsw.SQLITE_OPEN_READONLY)) as catalog:
+            total += catalog.execute("SELECT EXISTS (SELECT id FROM rows)").get
+    return total
+
+
 if __name__ == "__main__":
-    command = {"fill": fill, "measure": measure, "refill": refill}[sys.argv[2]]
-    command(Path(sys.argv[1]), *map(int, sys.argv[3:]))
+    command = {"fill": fill, "measure": measure, "refill": refill, "shrink": shrink}
+    command[sys.argv[2]](Path(sys.argv[1]), *map(int, sys.argv[3:]))

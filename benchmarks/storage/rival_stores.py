@@ -48,7 +48,7 @@ class PlainSqlite:
     def store(self, batches):
         values = [
             value
-            for shard, rows, _ in batches
+            for shard, rows, *_ in batches
             for r in rows
             for value in (
                 shard << 48 | r.index,
@@ -82,7 +82,7 @@ class CheckedSqlite(PlainSqlite):
 
 
 def entries(batches):
-    for shard, rows, _ in batches:
+    for shard, rows, *_ in batches:
         for row in rows:
             key = struct.pack(">BQ", shard, row.index)
             listed = struct.pack(">?d", row.failed, row.created_at) + row.job_id.encode()

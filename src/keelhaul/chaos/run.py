@@ -10,7 +10,7 @@ from pathlib import Path
 from keelhaul.chaos.checks import targets
 from keelhaul.chaos.clients.process import Plan
 from keelhaul.chaos.clients.recording import Recording
-from keelhaul.chaos.faults import schedule
+from keelhaul.chaos.faults import ageing, schedule
 from keelhaul.chaos.faults.footprints import record_footprints
 from keelhaul.chaos.faults.network import Network
 from keelhaul.chaos.faults.stage import RiggedCluster, Stage
@@ -23,6 +23,7 @@ from keelhaul.sim.servers.spec import PoolSpec
 
 _SERVERS_PER_PROCESS = 25
 _KEEP_ALIVE_S = 6.0
+_KEPT_JOB_BYTES = 700
 
 
 async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], None]) -> None:
@@ -48,6 +49,7 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
         warm_s=scenario.warm_s,
         drain_s=scenario.drain_s,
         ballast_bytes=scenario.ballast_bytes,
+        ballast_s=scenario.ballast_s,
     )
     with (
         LocalPool(spec, log=folder / "servers.log") as pool,
@@ -63,6 +65,9 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
             cluster.command = scenario.first_command
             cluster.start()
             await asyncio.to_thread(cluster.wait_ready)
+            if scenario.kept_jobs:
+                say(f"giving every node {scenario.kept_jobs:,} ended jobs")
+                await asyncio.to_thread(_age, cluster, scenario.kept_jobs)
             say(f"{len(stage.nodes)} nodes are ready for {plan.jobs_per_s:.0f} jobs a second")
             at_rest = targets.descriptors_return in scenario.expected
             if at_rest:
@@ -78,6 +83,14 @@ async def run(scenario: Scenario, seed: int, folder: Path, say: Callable[[str], 
             if at_rest:
                 await asyncio.sleep(_KEEP_ALIVE_S)
                 await record_footprints(stage)
+
+
+def _age(cluster: RiggedCluster, kept_jobs: int) -> None:
+    cluster.stop()
+    folders = [cluster.folder(name) for name in cluster.names]
+    ageing.add_ended_jobs(folders, ageing.cancelled_job(_KEPT_JOB_BYTES), kept_jobs)
+    cluster.start()
+    cluster.wait_ready()
 
 
 def _config(scenario: Scenario, spec: PoolSpec) -> Config:

@@ -55,6 +55,14 @@ def served_while_copying(history: History) -> Iterator[Violation]:
         yield Violation(history.run.start, "run", "no node was up and copying for 10 s")
 
 
+def copied_throughout(history: History) -> Iterator[Violation]:
+    """Some node still lacked ended jobs in the last 5 s of each kill, so the copy outlasted it."""
+    for fault in history.timeline.faults:
+        late = [s for s in history.cluster_samples if fault.end - 5 <= s.sent < fault.end]
+        if fault.kind == "kill" and not any(sample.copying for sample in late):
+            yield Violation(fault.end, fault.kind, "no node was still copying")
+
+
 def no_retry_storm(history: History) -> Iterator[Violation]:
     """While servers fail, they get under twice the requests that they got before."""
     for fault in history.timeline.faults:

@@ -63,8 +63,9 @@ class Plan:
     warm_s: float = 0.0
     # Extra jobs offered within the second after the warm-up.
     burst: int = 0
-    # Random metadata on the first jobs, which makes a large archive within the warm-up.
+    # Random metadata on the first jobs, which makes a large archive quickly.
     ballast_bytes: int = 0
+    ballast_s: float = 0.0
     # Cuts off the tail of long steps, for runs that must end soon.
     max_tokens: int | None = None
 
@@ -148,7 +149,7 @@ class _Load:
                 if (early_s := due - time.time()) > 0:
                     await asyncio.sleep(early_s)
                 offer, request = self._next_job(min(due, time.time()))
-                if plan.ballast_bytes and offer.role == "wait" and due - start < plan.warm_s / 3:
+                if offer.role == "wait" and due - start < plan.ballast_s:
                     request = replace(request, metadata={"": os.urandom(plan.ballast_bytes).hex()})
                 users.create_task(self._use(fleet, offer, request))
             fleet.give_up_at = time.time() + self._plan.drain_s

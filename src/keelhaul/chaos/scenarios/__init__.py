@@ -30,7 +30,11 @@ class Scenario:
     drain_s: float = Plan.drain_s
     # Jobs offered within one second, on top of the load, when the warm-up ends.
     burst: int = 0
+    # Jobs carry this much random metadata for the first so many seconds.
     ballast_bytes: int = 0
+    ballast_s: float = 0.0
+    # Ended jobs that every node holds before the run begins.
+    kept_jobs: int = 0
     max_tokens: int | None = None
     # What the nodes run at first, which may be an earlier release.
     first_command: Sequence[str] = KEELHAUL
@@ -73,6 +77,18 @@ SCENARIOS = {
         load=0.4,
         warm_s=60,
         ballast_bytes=600_000,
+        ballast_s=20,
+    ),
+    "old-cluster": Scenario(
+        about="With 2 million jobs kept, one node of 3 refills while another is dead for 3 minutes",
+        script=partial(scripts.copy_outlasts_a_loss, 180),
+        faults=("partition",),
+        expected=(targets.copied_throughout, targets.none_failed, targets.none_refused),
+        load=0.4,
+        kept_jobs=2_000_000,
+        # About 400 MB of jobs end meanwhile, which is more than a node keeps in memory.
+        ballast_bytes=250_000,
+        ballast_s=200,
     ),
     "long-outage": Scenario(
         about="No majority for twice the retention, by kills and then by power loss",

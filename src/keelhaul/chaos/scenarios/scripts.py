@@ -50,6 +50,19 @@ async def refill(stage: Stage) -> None:
     await asyncio.sleep(10)
 
 
+async def copy_outlasts_a_loss(away_s: float, stage: Stage) -> None:
+    emptied, *rest = stage.rng.sample(stage.nodes, len(stage.nodes))
+    async with kinds.narrow_links(stage, [emptied], 8e6):
+        async with kinds.empty_disk(stage, [emptied]):
+            pass
+        await stage.settle()
+        await asyncio.sleep(3)
+        async with kinds.kill(stage, rest[: stage.largest_minority]):
+            await asyncio.sleep(away_s)
+    await stage.settle()
+    await asyncio.sleep(30)
+
+
 async def long_outage(stage: Stage) -> None:
     retention_s = stage.cluster.config.cluster.retention_s
     majority = stage.some_nodes(stage.largest_minority + 1)
