@@ -117,7 +117,10 @@ class Executor:
             if isinstance(order, protocol.Invite | protocol.Resign):
                 self._follow(now, node, order if isinstance(order, protocol.Invite) else None)
             elif node == self.attachment.node:
-                self._obey(now, order)
+                try:
+                    self._obey(now, order)
+                except Exception as error:
+                    self._blame(now, order, error)
 
     def disconnected(self, now: float, node: str) -> None:
         self._follow(now, node, None)
@@ -187,7 +190,11 @@ class Executor:
                 elif isinstance(action, Probe):
                     self._requests.append(action)
                 elif self.runs.get((run := cast(Run, action.task)).slot) is run:
-                    self._tell_leader(now, run, action)
+                    try:
+                        self._tell_leader(now, run, action)
+                    except Exception as error:
+                        self._on_bug(error)
+                        self._fail(now, run, *_BUG)
         requests, self._requests = self._requests, []
         return requests
 
@@ -239,35 +246,40 @@ class Executor:
             case protocol.Learned(state):
                 self.router.absorb(now, state)
             case protocol.Label(history, correct):
-                try:
-                    self.router.feedback(now, Run.from_history(history, now), correct)
-                except Exception as error:
-                    self._on_bug(error)
+                self.router.feedback(now, Run.from_history(history, now), correct)
+
+    def _blame(self, now: float, order: Order, error: Exception) -> None:
+        """An error fails the job that the order was about, which must not take it elsewhere."""
+        named: Accepted | protocol.Committed | protocol.Drop
+        match order:
+            case protocol.Offer(record):
+                named = record
+            case protocol.Assign(history):
+                named = acceptance(history)
+            case protocol.Committed() | protocol.Drop():
+                named = order
+            case protocol.Label():
+                self._on_bug(error)
+                return
+            case _:
+                raise error
+        self._on_bug(error)
+        if (run := self.runs.get(named.slot)) is not None:
+            self._forget(now, run)
+        if isinstance(order, protocol.Offer):
+            self.attachment.send(protocol.Verdict(named.slot, named.nonce, raised=True))
+        else:
+            self.attachment.send(Setback(Failed(named.slot, *_BUG, named.nonce)))
 
     def _judge(self, now: float, record: Accepted) -> protocol.Verdict:
-        if (refusal := self._overload(record.tenant)) is not None:
-            return protocol.Verdict(record.slot, record.nonce, refusal)
-        run = None
-        try:
-            run = Run.from_history([Entry(0, 0.0, record)], now)
-            refusal = self.router.admit(now, run)
-        except Exception as error:
-            self._on_bug(error)
-            if run is not None:
-                self.router.drop(now, run)
-            return protocol.Verdict(record.slot, record.nonce, raised=True)
-        if refusal is None:
-            self._enter(now, run)
+        if (refusal := self._overload(record.tenant)) is None:
+            self._enter(now, run := Run.from_history([Entry(0, 0.0, record)], now))
+            if (refusal := self.router.admit(now, run)) is not None:
+                self._forget(now, run)
         return protocol.Verdict(record.slot, record.nonce, refusal)
 
     def _inherit(self, now: float, history: list[Entry], accepted_at: float) -> None:
-        try:
-            run = Run.from_history(history, accepted_at)
-        except Exception as error:
-            self._on_bug(error)
-            record = acceptance(history)
-            self.attachment.send(Setback(Failed(record.slot, *_BUG, record.nonce)))
-            return
+        run = Run.from_history(history, accepted_at)
         run.accepted = True
         self._enter(now, run)
         self.ready.inherit(run)
@@ -304,12 +316,7 @@ class Executor:
         elif run.pending is None:
             result, last = action.result, step + 1 == len(run.request.steps)
             attempt = self._random.randrange(1, 1 << 63)
-            try:
-                record = StepDone(run.slot, step, last, pack_result(result), run.nonce, attempt)
-            except Exception as error:
-                self._on_bug(error)
-                self._fail(now, run, *_BUG)
-                return
+            record = StepDone(run.slot, step, last, pack_result(result), run.nonce, attempt)
             run.pending = result, Output(record, result.model, result.output_tokens)
             self.attachment.send(run.pending[1])
 
