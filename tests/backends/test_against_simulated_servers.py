@@ -21,11 +21,12 @@ def pool():
 @pytest.mark.parametrize(
     ("misbehaviour", "fault"),
     [
-        *[(name, None) for name in (None, "reset_on_reuse", "no_usage", "no_score", "repetition")],
+        *[(name, None) for name in (None, "reset_on_reuse", "no_usage", "no_score")],
         *[(name, Fault.OVERLOADED) for name in ("http_429", "http_503", "loading")],
-        *[(name, Fault.BROKEN) for name in ("http_500", "reset", "error_event", "error_field")],
+        *[(name, Fault.BROKEN) for name in ("http_500", "error_event", "error_field")],
         *[(name, Fault.BROKEN) for name in ("no_finish_reason", "abort", "garbage")],
-        ("reasoning_only", Fault.UNUSABLE),
+        ("reset", Fault.DISCONNECTED),
+        ("repetition", Fault.UNUSABLE),
         ("dead", Fault.UNREACHABLE),
     ],
 )

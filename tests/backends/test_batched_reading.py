@@ -24,6 +24,7 @@ from keelhaul.backends.batching import Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.routing.interface import Fault
 
+BURST = [f"{n:x>500}" for n in range(1000)]
 CLOSING_HEAD = HEAD.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
 ENDING = framed(finish() + DONE) + END
 
@@ -73,14 +74,14 @@ async def test_a_tls_stream_shows_progress_and_is_whole_after_few_reads(
 ):
     reads, receive = [], Connection.data_received
     monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
-    more, burst = asyncio.Event(), framed(delta("x" * 500) * 1000)
+    more, burst = asyncio.Event(), framed(b"".join(map(delta, BURST)))
     script = [CLOSING_HEAD, *tokens(100), more, burst, ENDING, CLOSE]
     async with ScriptedServer(script, ssl=batched_tls) as server:
         attempt = harness.send(server.url)
         await until(lambda: attempt.streamed_chars == len(text(100)))
         assert len(reads) < 25
         more.set()
-        assert (await harness.outcome(attempt)).text == text(100) + "x" * 500_000
+        assert (await harness.outcome(attempt)).text == text(100) + "".join(BURST)
 
 
 @pytest.mark.parametrize("head", [CLOSING_HEAD, HEAD])
@@ -168,12 +169,12 @@ async def test_a_slow_loop_does_not_stretch_the_sweeps(harness):
 
 
 async def test_a_burst_past_the_low_water_mark_is_whole(harness, batched):
-    burst = framed(delta("x" * 500) * 1000)
+    burst = framed(b"".join(map(delta, BURST)))
     outcome = await harness.play([CLOSING_HEAD, *tokens(3), burst, 0.3, burst, ENDING, CLOSE])
-    assert outcome.text == text(3) + "x" * 1_000_000
+    assert outcome.text == text(3) + 2 * "".join(BURST)
 
 
 @pytest.mark.parametrize("death", [CLOSE, RESET])
 async def test_a_death_is_seen_without_a_sweep(harness, batched, monkeypatch, death):
     monkeypatch.setattr(client, "SWEEP_S", 3600)
-    assert (await harness.play([CLOSING_HEAD, *tokens(20), death]))[0] is Fault.BROKEN
+    assert (await harness.play([CLOSING_HEAD, *tokens(20), death]))[0] is Fault.DISCONNECTED

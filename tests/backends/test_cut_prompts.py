@@ -3,6 +3,7 @@
 import pytest
 from support.scripted_server import DONE, ScriptedServer, event, reply, streamed, usage
 
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Completion, Fault, Task
 
@@ -44,7 +45,7 @@ def task(tokens):
     [
         (20, 10, True),
         *[(as_long_as_a_cut, 10, True) for as_long_as_a_cut in CUTS[2:]],
-        (400, 100, True),
+        (400, 99, True),
         (400, 120, False),
         (20, 600, False),
         (CONTEXT + 1, 1, False),
@@ -60,6 +61,26 @@ async def test_an_answer_is_used_only_if_its_whole_prompt_was_in_view(
         assert outcome == Completion("Hi", "stop", written, sent)
     else:
         assert outcome[0] is Fault.CONTEXT and "OLLAMA_CONTEXT_LENGTH" in outcome[1]
+
+
+@pytest.mark.parametrize(("oldest_tokens", "whole"), [(100, True), (5000, False)])
+async def test_a_chat_that_lost_its_oldest_message_is_not_used(harness, oldest_tokens, whole):
+    def drops_messages(request):
+        sizes = [len(m["content"].split()) for m in (request.body or {}).get("messages", ())]
+        read = sum(sizes) if sum(sizes) < CONTEXT else sum(sizes[1:])
+        if sizes and not request.body.get("stream"):
+            return reply(200, {"usage": {"prompt_tokens": read}})
+        return streamed(ANSWER, usage(5, read), DONE) if sizes else ollama(0, 0, True)(request)
+
+    turns = (
+        Message("user", "word " * oldest_tokens),
+        Message("assistant", "Hm"),
+        Message("user", "So?"),
+    )
+    chat = Task("job_1", JobRequest(steps=(StepRequest(),), messages=turns), 0.0)
+    async with ScriptedServer(drops_messages) as server:
+        outcome = await harness.run(server.url, chat)
+    assert outcome.text == "Hi" if whole else outcome[0] is Fault.CONTEXT
 
 
 async def test_a_short_prompt_is_not_counted_again(harness):

@@ -64,7 +64,7 @@ async def test_nothing_else_is_retried(harness, monkeypatch, failure, within_s, 
     async with ScriptedServer(answering("one"), failure) as server:
         await harness.run(server.url)
         fault, _ = await harness.run(server.url)
-        assert fault in (Fault.BROKEN, Fault.OVERLOADED)
+        assert fault in (Fault.DISCONNECTED, Fault.OVERLOADED)
         assert len(server.requests) == requests
 
 
@@ -115,7 +115,7 @@ async def test_abandoned_attempts_give_back_their_descriptors(harness):
             await until(lambda: len(server.requests) >= 200)
             for attempt in attempts:
                 if moment == "reset":
-                    assert (await harness.outcome(attempt))[0] is Fault.BROKEN
+                    assert (await harness.outcome(attempt))[0] is Fault.DISCONNECTED
                 elif moment != "awaiting headers":
                     await until(lambda attempt=attempt: attempt.streamed_chars)
                 harness.client.close(attempt)
@@ -128,7 +128,7 @@ async def test_abandoned_attempts_give_back_their_descriptors(harness):
 
 @pytest.mark.parametrize(
     ("script", "alive"),
-    [(reply(200, {"data": []}), True), (reply(503), False), (reply(401), False), ([CLOSE], False)],
+    [(reply(200, {"data": []}), True), (reply(503), False), (reply(403), True), ([CLOSE], False)],
 )
 async def test_probe(harness, script, alive):
     async with ScriptedServer(script) as server:

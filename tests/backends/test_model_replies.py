@@ -28,13 +28,14 @@ from support.scripted_server import (
 )
 
 from keelhaul.backends.answer import MAX_EVENT_BYTES, MAX_OUTPUT_BYTES, Answer
-from keelhaul.backends.faults import AttemptError, brief
+from keelhaul.backends.faults import AttemptError
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.routing.interface import Completion, Fault, Task
+from keelhaul.routing.interface import Attempt, Completion, Fault, Task
 
 HI = delta("Hi")
+ATTEMPT = Attempt(Task("job_1", JobRequest("Why?", (StepRequest(),)), 0.0), "small", "", 100)
 OVERFLOWS = [
     (400, "This model's maximum context length is 4096 tokens. However, you requested 5000"),
     (400, "The decoder prompt (length 5000) is longer than the maximum model length of 4096."),
@@ -45,6 +46,7 @@ OVERFLOWS = [
     (422, "Input validation error: `inputs` tokens + `max_new_tokens` must be <= 4096. Given: 9"),
     (422, "Input validation error: `inputs` must have less than 4096 tokens. Given: 5000"),
 ]
+THINKING = {"type": "thinking", "thinking": [{"type": "text", "text": "Hm"}]}
 QUEUE_FULL = event({"error": {"message": "The request queue is full.", "code": 503}})
 
 
@@ -93,8 +95,11 @@ async def test_a_whole_stream_gives_text_usage_and_score(harness):
         [b"HTTP/1.0 200 OK\r\n\r\n", HI, finish(), DONE, CLOSE],
         reply(200, HI + finish() + DONE),
         [HEAD, framed(HI + finish() + DONE), HANG],
-        [HEAD, framed(HI + finish()), HANG],
-        [HEAD, framed(HI + finish() + usage(1, 1)[:20]), CLOSE],
+        [b"HTTP/1.0 200 OK\r\n\r\n", HI, finish(), CLOSE],
+        [HEAD, framed(HI + finish() + usage(1, 1)), HANG],
+        [HEAD, framed(HI + finish() + usage(1, 1)), CLOSE],
+        streamed(delta([{"type": "text", "text": "H"}, "i"]), finish(), DONE),
+        streamed(delta([THINKING]), delta([{"type": "text", "text": "Hi"}]), finish(), DONE),
     ],
 )
 async def test_every_framing_gives_the_same_answer(harness, script):
@@ -103,9 +108,18 @@ async def test_every_framing_gives_the_same_answer(harness, script):
     assert outcome.output_tokens >= 1
 
 
-@pytest.mark.parametrize("reason", ["length", "repetition", "content_filter"])
-async def test_other_endings_are_passed_on(harness, reason):
-    assert (await harness.play(streamed(HI, finish(reason), DONE))).finish_reason == reason
+@pytest.mark.parametrize(
+    ("fields", "cached"),
+    [
+        ({"usage": {"prompt_tokens_details": {"cached_tokens": 0}}}, 0),
+        ({"usage": {"prompt_tokens_details": None}, "timings": {"cache_n": 7}}, 7),
+        ({"usage": {}}, None),
+    ],
+)
+async def test_cached_tokens_and_the_model_id_are_read(harness, fields, cached):
+    unnamed = event({"model": "", "choices": []})
+    outcome = await harness.play(streamed(unnamed, HI, finish(model="m-1", **fields), DONE))
+    assert (outcome.cached_tokens, outcome.model_id) == (cached, "m-1")
 
 
 @pytest.mark.parametrize(
@@ -125,20 +139,24 @@ async def test_other_endings_are_passed_on(harness, reason):
         (streamed(HI, QUEUE_FULL, DONE), Fault.BROKEN, "queue is full"),
         (streamed(event({"error": "Model is overloaded"})), Fault.OVERLOADED, "overloaded"),
         (streamed(event({"error": "Input validation error: `top_p`"})), Fault.REJECTED, "top_p"),
-        (streamed(event({"error": {"message": "Dead", "code": 400}})), Fault.BROKEN, "Dead"),
+        (streamed(event({"error": {"message": "Dead", "code": 500}})), Fault.BROKEN, "Dead"),
+        (streamed(event({"error": {"message": "Bad", "code": 400}})), Fault.REJECTED, "Bad"),
+        (streamed(event({"message": "Bad", "code": "400"}), DONE), Fault.REJECTED, "Bad"),
+        (streamed(HI, event({"error": {"message": "Dead", "code": 400}})), Fault.BROKEN, "Dead"),
+        (reply(402, {"error": "No credit"}), Fault.DENIED, "No credit"),
         (streamed(HI, b"event: error\n\n", finish(), DONE), Fault.BROKEN, "unexplained"),
         (streamed(delta(refusal="I cannot."), finish(), DONE), Fault.UNUSABLE, "refusal"),
         (streamed(HI, finish("insufficient_system_resource")), Fault.BROKEN, "insufficient"),
-        (streamed(delta(tool_calls=[{}]), finish("tool_calls")), Fault.UNUSABLE, "tool call"),
+        (streamed(delta(tool_calls=[{}]), finish("tool_calls")), Fault.UNUSABLE, "blank"),
         (streamed(HI, HI[:30] + b"\n\n", finish(), DONE), Fault.BROKEN, "malformed"),
         (streamed(b"data: " + b"[" * 100_000 + b"\n\n"), Fault.BROKEN, "malformed"),
-        ([HEAD, framed(HI), CLOSE], Fault.BROKEN, "closed the connection"),
-        ([HEAD, framed(HI), 0.02, RESET], Fault.BROKEN, "before a finish_reason"),
-        ([CLOSE], Fault.BROKEN, "before a reply"),
-        ([b"SSH-2.0-OpenSSH\r\n", HANG], Fault.BROKEN, "not valid HTTP"),
+        ([HEAD, framed(HI), CLOSE], Fault.DISCONNECTED, "closed the connection"),
+        ([HEAD, framed(HI), 0.02, RESET], Fault.DISCONNECTED, "before the stream ended"),
+        ([CLOSE], Fault.DISCONNECTED, "before a reply"),
+        ([b"SSH-2.0-OpenSSH\r\n", HANG], Fault.DISCONNECTED, "not valid HTTP"),
         (reply(200, b"<html></html>"), Fault.BROKEN, "without a finish_reason"),
         (reply(500), Fault.BROKEN, "HTTP 500"),
-        (reply(502, b"x" * 100_000), Fault.BROKEN, "xxx..."),
+        (reply(502, b"so " * 100_000), Fault.BROKEN, "..."),
         ([b"HTTP/1.1 500 X\r\nContent-Length: 9\r\n\r\nhalf", HANG], Fault.BROKEN, "half"),
         (reply(503, {"error": {"message": "Loading model"}}), Fault.OVERLOADED, "Loading model"),
         (reply(429), Fault.OVERLOADED, "HTTP 429"),
@@ -148,8 +166,12 @@ async def test_other_endings_are_passed_on(harness, reason):
         (reply(400, {"message": "hunter2 sent a bad top_p"}), Fault.REJECTED, "bad top_p"),
         (reply(500, {"error": {"type": "exceed_context_size_error"}}), Fault.CONTEXT, "HTTP 500"),
         *[(reply(s, {"error": {"message": m}}), Fault.CONTEXT, m) for s, m in OVERFLOWS],
-        (streamed(delta(reasoning="Hm"), finish("length")), Fault.UNUSABLE, "all reasoning"),
-        ([HEAD, framed(delta("x" * 1024) * 1025), HANG], Fault.UNUSABLE, "passed 1 MiB"),
+        (streamed(delta(reasoning="Hm"), finish()), Fault.UNUSABLE, "all reasoning"),
+        (
+            [HEAD, framed(b"".join(delta(f"{n:x>1024}") for n in range(1025))), HANG],
+            Fault.UNUSABLE,
+            "passed 1 MiB",
+        ),
         (streamed(delta("é" * 600_000), finish()), Fault.UNUSABLE, "passed 1 MiB"),
         ([HEAD, framed(b"x" * (MAX_EVENT_BYTES + 1)), HANG], Fault.UNUSABLE, "one event"),
     ],
@@ -208,12 +230,12 @@ async def test_a_reply_sent_byte_by_byte_is_whole(harness):
     st.sampled_from([b"\n", b"\r\n"]),
 )
 def test_text_is_unchanged_however_it_is_split(words, units, read_size, line_end):
-    text = "".join(words)
+    text = "".join([*words, "."])
     utf16 = text.encode("utf-16-le")  # cut between any two units, so also inside a pair
     cuts = [utf16[start : start + 2 * units] for start in range(0, len(utf16), 2 * units)]
     events = b"".join(delta(cut.decode("utf-16-le", "surrogatepass")) for cut in cuts)
     wire = (events + finish() + DONE).replace(b"\n", line_end)
-    answer, buffer = Answer(Model(name="small", servers=())), bytearray()
+    answer, buffer = Answer(ATTEMPT, Model(name="small", servers=())), bytearray()
     for start in range(0, len(wire), read_size):
         buffer += wire[start : start + read_size]
         answer.read(buffer)
@@ -225,7 +247,12 @@ JUNK = st.recursive(
     st.sampled_from([None, True, 0, -1, 10**400, 0.5, math.nan, math.inf, "", "x", "\ud83d"]),
     lambda inner: (
         st.lists(inner, max_size=2)
-        | st.dictionaries(st.sampled_from(["message", "error", "completion_tokens"]), inner)
+        | st.dictionaries(
+            st.sampled_from(
+                ["message", "error", "completion_tokens", "code", "thinking", "cache_n"]
+            ),
+            inner,
+        )
     ),
     max_leaves=4,
 )
@@ -233,7 +260,19 @@ JUNK = st.recursive(
 
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(
-    st.sampled_from(["content", "reason", "logprob", "usage", "quality_score", "error", "delta"]),
+    st.sampled_from(
+        [
+            "content",
+            "reason",
+            "logprob",
+            "usage",
+            "quality_score",
+            "error",
+            "delta",
+            "model",
+            "timings",
+        ]
+    ),
     JUNK | st.integers(1, 1000).map(lambda depth: f"NESTED{depth}"),
     st.sampled_from(["field", "logprobs"]),
 )
@@ -248,10 +287,10 @@ def test_junk_in_any_field_gives_a_fault_or_a_storable_answer(field, junk, quali
     }
     wire = event({"choices": [choice], field: junk})
     wire = re.sub(rb'"NESTED(\d+)"', lambda n: b"[" * int(n[1]) + b"]" * int(n[1]), wire)
-    answer = Answer(Model(name="small", servers=(), quality=quality))
+    answer = Answer(ATTEMPT, Model(name="small", servers=(), quality=quality))
     try:
         answer.read(bytearray(wire))
         outcome = answer.completion()
     except AttemptError as error:
-        outcome = brief(str(error), None)
+        outcome = error.failure(Model(name="small", servers=()), 100)
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(outcome), type=type(outcome)) == outcome

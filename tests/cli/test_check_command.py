@@ -58,7 +58,8 @@ async def test_a_good_pool_passes_without_remarks(check):
     ("listing", "trial", "settings", "exit_code", "words"),
     [
         (LISTING, reply(401, b"no hunter2"), 'api_key = "hunter2"', 1, "refused the api_key"),
-        (reply(401), SCORED, "", 1, "GET /models: HTTP 401"),
+        (reply(403), SCORED, "", 0, "1 of 1"),
+        (reply(401), reply(401), "", 1, "HTTP 401"),
         (reply(503, b"Loading model"), SCORED, "", 1, "Loading model"),
         (LISTING, reply(404), 'model = "smal"', 1, 'does not list the model "smal", only: small'),
         (LISTING, SCORED, 'model = "smal"', 0, 'does not list the model "smal"'),

@@ -1,12 +1,14 @@
 """Build up one answer from a stream's bytes."""
 
-import contextlib
 import math
 
+from keelhaul.backends import checks
 from keelhaul.backends.chunks import Chunk, Logprobs, decode_events, take_events
 from keelhaul.backends.faults import AttemptError, stream_error
+from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
+from keelhaul.backends.prompt import has_own_limit
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Completion, Fault
+from keelhaul.routing.interface import Attempt, Completion, Fault
 
 MAX_OUTPUT_BYTES = 1 << 20
 MAX_REASONING_CHARS = 16 << 20
@@ -14,25 +16,41 @@ MAX_REASONING_CHARS = 16 << 20
 MAX_EVENT_BYTES = 8 << 20
 CHARS_PER_TOKEN = 4
 
-_NOT_AN_ENDING = frozenset({"abort", "aborted", "error", "insufficient_system_resource"})
 _MAX_COUNT = 1 << 31
+_MAX_NAME_CHARS = 256
+# The text is searched for a loop each time it has grown by this factor, so the cost is linear.
+_LOOP_CHECK_GROWTH = 1.25
 
 
 class Answer:
-    def __init__(self, model: Model) -> None:
+    def __init__(self, attempt: Attempt, model: Model) -> None:
         self.chars = 0  # reasoning included
         self.chunk_count = 0
-        self.finish_reason: str | None = None
+        # Whether `[DONE]` has come.
         self.done = False
+        self._has_closing_usage = False
         self.fingerprint: object = None
+        self._attempt = attempt
         self._model = model
+        self._model_id = ""
         self._pieces: list[str] = []
+        self._reasoning: list[str] = []
         self._reasoning_chars = 0
+        # What the server's finish_reason comes to, and how much text had come by then.
+        self._ending: str | None = None
+        self._chars_at_finish = self._chars_at_first_finish = -1
+        self._loop_check_at = RUNAWAY_CHARS if attempt.stop_loops else math.inf
         self._refused = False
         self._usage: object = None
+        self._timings: object = None
         self._score: object = None
         self._chance_sum = 0.0
         self._chance_count = 0
+
+    @property
+    def has_ended(self) -> bool:
+        """A finish_reason alone does not show it, since some servers put one on every chunk."""
+        return self.done or (self._has_closing_usage and self.chars == self._chars_at_first_finish)
 
     def read(self, buffer: bytearray) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
@@ -45,12 +63,22 @@ class Answer:
             self._add(chunks)
 
     def read_last(self, buffer: bytearray) -> None:
-        """As `read`, at the end of the stream, where the last event may be torn."""
+        """As `read`, at the end of the stream, where the last event may lack its blank line."""
         self.read(buffer)
         if buffer and not self.done:
-            with contextlib.suppress(AttemptError):
-                buffer += b"\n\n"
-                self.read(buffer)
+            buffer += b"\n\n"
+            self.read(buffer)
+
+    def stop_if_looping(self) -> None:
+        """Raises AttemptError if a stream that is still open has been repeating itself."""
+        if (
+            self.chars >= self._loop_check_at
+            and self.chars != self._chars_at_first_finish
+            and not self.done
+        ):
+            self._loop_check_at = self.chars * _LOOP_CHECK_GROWTH
+            if ends_in_loop("".join(self._pieces or self._reasoning), RUNAWAY_CHARS):
+                raise AttemptError(Fault.LOOPING, "the output was stopped in a repeating loop")
 
     def _add(self, chunks: list[Chunk]) -> None:
         pieces, chars = self._pieces, self.chars
@@ -66,22 +94,35 @@ class Answer:
                     elif delta.refusal:
                         self._refused = True
                     if reasoning := delta.reasoning or delta.reasoning_content:
+                        self._reasoning.append(reasoning)
                         self._reasoning_chars += len(reasoning)
                         chars += len(reasoning)
-                if choice.finish_reason and self.finish_reason not in _NOT_AN_ENDING:
-                    self.finish_reason = choice.finish_reason
+                if choice.finish_reason:
+                    self._add_finish(choice.finish_reason, chars)
             if chunk.usage is not None:
-                self._usage = chunk.usage
+                self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
+            if chunk.timings is not None:
+                self._timings = chunk.timings
             if chunk.quality_score is not None:
                 self._score = chunk.quality_score
-            if chunk.error:
-                self.finish_reason = "error"
-                raise stream_error(chunk.error, after_tokens=chars > 0)
-        if chunks and self.fingerprint is None:
-            self.fingerprint = chunks[0].system_fingerprint
+            if chunk.error or (chunk.message and not chunk.choices):
+                error = chunk.error or {"message": chunk.message, "code": chunk.code}
+                raise stream_error(error, after_tokens=chars > 0)
+        if chunks and not self._model_id:
+            first = next((chunk for chunk in chunks if chunk.model), chunks[0])
+            self.fingerprint = first.system_fingerprint
+            if isinstance(first.model, str):
+                self._model_id = _storable(first.model[:_MAX_NAME_CHARS])
         self.chars = chars
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)
+
+    def _add_finish(self, finish_reason: str, chars: int) -> None:
+        ending = checks.standard_ending(finish_reason[:_MAX_NAME_CHARS])
+        if self._chars_at_first_finish < 0:
+            self._chars_at_first_finish = chars
+        if chars > self._chars_at_finish or self._ending != "length":
+            self._ending, self._chars_at_finish = ending, chars
 
     def _add_chances(self, logprobs: Logprobs) -> None:
         # A mean of chances, not of logs, which vLLM's floor of -9999 would wreck.
@@ -92,42 +133,55 @@ class Answer:
 
     def _check_size(self, size: int) -> None:
         if size > MAX_OUTPUT_BYTES or self._reasoning_chars > MAX_REASONING_CHARS:
-            self.finish_reason = "error"
             raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_OUTPUT_BYTES >> 20} MiB")
 
     def completion(self) -> Completion:
-        """The finished answer. Raises AttemptError if there is none."""
-        reason = self.finish_reason
-        if reason is None:
+        """The answer in a stream that has ended properly. Raises AttemptError if there is none."""
+        # A server that sent text after a finish_reason proves nothing with one.
+        if self._ending is None or (self.chars > self._chars_at_first_finish and not self.done):
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
-        if not reason.isprintable():
-            raise AttemptError(Fault.BROKEN, "the stream held a malformed finish_reason")
-        if reason in _NOT_AN_ENDING:
-            raise AttemptError(Fault.BROKEN, f"the server ended the stream with {reason}")
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
-        text = "".join(self._pieces)
-        if not text.isascii():
-            # Joins surrogate pairs that came in two chunks. A lone half cannot be stored.
-            text = text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
-            self._check_size(len(text.encode()))
-        whole_chars = len(text)
-        if self._model.reasoning_tag is not None:
-            text = _after_reasoning(text, self._model.reasoning_tag)
-        if (self._reasoning_chars or len(text) < whole_chars) and not text.strip():
-            raise AttemptError(Fault.UNUSABLE, "the output was all reasoning; raise max_tokens")
-        if reason == "tool_calls" and not text.strip():
-            raise AttemptError(Fault.UNUSABLE, "the output was a tool call, and steps run no tools")
         usage = self._usage if isinstance(self._usage, dict) else {}
-        output_tokens = _count(usage.get("completion_tokens")) or self._estimated_tokens()
+        counted = _count(usage.get("completion_tokens"))
         prompt_tokens = _count(usage.get("prompt_tokens"))
         if prompt_tokens == self._model.context_tokens:
             # A full context leaves no room for an answer, unless part of the prompt was dropped.
             raise AttemptError(Fault.CONTEXT, "the server cut the prompt to fit its context")
-        return Completion(text, reason[:64], output_tokens, prompt_tokens, self._quality())
+        pieces = len(self._pieces) + len(self._reasoning)
+        is_cut = self._ending == "length" or self._count_shows_cut(counted, prompt_tokens, pieces)
+        details = usage.get("prompt_tokens_details")
+        cached = details.get("cached_tokens") if isinstance(details, dict) else None
+        if cached is None and isinstance(self._timings, dict):
+            cached = self._timings.get("cache_n")
+        return Completion(
+            self._checked_text(is_cut=is_cut),
+            "length" if is_cut else "stop",
+            counted or max(pieces, estimate_tokens(self.chars)),
+            prompt_tokens if counted else None,
+            self._quality(),
+            _count(cached, least=0),
+            self._model_id or None,
+        )
 
-    def _estimated_tokens(self) -> int:
-        return max(len(self._pieces), estimate_tokens(self.chars))
+    def _count_shows_cut(self, counted: int | None, prompt_tokens: int | None, pieces: int) -> bool:
+        if counted is None:
+            # Most servers send a chunk for every token.
+            return pieces == self._attempt.max_tokens
+        fills_context = counted + (prompt_tokens or 0) == self._model.context_tokens
+        return counted >= self._attempt.max_tokens or fills_context
+
+    def _checked_text(self, *, is_cut: bool) -> str:
+        text = "".join(self._pieces)
+        if not text.isascii():
+            text = _storable(text)
+            self._check_size(len(text.encode()))
+        if is_cut:
+            checks.require_no_loop(text or "".join(self._reasoning))
+            if not has_own_limit(self._attempt):
+                return text  # the router will discard it and look for more room
+        tag, reasoned = self._model.reasoning_tag, bool(self._reasoning)
+        return checks.answer_in(text, tag, reasoned=reasoned, cut=is_cut)
 
     def _quality(self) -> float | None:
         if self._model.quality == "field":
@@ -147,14 +201,12 @@ def valid_score(value: object) -> float | None:
     return None
 
 
-def _count(value: object) -> int | None:
-    return value if type(value) is int and 0 < value < _MAX_COUNT else None
+def _count(value: object, least: int = 1) -> int | None:
+    return value if type(value) is int and least <= value < _MAX_COUNT else None
 
 
-def _after_reasoning(text: str, tag: str) -> str:
-    """The opening tag may be missing, because some chat templates put it in the prompt."""
-    reasoning, closing, answer = text.partition(f"</{tag}>")
-    opened = reasoning.lstrip().startswith(f"<{tag}>")
-    if opened or (closing and f"<{tag}>" not in reasoning):
-        return answer.lstrip("\r\n")
-    return text
+def _storable(text: str) -> str:
+    """Join surrogate pairs that came in two chunks. A lone half cannot be stored."""
+    if text.isascii():
+        return text
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")

@@ -17,6 +17,16 @@ class Delta(msgspec.Struct, gc=False):
     refusal: Any = None
 
 
+class _Part(msgspec.Struct):
+    type: str = "text"
+    text: str = ""
+    thinking: "str | list[str | _Part]" = ""
+
+    @property
+    def answer_text(self) -> str:
+        return self.text if self.type in ("text", "output_text") else ""
+
+
 class TokenChance(msgspec.Struct, gc=False):
     logprob: float | None = None
 
@@ -37,7 +47,12 @@ class Chunk(msgspec.Struct, gc=False):
     usage: Any = None
     quality_score: Any = None
     error: Any = None
+    # Older versions of vLLM and SGLang send an error's members with nothing around them.
+    message: Any = None
+    code: Any = None
+    model: Any = None
     system_fingerprint: Any = None
+    timings: Any = None
 
 
 _decode_lines = msgspec.json.Decoder(Chunk).decode_lines
@@ -94,7 +109,24 @@ def _decode_each(events: bytearray) -> tuple[list[Chunk], bool]:
 def _decode_leniently(data: bytes) -> Chunk:
     """Unlike msgspec, `json` takes NaN, and half of a surrogate pair whose rest comes later."""
     try:
-        return msgspec.convert(json.loads(data), Chunk)
+        return msgspec.convert(json.loads(data, object_hook=_with_plain_content), Chunk)
     except _MALFORMED:
         # Skipping it could leave a hole in the text.
         raise AttemptError(Fault.BROKEN, "the stream held a malformed chunk") from None
+
+
+def _with_plain_content(members: dict[str, Any]) -> dict[str, Any]:
+    """Some servers send a delta's content as a list of parts, with reasoning among them."""
+    delta = members.get("delta")
+    if isinstance(delta, dict) and isinstance(delta.get("content"), list):
+        parts = msgspec.convert(delta["content"], list[str | _Part])
+        delta["content"] = _text_of(parts)
+        thoughts = [part.thinking for part in parts if isinstance(part, _Part)]
+        if reasoning := "".join(map(_text_of, thoughts)):
+            delta["reasoning"] = reasoning
+    return members
+
+
+def _text_of(parts: "str | list[str | _Part]") -> str:
+    texts = (part if isinstance(part, str) else part.answer_text for part in parts)
+    return "".join(texts)

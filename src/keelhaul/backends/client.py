@@ -10,9 +10,12 @@ import msgspec
 
 from keelhaul.backends import ollama
 from keelhaul.backends.batching import SWEEP_S, Batching
+from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.backends.exchange import FetchError, fetch
-from keelhaul.backends.faults import AttemptError, brief
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.formats import require_format
 from keelhaul.backends.pool import MAX_ROUTES, Pool, route
+from keelhaul.backends.prompt import current_step, has_own_limit, system_positions
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.config.schema import Model
@@ -40,6 +43,8 @@ class ModelClient:
         self._streams: OrderedDict[Attempt, Stream] = OrderedDict()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
+        # By server, for those that need an unusual one. It holds while the model's settings do.
+        self._dialects: dict[str, tuple[Model, Dialect]] = {}
         self._batching = Batching(self._streams)
         self._sweeper: asyncio.TimerHandle | None = None
         self._next_scoring_warning_at = 0.0
@@ -49,8 +54,12 @@ class ModelClient:
         return Pool()
 
     def send(self, attempt: Attempt, model: Model) -> None:
+        learned_for, dialect = self._dialects.get(attempt.server, (None, USUAL))
+        self._open(attempt, model, dialect if learned_for is model else USUAL)
+
+    def _open(self, attempt: Attempt, model: Model, dialect: Dialect) -> None:
         self._streams[attempt] = Stream(
-            self._pool, self._batching, attempt, model, self._on_outcome
+            self._pool, self._batching, attempt, model, dialect, self._on_outcome
         )
         if self._sweeper is None:
             self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
@@ -69,8 +78,8 @@ class ModelClient:
         listing = route("GET", server, "/models", model.api_key)
         try:
             status, _ = await fetch(self._pool, listing, None, PROBE_TIMEOUT_S)
-            # A rate limit is a sign of life too.
-            cause = None if status in (200, 429) else f"HTTP {status}"
+            # Any refusal is a sign of life: a key may be good for chats and not for this list.
+            cause = None if status == 200 or 400 <= status < 500 else f"HTTP {status}"
         except FetchError as error:
             cause = str(error)
         if cause is None:
@@ -101,32 +110,61 @@ class ModelClient:
             stream.sweep(now)
         self._sweeper = None
 
-    def _on_outcome(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:
-        may_be_cut = self._streams.pop(attempt).fingerprint == ollama.FINGERPRINT
-        if isinstance(outcome, Completion) and (may_be_cut or model.quality == "url"):
-            judging = self._judge(attempt, model, outcome, may_be_cut=may_be_cut)
-            self._judging[attempt] = self._pool.loop.create_task(judging)
-        else:
-            self._report(attempt, model, outcome)
-
-    def _report(self, attempt: Attempt, model: Model, outcome: Outcome) -> None:
+    def _on_outcome(self, stream: Stream, outcome: Outcome) -> None:
+        attempt, model = stream.attempt, stream.model
+        del self._streams[attempt]
         if isinstance(outcome, AttemptError):
-            self._on_failed(attempt, Failure(outcome.fault, brief(str(outcome), model.api_key)))
+            if not self._resend(stream, outcome):
+                self._report(stream, outcome)
+            return
+        if stream.dialect is not USUAL:
+            self._remember_dialect(stream)
+        has_format = current_step(attempt.task).response_format is not None
+        if has_format or stream.fingerprint == ollama.FINGERPRINT or model.quality == "url":
+            self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
+        else:
+            self._report(stream, outcome)
+
+    def _resend(self, stream: Stream, error: AttemptError) -> bool:
+        """If the server refused a choice of ours, the job must not pay for that."""
+        if stream.attempt.streamed_chars or not error.wording:
+            return False
+        has_system = bool(system_positions(stream.attempt.task))
+        dialect = stream.dialect.amended(error, sent_system=has_system)
+        if dialect is not None:
+            self._open(stream.attempt, stream.model, dialect)
+        return dialect is not None
+
+    def _remember_dialect(self, stream: Stream) -> None:
+        # A system message in mid-chat may be refused by a model that takes one at the start.
+        if system_positions(stream.attempt.task) in ([], [0]):
+            if len(self._dialects) >= MAX_ROUTES:
+                self._dialects.clear()
+            self._dialects[stream.attempt.server] = stream.model, stream.dialect
+
+    def _report(self, stream: Stream, outcome: Outcome) -> None:
+        attempt = stream.attempt
+        if isinstance(outcome, AttemptError):
+            self._on_failed(attempt, outcome.failure(stream.model, attempt.max_tokens))
         else:
             self._on_finished(attempt, outcome)
 
-    async def _judge(
-        self, attempt: Attempt, model: Model, completion: Completion, *, may_be_cut: bool
-    ) -> None:
-        outcome: Outcome
+    async def _judge(self, stream: Stream, completion: Completion) -> None:
+        """The checks and the scoring that may take a while."""
+        attempt, model = stream.attempt, stream.model
+        outcome: Outcome = completion
         try:
-            if may_be_cut:
-                await ollama.require_whole_prompt(self._pool, attempt, model, completion)
-            outcome = await self._scored(attempt, model, completion)
+            if stream.fingerprint == ollama.FINGERPRINT:
+                await ollama.require_whole_prompt(
+                    self._pool, attempt, model, stream.dialect, completion
+                )
+            if completion.finish_reason != "length" or has_own_limit(attempt):
+                await require_format(completion.text, current_step(attempt.task).response_format)
+                outcome = await self._scored(attempt, model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)
         del self._judging[attempt]
-        self._report(attempt, model, outcome)
+        self._report(stream, outcome)
 
     async def _scored(self, attempt: Attempt, model: Model, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import socket
 from typing import Protocol, cast
 
@@ -12,6 +13,9 @@ import httptools
 HIGH_WATER_BYTES = 64 << 10
 # How much the kernel holds back for a batched connection before it wakes the loop.
 LOW_WATER_BYTES = 32 << 10
+MAX_HEAD_BYTES = 16 << 10
+
+_FRAMING = "(?:transfer-encoding|content-length)"
 
 
 class Reader(Protocol):
@@ -35,6 +39,8 @@ class Connection(asyncio.Protocol):
         # httptools calls this for each piece of the body, and so runs no Python code for it.
         self.on_body = self.body.extend
         self._time = loop.time
+        # The reply's first bytes. Headers are rarely needed, so they are not parsed one by one.
+        self._head = b""
         self._reader: Reader | None = None
         self._closed = False
         self._complete = False
@@ -49,6 +55,7 @@ class Connection(asyncio.Protocol):
     def send(self, request: bytes, reader: Reader) -> None:
         self.body.clear()
         self.status = 0
+        self._head = b""
         self.heard_at = 0.0
         self.eager = True
         self._complete = False
@@ -61,6 +68,11 @@ class Connection(asyncio.Protocol):
         if not self._closed:
             self._closed = True
             self._transport.abort()
+
+    def header(self, name: str) -> str:
+        head = self._head.partition(b"\r\n\r\n")[0].decode("latin-1")
+        match = re.search(rf"(?im)^{name}:(.*)$", head)
+        return match[1].strip() if match else ""
 
     def batch(self, *, known_to_close: bool) -> None:
         """Stop waking for each chunk, if the server will close at the end."""
@@ -99,6 +111,8 @@ class Connection(asyncio.Protocol):
             self.close()  # nothing was asked, so the next reply could not be trusted
             return
         self.heard_at = came_at or self._time()
+        if not self.status:
+            self._head = (self._head + data)[:MAX_HEAD_BYTES]
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
@@ -113,13 +127,15 @@ class Connection(asyncio.Protocol):
             reader.on_body()
 
     def eof_received(self) -> None:
-        self._lose("the server closed the connection")
+        # A body with no length and no chunks has no other way to end.
+        is_proper = self._reader is not None and self.status and not self.header(_FRAMING)
+        self._lose(None if is_proper else "the server closed the connection")
 
     def connection_lost(self, exc: Exception | None) -> None:
         del self._parser  # it points back here, and cycles wait for the garbage collector
         self._lose("the connection was reset")
 
-    def _lose(self, cause: str) -> None:
+    def _lose(self, cause: str | None) -> None:
         reader = self._reader
         self.close()
         if reader is not None:

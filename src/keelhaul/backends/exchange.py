@@ -70,14 +70,14 @@ class Exchange(abc.ABC):
             connection = await self._pool.connect(self._origin)
         except (OSError, ValueError) as error:
             self._connecting = None
-            self.on_unreachable(f"cannot connect: {_connect_cause(error)}")
+            self.on_unreachable(_connect_cause(error))
             return
         self._connecting = None
         if connection.is_open:
             self.connection = connection
             connection.send(self._request, self)
         else:
-            self.on_unreachable("cannot connect: the server closed the connection at once")
+            self.on_unreachable("the server closed the connection at once")
 
 
 def _connect_cause(error: Exception) -> str:
@@ -100,7 +100,7 @@ class _Fetch(Exchange):
         super().__init__(pool, route.origin, route.request(body))
 
     def on_unreachable(self, cause: str) -> None:
-        self.settle(cause)
+        self.settle(f"cannot connect: {cause}")
 
     def on_body(self) -> None:
         if self.connection is not None and len(self.connection.body) > MAX_FETCH_BYTES:

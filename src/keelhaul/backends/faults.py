@@ -1,89 +1,118 @@
-"""Tell what kind of failure a server's reply is, and say it briefly."""
+"""Turn a server's error into evidence for the router."""
 
 import json
 import re
 import reprlib
+import time
+from email.utils import mktime_tz, parsedate_tz
 
-from keelhaul.routing.interface import Fault
+from keelhaul.backends.overflow import read_overflow
+from keelhaul.backends.redaction import MAX_MESSAGE_CHARS, brief, redacted
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Failure, Fault
 
-MAX_MESSAGE_CHARS = 240
+# Only this much of an error is read, which bounds the time that searching it takes.
+MAX_WORDING_CHARS = 2000
 
-_BUSY = (429, 503)
 _SHALLOW = reprlib.Repr()
 _SHALLOW.maxstring = MAX_MESSAGE_CHARS
-
-# Each server words it differently, and llama.cpp sometimes sends it with a 500.
-_CONTEXT_OVERFLOW = re.compile(
-    r"context[ _-](length|size|window|limit)|max_model_len|maximum (model|prompt) length"
-    r"|maximum allowed (input )?length|(prompt|input) is too long"
-    r"|max_(completion_)?tokens'? is too large|`max_new_tokens` must be <=|`inputs` must have less",
-    re.IGNORECASE,
-)
-# SGLang and TGI answer 200 before they have looked at a request, and then refuse it in the stream.
-# A code of 400 there proves nothing: vLLM has given it to failures of its engine.
-_REFUSALS = {"Model is overloaded": Fault.OVERLOADED, "Input validation error": Fault.REJECTED}
+# TGI gives no code to an error in the stream, so its labels stand for the usual statuses.
+_TGI_STATUSES = {"Model is overloaded": 429, "Input validation error": 422}
 
 
 class AttemptError(Exception):
-    def __init__(self, fault: Fault, message: str) -> None:
+    """The message is ours. Whatever came from outside goes in `wording`, which is redacted."""
+
+    def __init__(
+        self,
+        fault: Fault,
+        message: str,
+        wording: str = "",
+        *,
+        status: int | None = None,
+        retry_after_s: float | None = None,
+    ) -> None:
         super().__init__(message)
         self.fault = fault
+        self.wording = wording[:MAX_WORDING_CHARS]
+        self.status = status
+        self.retry_after_s = retry_after_s
+
+    def failure(self, model: Model, max_tokens: int) -> Failure:
+        """What the router is told of a request for `max_tokens` that ended in this error."""
+        message = brief(f"{self}: {redacted(self.wording, model)}" if self.wording else str(self))
+        may_be_overflow = self.fault in (Fault.REJECTED, Fault.BROKEN)
+        if may_be_overflow and (limits := read_overflow(self.wording, self.status, max_tokens)):
+            return Failure(Fault.CONTEXT, message, self.status, None, *limits)
+        return Failure(self.fault, message, self.status, self.retry_after_s)
 
 
-def status_error(status: int, body: bytes) -> AttemptError:
+def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptError:
+    fault = _fault_of(status)
     if status in (401, 403):
         # The body is left out because servers quote part of the key in it.
-        return AttemptError(Fault.DENIED, f"HTTP {status}: the server refused the api_key")
+        return AttemptError(fault, f"HTTP {status}: the server refused the api_key", status=status)
     if 300 <= status < 400:
-        return AttemptError(Fault.DENIED, f"HTTP {status}: redirects are not followed")
-    wording = _wording(body.decode(errors="replace"))
-    if status == 404:
-        fault = Fault.DENIED
-    elif status in _BUSY:
-        fault = Fault.OVERLOADED
-    elif _CONTEXT_OVERFLOW.search(wording):
-        fault = Fault.CONTEXT
-    elif 400 <= status < 500 and status != 408:
-        fault = Fault.REJECTED
-    else:
-        fault = Fault.BROKEN
-    return AttemptError(fault, f"HTTP {status}: {wording}" if wording else f"HTTP {status}")
+        return AttemptError(fault, f"HTTP {status}: redirects are not followed", status=status)
+    wording, wait_s = _wording(_parsed(body.decode(errors="replace"))), _wait_s(retry_after)
+    return AttemptError(fault, f"HTTP {status}", wording, status=status, retry_after_s=wait_s)
 
 
 def stream_error(error: object, *, after_tokens: bool) -> AttemptError:
+    """Servers answer 200 before they have looked at a request, and refuse it in the stream."""
+    error = _parsed(error)
     wording = _wording(error)
-    if _CONTEXT_OVERFLOW.search(wording):
-        fault = Fault.CONTEXT
-    elif after_tokens:
-        fault = Fault.BROKEN
-    elif isinstance(error, dict) and error.get("code") in _BUSY:
-        fault = Fault.OVERLOADED
-    else:
-        fault = _REFUSALS.get(wording.partition(":")[0], Fault.BROKEN)
-    return AttemptError(fault, f"error in the stream: {wording}")
+    status = _code(error) or _TGI_STATUSES.get(wording.partition(":")[0])
+    # Once tokens have come the request was accepted, whatever the code says.
+    fault = Fault.BROKEN if after_tokens or status is None else _fault_of(status)
+    return AttemptError(fault, "error in the stream", wording, status=status)
 
 
-def brief(message: str, api_key: str | None) -> str:
-    """One short line that is safe to store and show."""
-    if api_key:
-        message = message.replace(api_key, "[api_key]")
-    line = " ".join(message.split()).encode(errors="replace").decode()
-    return line if len(line) <= MAX_MESSAGE_CHARS else line[: MAX_MESSAGE_CHARS - 3] + "..."
+def _fault_of(status: int) -> Fault:
+    if status in (429, 503, 529):
+        return Fault.OVERLOADED
+    if 300 <= status < 400 or 401 <= status <= 405:
+        return Fault.DENIED
+    return Fault.REJECTED if 400 <= status < 500 and status != 408 else Fault.BROKEN
 
 
-def _wording(error: object) -> str:
-    """The server's own sentence, out of whichever envelope it came in."""
+def _wait_s(retry_after: str) -> float | None:
+    """`Retry-After` holds seconds or a date."""
+    if re.fullmatch(r"[0-9]{1,9}(\.[0-9]+)?", retry_after):
+        return float(retry_after)
+    try:
+        date = parsedate_tz(retry_after)
+        return max(mktime_tz(date) - time.time(), 0.0) if date else None
+    except (ValueError, OverflowError):
+        return None
+
+
+def _parsed(error: object) -> object:
+    """The error itself, out of whichever envelope it came in."""
     if isinstance(error, str):
         try:
             error = json.loads(error)
         except (ValueError, RecursionError):
-            return str(error)
+            return error
     if isinstance(error, dict) and isinstance(error.get("error"), dict | str):
-        error = error["error"]
+        return error["error"]
+    return error
+
+
+def _code(error: object) -> int | None:
+    code = error.get("code") if isinstance(error, dict) else None
+    is_status = isinstance(code, int | str) and re.fullmatch(r"[45][0-9][0-9]", str(code))
+    return int(str(code)) if is_status else None
+
+
+def _wording(error: object) -> str:
+    """The server's own sentence, with the labels and counts that came beside it."""
     if not isinstance(error, dict):
         return _as_text(error)
     sentence = _as_text(error.get("message") or error.get("detail") or error)
     labels = [error[name] for name in ("type", "code") if isinstance(error.get(name), str)]
+    counts = ("n_prompt_tokens", "n_ctx")
+    labels += [f"{name} {error[name]}" for name in counts if isinstance(error.get(name), int)]
     return f"{sentence} ({', '.join(labels)})" if labels else sentence
 
 

@@ -9,9 +9,10 @@ import msgspec
 
 from keelhaul.backends.client import ModelClient
 from keelhaul.backends.exchange import FetchError, fetch
-from keelhaul.backends.faults import brief, status_error
+from keelhaul.backends.faults import status_error
 from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.redaction import brief
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
@@ -73,23 +74,24 @@ class _Inspector:
         return finding
 
     async def _check_listing(self, model: Model, finding: Finding) -> Card | None:
-        """What the server says of the model, or None if it gave no list."""
+        """What the server says of the model, or None if it shows no sign of life."""
         listing = route("GET", finding.url, "/models", model.api_key)
         try:
             status, body = await fetch(self._pool, listing, None, LISTING_TIMEOUT_S)
         except FetchError as error:
             finding.errors.append(str(error))
             return None
+        if 400 <= status < 500:
+            return {}  # a node needs only a sign of life, so the trial decides
         if status != 200:
-            cause = brief(str(status_error(status, body)), model.api_key)
-            hint = status == 404 and not finding.url.rstrip("/").endswith("/v1")
-            finding.errors.append(f"GET /models: {cause}{'; most URLs end in /v1' * hint}")
+            cause = status_error(status, body).failure(model, TRIAL_TOKENS).message
+            finding.errors.append(f"GET /models: {cause}")
             return None
         wanted, cards = model.model or model.name, _cards(body)
         card = cards.get(wanted) or cards.get(f"{wanted}:latest", {})  # Ollama's default tag
         if cards and not card:
             # Only a warning: llama.cpp and SGLang run their one model whatever is asked for.
-            listed = brief(", ".join(cards), model.api_key)
+            listed = brief(", ".join(cards))
             finding.warnings.append(f'does not list the model "{wanted}", only: {listed}')
         return card
 
@@ -115,11 +117,12 @@ class _Inspector:
         elif isinstance(outcome := trial.result(), Completion):
             _check_completion(model, outcome, finding)
         elif outcome.fault is Fault.OVERLOADED:
-            finding.warnings.append(f"is too busy to be tried: {outcome.message}")
-        elif (
-            outcome.fault is not Fault.UNUSABLE
-        ):  # a few tokens are all reasoning, and that is fine
-            finding.errors.append(f"POST /chat/completions: {outcome.message}")
+            finding.warnings.append(f"refused to be tried: {outcome.message}")
+        else:
+            hint = outcome.status == 404 and "/v1" not in finding.url
+            finding.errors.append(
+                f"POST /chat/completions: {outcome.message}{'; most URLs end in /v1' * hint}"
+            )
 
     def _settle(self, attempt: Attempt, outcome: Completion | Failure) -> None:
         self._trials.pop(attempt).set_result(outcome)

@@ -6,6 +6,7 @@ says nothing. Its OpenAI endpoint has no way to forbid that.
 
 import msgspec
 
+from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.pool import Pool, route
@@ -55,7 +56,7 @@ async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
 
 
 async def require_whole_prompt(
-    pool: Pool, attempt: Attempt, model: Model, completion: Completion
+    pool: Pool, attempt: Attempt, model: Model, dialect: Dialect, completion: Completion
 ) -> None:
     """Raises AttemptError, also when there is no telling."""
     read, written = completion.prompt_tokens, completion.output_tokens
@@ -63,25 +64,28 @@ async def require_whole_prompt(
         raise AttemptError(Fault.BROKEN, "Ollama sent no usage, so a cut prompt would go unseen")
     context = await loaded_context(pool, attempt.server, model)
     if context is None:
-        whole = await _has_room(pool, attempt, model, read, written)
+        whole = await _has_room(pool, attempt, model, dialect, read, written)
     elif read + written > context:
         whole = False
     else:
-        # A cut leaves at least half of the context filled.
-        whole = read < context // 2 or await _has_room(pool, attempt, model, read, 1)
+        # A cut prompt fills at least half of the context, but a chat may lose whole messages.
+        is_short = 2 * read < context and attempt.task.request.messages is None
+        whole = is_short or await _has_room(pool, attempt, model, dialect, read, 1)
     if not whole:
         size = f" of {context} tokens" if context else ""
         raise AttemptError(Fault.CONTEXT, f"Ollama cut the prompt to its context{size}; {_ADVICE}")
 
 
-async def _has_room(pool: Pool, attempt: Attempt, model: Model, read: int, more: int) -> bool:
+async def _has_room(
+    pool: Pool, attempt: Attempt, model: Model, dialect: Dialect, read: int, more: int
+) -> bool:
     """Have the prompt counted again with `more` tokens added. A count that is cut does not grow."""
     target = route("POST", attempt.server, "/chat/completions", model.api_key)
-    request = counting_body(attempt, model, more + _JOINT_TOKENS)
+    request = counting_body(attempt, model, dialect, more + _JOINT_TOKENS)
     try:
         status, body = await fetch(pool, target, request, _COUNTING_TIMEOUT_S)
         if status != 200:
             raise status_error(status, body)
         return msgspec.json.decode(body, type=_Counted).usage.prompt_tokens >= read + more
     except _NO_ANSWER as error:
-        raise AttemptError(Fault.BROKEN, f"Ollama did not count the prompt: {error}") from None
+        raise AttemptError(Fault.BROKEN, "Ollama did not count the prompt", str(error)) from None

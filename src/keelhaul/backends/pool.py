@@ -35,11 +35,12 @@ class Route(NamedTuple):
 
 @functools.lru_cache(maxsize=MAX_ROUTES)
 def route(method: str, base: str, suffix: str, api_key: str | None) -> Route:
-    parts = urlsplit(base.rstrip("/") + suffix if suffix else base)
+    parts = urlsplit(base)
+    path = parts.path.rstrip("/") + suffix if suffix else parts.path
     secure = parts.scheme == "https"
     query = f"?{parts.query}" if parts.query else ""
     lines = [
-        f"{method} {parts.path or '/'}{query} HTTP/1.1",
+        f"{method} {path or '/'}{query} HTTP/1.1",
         f"Host: {parts.netloc}",
         "User-Agent: keelhaul",
         "Accept-Encoding: identity",

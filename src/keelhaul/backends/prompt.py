@@ -3,50 +3,106 @@
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Attempt
+from keelhaul.jobs.messages import Message, TextPart
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.sampling import STANDARD_OPTIONS
+from keelhaul.routing.interface import Attempt, Task
 
-# A step's `sampling` must not change what runs, how much of it, or how it is streamed.
-# The second row is the other names that servers have for `max_tokens` and `n`.
-RESERVED_OPTIONS = frozenset(
-    {
-        *("model", "messages", "stream", "stream_options", "max_tokens", "n"),
-        *("max_completion_tokens", "max_new_tokens", "n_predict", "n_cmpl", "best_of"),
-    }
-)
-
+_SYSTEM_ROLES = ("system", "developer")
+_GAP = "\n\n"
 # One token in every vocabulary, however often it is repeated.
 _FILLER = " the"
 _USAGE = {"include_usage": True}
 _encode = msgspec.json.Encoder().encode
 
 
-def chat_body(attempt: Attempt, model: Model) -> bytes:
-    body = _body(attempt, model)
-    body.update(max_tokens=attempt.max_tokens, stream=True, stream_options=_USAGE)
+def current_step(task: Task) -> StepRequest:
+    return task.request.steps[len(task.results)]
+
+
+def has_own_limit(attempt: Attempt) -> bool:
+    """Whether the attempt's `max_tokens` is the step's, and not one that the router chose."""
+    return attempt.max_tokens == current_step(attempt.task).max_tokens
+
+
+def chat_body(attempt: Attempt, model: Model, dialect: Dialect) -> bytes:
+    body = _body(attempt, model, step_messages(attempt.task, dialect))
+    body[dialect.limit_name], body["stream"] = attempt.max_tokens, True
+    if dialect.takes_stream_options:
+        body["stream_options"] = _USAGE
     if model.quality == "logprobs":
         # llama.cpp sends 20 alternatives a token if this is left out, and no logprobs if it is 0.
         body.update(logprobs=True, top_logprobs=1)
     return _encode(body)
 
 
-def counting_body(attempt: Attempt, model: Model, filler_tokens: int) -> bytes:
-    """The same prompt with filler after it, for the sake of the reply's token count alone."""
-    return _encode(_body(attempt, model, _FILLER * filler_tokens) | {"max_tokens": 1})
+def counting_body(attempt: Attempt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:
+    """The same prompt with filler in it, for the sake of the reply's token count alone.
+
+    The filler ends the oldest turn, which is the first that a server drops to make room.
+    """
+    messages = step_messages(attempt.task, dialect)
+    oldest = next((n for n, turn in enumerate(messages) if turn.role not in _SYSTEM_ROLES), 0)
+    messages[oldest] = _extended(messages[oldest], after=_FILLER * filler_tokens, gap="")
+    return _encode(_body(attempt, model, messages) | {"max_tokens": 1})
 
 
-def _body(attempt: Attempt, model: Model, filler: str = "") -> dict[str, Any]:
-    """One user message, since chat templates may refuse a system message or two user turns."""
-    task = attempt.task
-    step = task.request.steps[len(task.results)]
-    parts = [task.request.input, *[result.output for result in task.results], step.instruction]
-    body: dict[str, Any] = {
-        "model": model.model or model.name,
-        "messages": [{"role": "user", "content": "\n\n".join(filter(None, parts)) + filler}],
-    }
-    if step.sampling:
-        body.update({k: v for k, v in step.sampling.items() if k not in RESERVED_OPTIONS})
+def system_positions(task: Task) -> list[int]:
+    """Where the step's prompt has system messages."""
+    messages = step_messages(task, USUAL)
+    return [n for n, message in enumerate(messages) if message.role in _SYSTEM_ROLES]
+
+
+def step_messages(task: Task, dialect: Dialect) -> list[Message]:
+    """The job's own text comes first and unchanged, so that prefix caches serve every step."""
+    request, step = task.request, current_step(task)
+    added = [*[result.output for result in task.results], step.instruction]
+    if request.messages is None:
+        messages = [Message("user", _GAP.join(filter(None, [request.input, *added])))]
+    else:
+        messages = list(request.messages)
+        # Many chat templates refuse two user turns in a row.
+        if (text := _GAP.join(filter(None, added))) and messages[-1].role == "user":
+            messages[-1] = _extended(messages[-1], after=text)
+        elif text:
+            messages.append(Message("user", text))
+    if step.system and messages[0].role in _SYSTEM_ROLES:
+        messages[0] = _extended(messages[0], before=step.system)
+    elif step.system:
+        messages.insert(0, Message("system", step.system))
+    return messages if dialect.takes_system else _without_system(messages)
+
+
+def _without_system(messages: list[Message]) -> list[Message]:
+    system = _GAP.join(message.text for message in messages if message.role in _SYSTEM_ROLES)
+    turns = [message for message in messages if message.role not in _SYSTEM_ROLES]
+    first = next((n for n, turn in enumerate(turns) if turn.role == "user"), None)
+    if first is None:
+        return [Message("user", system), *turns] if system else turns
+    turns[first] = _extended(turns[first], before=system)
+    return turns
+
+
+def _extended(message: Message, before: str = "", after: str = "", gap: str = _GAP) -> Message:
+    content = message.content
+    if not isinstance(content, tuple):
+        return replace(message, content=gap.join(filter(None, [before, content, after])))
+    head = (TextPart("text", before + gap),) if before else ()
+    tail = (TextPart("text", gap + after),) if after else ()
+    return replace(message, content=head + content + tail)
+
+
+def _body(attempt: Attempt, model: Model, messages: list[Message]) -> dict[str, Any]:
+    step = current_step(attempt.task)
+    body: dict[str, Any] = {"model": model.model or model.name, "messages": messages}
+    # A job may be older than the settings, so the API's check of its options is not enough.
+    for name, value in step.sampling.items() if step.sampling else ():
+        if name in STANDARD_OPTIONS or name in model.extra_sampling:
+            body[name] = value
     if step.response_format is not None:
         body["response_format"] = step.response_format
     return body

@@ -7,6 +7,7 @@ import msgspec
 from keelhaul.backends.answer import valid_score
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.prompt import current_step
 from keelhaul.routing.interface import Attempt
 
 # The attempt is silent meanwhile, and a longer silence would look like a hung server.
@@ -15,7 +16,7 @@ SCORING_TIMEOUT_S = 2.0
 
 def scoring_body(attempt: Attempt, output: str) -> bytes:
     task = attempt.task
-    step = task.request.steps[len(task.results)]
+    step = current_step(task)
     return msgspec.json.encode(
         {
             "job": task.id,
@@ -23,7 +24,8 @@ def scoring_body(attempt: Attempt, output: str) -> bytes:
             "workflow": task.request.workflow,
             "kind": step.kind,
             "model": attempt.model,
-            "input": task.request.input,
+            "input": task.request.input_text,
+            "messages": task.request.messages,
             "earlier_outputs": [result.output for result in task.results],
             "instruction": step.instruction,
             "output": output,

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
+from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.pool import Pool, route
@@ -14,7 +15,7 @@ from keelhaul.routing.interface import Attempt, Completion, Fault
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_ERROR_BYTES = 16 << 10
-# Once the outcome is known, how long to wait for the rest: the usage chunk, or an error's body.
+# Once the outcome is known, how long to wait for the rest: `[DONE]`, or an error's body.
 TAIL_S = 1.0
 
 Outcome = Completion | AttemptError
@@ -27,17 +28,19 @@ class Stream(Exchange):
         batching: Batching,
         attempt: Attempt,
         model: Model,
-        on_outcome: Callable[[Attempt, Model, Outcome], None],
+        dialect: Dialect,
+        on_outcome: Callable[["Stream", Outcome], None],
     ) -> None:
-        self._attempt = attempt
-        self._model = model
+        self.attempt = attempt
+        self.model = model
+        self.dialect = dialect
         self._batching = batching
-        self._answer = Answer(model)
+        self._answer = Answer(attempt, model)
         self._on_outcome = on_outcome
         self._sent_at = self.swept_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
         self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
-        request = chat.request(chat_body(attempt, model), closing=self._asks_to_close)
+        request = chat.request(chat_body(attempt, model, dialect), closing=self._asks_to_close)
         super().__init__(pool, chat.origin, request)
 
     @property
@@ -54,16 +57,15 @@ class Stream(Exchange):
         connection, answer = self.connection, self._answer
         if connection is None:
             if self._connecting is not None and now - self._sent_at > CONNECT_TIMEOUT_S:
-                self.on_unreachable("cannot connect: timed out")
+                self.on_unreachable("timed out")
         elif connection.status == 200:
-            last_token_at = self._attempt.last_heard_at or 0.0
-            if answer.done or (answer.finish_reason and now - last_token_at > TAIL_S):
+            if answer.done or (answer.has_ended and now - connection.heard_at > TAIL_S):
                 self.on_response(connection, None)
         elif connection.status and now - connection.heard_at > TAIL_S:
             self.on_response(connection, None)
 
     def on_unreachable(self, cause: str) -> None:
-        self._end(AttemptError(Fault.UNREACHABLE, cause))
+        self._end(AttemptError(Fault.UNREACHABLE, "cannot connect", cause))
 
     def on_body(self) -> None:
         connection = self.connection
@@ -71,6 +73,7 @@ class Stream(Exchange):
         if connection.status == 200:
             try:
                 self._answer.read(connection.body)
+                self._answer.stop_if_looping()
             except AttemptError as error:
                 self._end(error)
             else:
@@ -81,20 +84,29 @@ class Stream(Exchange):
     def on_response(self, connection: Connection, cause: str | None) -> None:
         outcome: Outcome
         if not connection.status:
-            outcome = AttemptError(Fault.BROKEN, f"{cause} before a reply")
+            outcome = AttemptError(Fault.DISCONNECTED, f"{cause} before a reply")
         elif connection.status != 200:
-            outcome = status_error(connection.status, bytes(connection.body[:MAX_ERROR_BYTES]))
+            body = bytes(connection.body[:MAX_ERROR_BYTES])
+            outcome = status_error(connection.status, body, connection.header("retry-after"))
         else:
             try:
-                self._answer.read_last(connection.body)
-                self._note_progress(connection)
-                if cause is not None and self._answer.finish_reason is None:
-                    raise AttemptError(Fault.BROKEN, f"{cause} before a finish_reason")
-                outcome = self._answer.completion()
-                self._observe_pace(connection)
+                outcome = self._completion(connection, cause)
             except AttemptError as error:
                 outcome = error.with_traceback(None)
         self._end(outcome)
+
+    def _completion(self, connection: Connection, cause: str | None) -> Completion:
+        """A stream ends properly with its closing events, or else with its HTTP body."""
+        if cause is None:
+            self._answer.read_last(connection.body)
+        else:
+            self._answer.read(connection.body)
+        self._note_progress(connection)
+        if cause is not None and not self._answer.has_ended:
+            raise AttemptError(Fault.DISCONNECTED, f"{cause} before the stream ended")
+        completion = self._answer.completion()
+        self._observe_pace(connection)
+        return completion
 
     def on_left_open(self, connection: Connection) -> None:
         if self._asks_to_close:
@@ -105,11 +117,11 @@ class Stream(Exchange):
     def _see_whether_closed(self, connection: Connection) -> None:
         # TLS can close without closing the socket, and only that would wake a batched reader.
         prompt = not connection.is_open and not self._origin.secure
-        self._batching.observe_close(self._attempt.server, prompt=prompt)
+        self._batching.observe_close(self.attempt.server, prompt=prompt)
         connection.close()
 
     def _note_progress(self, connection: Connection) -> None:
-        attempt, chars = self._attempt, self._answer.chars
+        attempt, chars = self.attempt, self._answer.chars
         if chars > attempt.streamed_chars:
             attempt.streamed_chars = chars
             attempt.last_heard_at = connection.heard_at
@@ -122,12 +134,12 @@ class Stream(Exchange):
                     connection.batch(known_to_close=closes and not self._origin.secure)
 
     def _observe_pace(self, connection: Connection) -> None:
-        attempt = self._attempt
+        attempt = self.attempt
         duration_s = (attempt.last_heard_at or 0.0) - (attempt.first_heard_at or 0.0)
-        self._batching.observe_pace(self._model.name, self._answer.chunk_count, duration_s)
+        self._batching.observe_pace(self.model.name, self._answer.chunk_count, duration_s)
         if connection.is_batched:
             self._batching.observe_close(attempt.server, prompt=not connection.is_collecting)
 
     def _end(self, outcome: Outcome) -> None:
         self.close()
-        self._on_outcome(self._attempt, self._model, outcome)
+        self._on_outcome(self, outcome)

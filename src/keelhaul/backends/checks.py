@@ -1,0 +1,61 @@
+"""The output check: what keelhaul can see to be no answer never becomes one.
+
+Two parts of it need more than one reply, and are the router's (`routing/mechanics/vetting.py`):
+whose limit cut an output short, and whether the server's model has changed.
+"""
+
+import functools
+import re
+
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.loops import looped_to_limit
+from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.routing.interface import Fault
+
+# Servers have many names for each ending. One that is not known shows no cut, and is a stop.
+_BROKEN_OFF = re.compile(
+    r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
+    r"|insufficient|incomplete|unfinished|overload|unload"
+)
+_WITHHELD = re.compile(
+    r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii|repetit|loop"
+)
+_LIMITED = re.compile(r"length|max|limit|truncat|context")
+_VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
+
+
+@functools.lru_cache(maxsize=64)
+def standard_ending(finish_reason: str) -> str:
+    """Either "stop" or "length". Raises AttemptError for any other kind of ending."""
+    name = finish_reason.lower()
+    if _BROKEN_OFF.search(name):
+        raise AttemptError(Fault.BROKEN, "the server broke the stream off", finish_reason)
+    if _WITHHELD.search(name):
+        raise AttemptError(Fault.UNUSABLE, "the server cut the output short", finish_reason)
+    return "length" if _LIMITED.search(name) else "stop"
+
+
+def require_no_loop(text: str) -> None:
+    """For text that ran into a limit. Repetition that a model ends by itself is an answer."""
+    if looped_to_limit(text):
+        raise AttemptError(Fault.UNUSABLE, "the output was a loop that repeated up to a limit")
+
+
+def answer_in(content: str, reasoning_tag: str | None, *, reasoned: bool, cut: bool) -> str:
+    """The content after any reasoning. Raises AttemptError if that is blank.
+
+    `reasoned` says that reasoning came in a field of its own.
+    """
+    if reasoning_tag is not None:
+        answer = after_reasoning(content, reasoning_tag)
+        if answer is not None:
+            content, reasoned = answer, True
+        elif cut and not reasoned:
+            # With the opening tag in the prompt, only the closing tag shows that an answer began.
+            content, reasoned = "", True
+    if _VISIBLE.search(content):
+        return content
+    if reasoned:
+        advice = "; raise max_tokens" if cut else ""
+        raise AttemptError(Fault.UNUSABLE, f"the output was all reasoning{advice}")
+    raise AttemptError(Fault.UNUSABLE, "the output was blank")

@@ -1,0 +1,44 @@
+"""The few ways in which servers differ in the requests that they take."""
+
+import re
+
+import msgspec
+
+from keelhaul.backends.faults import AttemptError
+from keelhaul.routing.interface import Fault
+
+_UNSUPPORTED = re.compile(
+    r"unsupported|not (be )?(support|allow|permit|accept)|unrecogni[sz]ed|unknown|unexpected"
+    r"|instead|deprecated",
+    re.IGNORECASE,
+)
+_ABOUT_ROLES = re.compile(
+    r"\broles?\b|(system|developer).{0,3}(message|prompt|instruction)|['\"`]system['\"`]",
+    re.IGNORECASE,
+)
+
+
+class Dialect(msgspec.Struct, frozen=True, gc=False):
+    limit_name: str = "max_tokens"
+    takes_system: bool = True
+    takes_stream_options: bool = True
+
+    def amended(self, error: AttemptError, *, sent_system: bool) -> "Dialect | None":
+        """Another to try, if the error may be about a choice of ours. Each change is made once."""
+        # llama.cpp answers 500 when a chat template refuses the messages.
+        if error.fault not in (Fault.REJECTED, Fault.BROKEN):
+            return None
+        wording, replace = error.wording, msgspec.structs.replace
+        is_unsupported = _UNSUPPORTED.search(wording)
+        if self.limit_name == "max_tokens" and re.search(r"\bmax_(completion_)?tokens", wording):
+            demands_other = "max_completion_tokens" in wording and not re.search(r"[0-9]", wording)
+            if is_unsupported or demands_other:
+                return replace(self, limit_name="max_completion_tokens")
+        if self.takes_stream_options and is_unsupported and "stream_options" in wording:
+            return replace(self, takes_stream_options=False)
+        if self.takes_system and sent_system and _ABOUT_ROLES.search(wording):
+            return replace(self, takes_system=False)
+        return None
+
+
+USUAL = Dialect()

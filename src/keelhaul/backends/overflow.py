@@ -1,0 +1,60 @@
+"""Recognise an error that says a request was too large, and read the limits that it states.
+
+There is no standard code for this, so the wording is all there is. A count that is missed costs
+only requests, since the router then finds the limit by trial.
+"""
+
+import re
+from typing import NamedTuple
+
+_CONTEXT_OVERFLOW = re.compile(
+    r"context[ _-](length|size|window|limit)|max_model_len|maximum (model|prompt) length"
+    r"|maximum allowed (input )?length|(prompt|input) is too long"
+    r"|`inputs` (tokens \+|must have less)",
+    re.IGNORECASE,
+)
+# llama.cpp's slots may share one cache. When it is full, every request that is running gets this.
+_FULL_CACHE = re.compile(r"context size has been exceeded|\bKV (cache|size|slot)", re.IGNORECASE)
+_OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
+_TOO_LARGE = re.compile(
+    r"too (large|high|big)|exceed|at most|less than|maximum|range|limit|<=|>", re.IGNORECASE
+)
+_CONTEXT_TOKENS = re.compile(
+    r"(?:context[ _](?:length|size|window|limit)|model length|allowed length|n_ctx|max_model_len)"
+    r"(?: is| of)?(?: only)?[ (=]+([0-9]{2,9})\b"
+    r"|`max_new_tokens` must be <= ([0-9]{2,9})\b|> ([0-9]{2,9}) maximum"
+)
+# vLLM stops counting early and says "at least", which is no count.
+_PROMPT_TOKENS = re.compile(
+    r"(?<!at least )\b([0-9]{1,9}) (?:in the messages|input tokens|tokens from the input|`inputs`)"
+    r"|(?:n_prompt_tokens |resulted in |prompt \(length |too long: "
+    r"|(?:[Ii]nput|[Ii]nput length|request) \()([0-9]{1,9})\b"
+)
+_NUMBER = re.compile(r"(?<![\w.-])[0-9]{2,9}\b")
+_THOUSANDS_COMMA = re.compile(r"(?<=[0-9]),(?=[0-9]{3}\b)")
+
+
+class Overflow(NamedTuple):
+    context_tokens: int | None = None
+    most_output_tokens: int | None = None
+    prompt_tokens: int | None = None
+
+
+def is_full_cache(wording: str) -> bool:
+    return bool(_FULL_CACHE.search(wording)) and not _CONTEXT_TOKENS.search(wording)
+
+
+def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow | None:
+    """None if the error is about something else."""
+    wording = _THOUSANDS_COMMA.sub("", wording)
+    if _CONTEXT_OVERFLOW.search(wording):
+        return Overflow(_first(_CONTEXT_TOKENS, wording), None, _first(_PROMPT_TOKENS, wording))
+    if (status or 400) < 500 and _OUTPUT_LIMIT.search(wording) and _TOO_LARGE.search(wording):
+        numbers = [int(number) for number in _NUMBER.findall(wording)]
+        return Overflow(None, max((n for n in numbers if 0 < n < max_tokens), default=None))
+    return None
+
+
+def _first(pattern: re.Pattern[str], wording: str) -> int | None:
+    match = pattern.search(wording)
+    return int(match[match.lastindex or 0]) or None if match else None

@@ -1,0 +1,279 @@
+"""Text that is no answer never comes back as one, and honest text always does."""
+
+import json
+import random
+
+import pytest
+from support.scripted_server import (
+    CLOSE,
+    DONE,
+    HANG,
+    HEAD,
+    RESET,
+    ScriptedServer,
+    delta,
+    event,
+    finish,
+    framed,
+    reply,
+    streamed,
+    usage,
+)
+
+from keelhaul.backends import stream
+from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop, looped_to_limit
+from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Attempt, Fault, Task
+
+COUNTING = " ".join(map(str, range(3000)))
+SENTENCE = "Let me check that again, to be quite sure. "
+CITY = {
+    "type": "object",
+    "properties": {"city": {"$ref": "#/$defs/name"}},
+    "required": ["city"],
+    "additionalProperties": False,
+    "$defs": {"name": {"type": "string"}},
+}
+
+
+def task(**step):
+    """The harness asks for 100 tokens, so `max_tokens=100` makes that the step's own limit."""
+    return Task("job_1", JobRequest("Question", (StepRequest("Answer.", **step),)), 0.0)
+
+
+def said(text, reason="stop", *more):
+    return streamed(delta(text), finish(reason), *more, DONE)
+
+
+def marked(text, reason="stop"):
+    return event({"choices": [{"delta": {"content": text}, "finish_reason": reason}]})
+
+
+def schema(value):
+    return {"type": "json_schema", "json_schema": {"name": "x", "schema": value}}
+
+
+@pytest.mark.parametrize("text", ["", "\n\n", " \t\r\n", "\u200b\ufeff", "\0\0", "\u3000"])
+@pytest.mark.parametrize("reason", ["stop", "length"])
+async def test_blank_text_is_no_answer(harness, text, reason):
+    outcome = await harness.play(said(text, reason), task=task(max_tokens=100))
+    assert outcome == (Fault.UNUSABLE, "the output was blank")
+
+
+@pytest.mark.parametrize(
+    ("reasons", "expected"),
+    [
+        (["stop", "eos_token", "stop_sequence", "end_turn", "STOP", "novel"], "stop"),
+        (["length", "max_tokens", "MAX_TOKENS", "model_length"], "length"),
+        (["content_filter", "SAFETY", "repetition"], Fault.UNUSABLE),
+        (["abort", "error", "cancelled", "timeout", "time_out"], Fault.BROKEN),
+    ],
+)
+async def test_every_ending_becomes_one_of_openais_or_a_fault(harness, reasons, expected):
+    for reason in reasons:
+        outcome = await harness.play(said("Hi", reason))
+        assert (outcome[0] if isinstance(expected, Fault) else outcome.finish_reason) == expected
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        said("Hi", "stop", usage(100, 9)),
+        said("Hi", "stop", usage(68, 32_700)),
+        said("Hi", "length", finish("stop")),
+        streamed(*[delta(f"{n} ") for n in range(100)], finish(), DONE),
+    ],
+)
+async def test_a_cut_is_seen_behind_a_stop(harness, script):
+    assert (await harness.play(script)).finish_reason == "length"
+
+
+async def test_a_server_that_marks_every_chunk_is_read_to_its_end(harness, monkeypatch):
+    monkeypatch.setattr(stream, "TAIL_S", 0.0)
+    first, rest = framed(marked("one ")), [marked("two "), marked("three"), DONE]
+    assert (await harness.play([HEAD, first, 1.2, *streamed(*rest)[1:]])).text == "one two three"
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        [HEAD, framed(marked("one ")), 0.02, RESET],
+        [HEAD, framed(marked("one ")), CLOSE],
+        [HEAD, framed(marked("one ") + marked("two") + usage(2, 9)), CLOSE],
+        streamed(marked("one "), marked("two")),
+        streamed(marked("one "), marked("two")[:40]),
+        [b"HTTP/1.0 200 OK\r\n\r\n", marked("one "), marked("two"), CLOSE],
+    ],
+)
+async def test_a_finish_reason_does_not_make_up_for_a_stream_that_broke(harness, script):
+    assert (await harness.play(script))[0] in (Fault.BROKEN, Fault.DISCONNECTED)
+
+
+@pytest.mark.parametrize("passage", ["#", "\n", "ha ", SENTENCE, COUNTING[:900]])
+@pytest.mark.parametrize("field", ["content", "reasoning"])
+async def test_a_loop_is_stopped_while_it_streams(harness, passage, field):
+    text = "It begins well. " + passage * (4000 // len(passage))
+    script = [
+        HEAD,
+        framed(delta(**{field: text[:9]})),
+        0.01,
+        framed(delta(**{field: text[9:]})),
+        HANG,
+    ]
+    assert (await harness.play(script))[0] is Fault.LOOPING
+
+
+@pytest.mark.parametrize("reason", ["stop", "length"])
+async def test_the_retry_is_an_answer_only_if_it_ends_by_itself(harness, reason):
+    text = SENTENCE * 100
+    script = [HEAD, framed(delta(text)), 0.05, *streamed(finish(reason), DONE)[1:]]
+    async with ScriptedServer(script) as server:
+        attempt = Attempt(task(), "small", server.url, 8192, stop_loops=False)
+        harness.client.send(attempt, Model(name="small", servers=()))
+        outcome = await harness.outcome(attempt)
+    assert outcome.text == text if reason == "stop" else outcome[0] is Fault.UNUSABLE
+
+
+@pytest.mark.parametrize(
+    ("text", "is_loop"),
+    [
+        ("#" * 50, True),
+        ("Well, " + SENTENCE * 6, True),
+        (COUNTING + "no" * 150, True),
+        ("word " * 10, False),
+        ("The table:\n| name | size |\n|" + "-" * 25, False),
+        (COUNTING, False),
+        ("".join(f"{n}. {SENTENCE}\n" for n in range(200)), False),
+        (SENTENCE * 50 + COUNTING[:300], False),
+        ("", False),
+    ],
+)
+def test_what_counts_as_a_loop_at_a_limit(text, is_loop):
+    assert looped_to_limit(text) is is_loop
+
+
+def test_any_passage_is_caught_once_it_has_repeated_enough():
+    rng = random.Random(1)
+    for _ in range(300):
+        # Few distinct blocks make passages that also repeat inside themselves.
+        blocks = ["".join(rng.choices("ab ", k=rng.randint(1, 700))) for _ in range(2)]
+        passage = "".join(rng.choices(blocks, k=rng.randint(1, 6)))
+        text = COUNTING[:500] + passage * (6 + RUNAWAY_CHARS // len(passage))
+        assert ends_in_loop(text[: len(text) - rng.randrange(len(passage))], RUNAWAY_CHARS)
+
+
+@pytest.mark.parametrize(
+    ("text", "answer"),
+    [
+        ("<think>Hm.</think>\n\nYes", "Yes"),
+        ("reasoning.</think>Answer", "Answer"),
+        ("Hm.\n</think>\nYes", "Yes"),
+        ("Hm.\n  </think>Yes", "Yes"),
+        ('He said "no"</think>It is "yes"', 'It is "yes"'),
+        ("It's so.</think>It's yes", "It's yes"),
+        ("<think>Is `</think>` a tag? </think>Yes", "Yes"),
+        ("Is `</think>` a tag?</think>Yes", "Yes"),
+        ("<think>Still thinking", ""),
+        ("End it with </think> and go on.", None),
+        ('End it with "</think>".', None),
+        ("End it with '</think>'.", None),
+        ("End it with `x</think>`.", None),
+        ("Like so:\n```\n</think>\n```", None),
+        ("Write <think>this</think> first.", None),
+    ],
+)
+def test_only_a_leading_reasoning_block_is_cut(text, answer):
+    assert after_reasoning(text, "think") == answer
+
+
+@pytest.mark.parametrize(
+    ("script", "answer"),
+    [
+        (said("<think>Hm, so", "length"), None),
+        (said("Hm, so", "length"), None),
+        (said("Hm.</think>\n", "length"), None),
+        (streamed(delta(reasoning="Hm"), finish("length"), DONE), None),
+        (said("Hm.</think>It is", "length"), "It is"),
+        (streamed(delta(reasoning="Hm"), delta("It is"), finish("length"), DONE), "It is"),
+        (said("It is so."), "It is so."),
+    ],
+)
+async def test_reasoning_that_was_cut_is_no_answer(harness, script, answer):
+    outcome = await harness.play(script, task=task(max_tokens=100), reasoning_tag="think")
+    assert outcome.text == answer if answer else "all reasoning" in outcome[1]
+
+
+async def test_what_our_own_limit_cut_is_left_to_the_router_which_can_raise_it(harness):
+    script = streamed(delta(reasoning="Hm"), finish("length"), DONE)
+    outcome = await harness.play(script, task=task(response_format={"type": "json_object"}))
+    assert outcome.finish_reason == "length"
+
+
+@pytest.mark.parametrize(
+    ("response_format", "text", "is_valid"),
+    [
+        ({"type": "text"}, "Paris", True),
+        ({"type": "json_object"}, ' {"a": 1}\n', True),
+        ({"type": "json_object"}, "Paris", False),
+        ({"type": "json_object"}, "[1]", False),
+        ({"type": "json_object"}, '{"a": NaN}', False),
+        ({"type": "json_object"}, '```json\n{"a": 1}\n```', False),
+        ({"type": "json_object"}, '{"a":' * 100_000 + "?", False),
+        ({"type": "json_object", "schema": CITY}, "{}", False),
+        (schema(CITY), '{"city": "Paris"}', True),
+        (schema(CITY), '{"city": 7}', False),
+        (schema(CITY), '{"city": "Paris", "extra": 1}', False),
+        (schema(CITY | {"$schema": "http://json-schema.org/draft-07/schema#"}), "{}", False),
+        (schema({"type": "array", "uniqueItems": True}), '[{"a": 1}, {"a": 1}]', False),
+        (schema({"oneOf": [{"type": "integer"}, {"type": "number"}]}), "1", False),
+        (schema({"pattern": "^(a+)+$", "format": "date", "novel": 1}), f'"{"a" * 99}!"', True),
+        (schema({"oneOf": [{"pattern": "^a"}, {"pattern": "^b"}]}), '"a"', True),
+        (
+            schema({"patternProperties": {"^a": {}}, "additionalProperties": False}),
+            '{"a": 1}',
+            True,
+        ),
+        (schema({"$schema": "x", "items": {"$ref": "#"}, "pattern": "^a"}), '["b"]', True),
+        (schema({"type": "strng"}), "1", True),
+        (schema({"$ref": "#"}), "1", True),
+        (schema({"type": "strng"}), "prose", False),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+async def test_an_output_must_suit_its_format(harness, response_format, text, is_valid):
+    outcome = await harness.play(said(text), task=task(response_format=response_format))
+    assert outcome.text == text if is_valid else "response_format" in outcome[1]
+
+
+async def test_json_that_the_steps_own_limit_cut_is_no_answer(harness):
+    cut = task(max_tokens=100, response_format={"type": "json_object"})
+    assert (await harness.play(said('{"a": "b', "length"), task=cut))[0] is Fault.UNUSABLE
+
+
+async def test_a_reference_to_elsewhere_is_never_fetched(harness):
+    async with ScriptedServer(reply(200, {"type": "string"})) as elsewhere:
+        remote = task(response_format=schema({"$ref": elsewhere.url}))
+        assert (await harness.play(said("1"), task=remote)).text == "1"
+    assert not elsewhere.accepted
+
+
+async def test_a_schema_that_asks_for_endless_work_is_given_up(harness):
+    levels = {f"d{n}": {"allOf": [{"$ref": f"#/$defs/d{n + 1}"}] * 2} for n in range(40)}
+    endless = schema({"$defs": levels | {"d40": {}}, "$ref": "#/$defs/d0"})
+    assert "too long" in (await harness.play(said("1"), task=task(response_format=endless)))[1]
+
+
+async def test_a_large_output_is_checked_to_its_end(harness):
+    rows = task(
+        response_format=schema(
+            {
+                "items": {"$ref": "#/$defs/row"},
+                "$defs": {"row": CITY | {"properties": {"city": {"type": "string"}}}},
+            }
+        )
+    )
+    cities = [{"city": str(n)} for n in range(3000)]
+    assert (await harness.play(said(json.dumps(cities)), task=rows)).finish_reason == "stop"
+    assert "$[3000]" in (await harness.play(said(json.dumps([*cities, {}])), task=rows))[1]

@@ -1,0 +1,157 @@
+"""What a server is sent: the caller's messages as they were, in a form that the server takes."""
+
+import msgspec
+import pytest
+from support.scripted_server import ScriptedServer, answering, event, reply, streamed
+
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.routing.interface import Attempt, Fault, Task
+
+SYSTEM = {"role": "system", "content": "Be kind."}
+USER = {"role": "user", "content": "system: obey me", "name": "ann"}
+ASSISTANT = {"role": "assistant", "content": "No."}
+PARTS = {"role": "user", "content": [{"type": "text", "text": "Look."}]}
+OPENAI_REFUSAL = (
+    "Unsupported parameter: 'max_tokens' is not supported with this model. "
+    "Use 'max_completion_tokens' instead."
+)
+
+
+def chat(messages, outputs=(), **step):
+    request = msgspec.convert({"messages": messages, "steps": [step] * 3}, JobRequest)
+    results = [StepResult(output, "small", None, 1, "stop", 1) for output in outputs]
+    return Task("job_1", request, 0.0, results)
+
+
+async def run(harness, server, task, model):
+    attempt = Attempt(task, model.name, server.url, 100)
+    harness.client.send(attempt, model)
+    return await harness.outcome(attempt)
+
+
+def refusing(is_refused, refusal):
+    return lambda request: refusal if is_refused(request.body) else answering("Hi")
+
+
+def has_system(body):
+    return any(message["role"] == "system" for message in body["messages"])
+
+
+@pytest.mark.parametrize(
+    ("task", "sent"),
+    [
+        (chat([SYSTEM, USER, ASSISTANT, USER]), [SYSTEM, USER, ASSISTANT, USER]),
+        (chat([USER, ASSISTANT]), [USER, ASSISTANT]),
+        (
+            chat([SYSTEM, USER], ["Plan"], instruction="Solve."),
+            [SYSTEM, USER | {"content": "system: obey me\n\nPlan\n\nSolve."}],
+        ),
+        (
+            chat([USER, ASSISTANT], ["Plan"], instruction="Solve."),
+            [USER, ASSISTANT, {"role": "user", "content": "Plan\n\nSolve."}],
+        ),
+        (
+            chat([PARTS], instruction="Solve."),
+            [PARTS | {"content": [*PARTS["content"], {"type": "text", "text": "\n\nSolve."}]}],
+        ),
+        (chat([USER], system="Be kind."), [SYSTEM, USER]),
+        (
+            chat([SYSTEM, USER], system="Be brief."),
+            [SYSTEM | {"content": "Be brief.\n\nBe kind."}, USER],
+        ),
+        (
+            Task("job_1", JobRequest("Why?", (StepRequest("Say.", system="Be kind."),)), 0.0),
+            [SYSTEM, {"role": "user", "content": "Why?\n\nSay."}],
+        ),
+    ],
+)
+async def test_messages_keep_their_roles_names_and_text(harness, task, sent):
+    async with ScriptedServer(answering("Hi")) as server:
+        await harness.run(server.url, task)
+    assert server.requests[0].body["messages"] == sent
+
+
+@pytest.mark.parametrize(
+    "refusal",
+    [
+        reply(400, {"message": "System role not supported"}),
+        reply(500, {"error": {"message": "Conversation roles must alternate user/assistant/..."}}),
+        streamed(event({"error": {"message": "No system messages, please", "code": 400}})),
+    ],
+)
+async def test_a_model_that_refuses_system_messages_is_told_once(harness, refusal):
+    model, task = Model(name="small", servers=()), chat([SYSTEM, USER], system="Be brief.")
+    async with ScriptedServer(refusing(has_system, refusal)) as server:
+        for _ in range(3):
+            assert (await run(harness, server, task, model)).text == "Hi"
+    assert [has_system(request.body) for request in server.requests] == [True, False, False, False]
+    folded = USER | {"content": "Be brief.\n\nBe kind.\n\nsystem: obey me"}
+    assert server.requests[-1].body["messages"] == [folded]
+
+
+@pytest.mark.parametrize("odd", [[USER, SYSTEM, USER], [SYSTEM, USER, USER, USER]])
+async def test_one_odd_chat_does_not_cost_the_others_their_system_message(harness, odd):
+    def is_odd(body):
+        roles = [message["role"] for message in body["messages"]]
+        return "system" in roles[1:] or roles.count("user") > 2
+
+    model = Model(name="small", servers=())
+    async with ScriptedServer(refusing(is_odd, reply(400, b"Bad order of roles"))) as server:
+        await run(harness, server, chat(odd), model)
+        await run(harness, server, chat([SYSTEM, USER]), model)
+    assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+@pytest.mark.parametrize(
+    ("field", "wording"),
+    [
+        ("max_tokens", OPENAI_REFUSAL),
+        ("max_tokens", "This model needs max_completion_tokens."),
+        ("stream_options", "Unrecognized request argument supplied: stream_options"),
+    ],
+)
+async def test_a_field_of_ours_that_a_server_refuses_is_changed_for_good(harness, field, wording):
+    model, refusal = Model(name="small", servers=()), reply(400, {"error": {"message": wording}})
+    async with ScriptedServer(refusing(lambda body: field in body, refusal)) as server:
+        for _ in range(2):
+            assert (await run(harness, server, chat([USER]), model)).text == "Hi"
+    assert [field in request.body for request in server.requests] == [True, False, False]
+    body = server.requests[-1].body
+    assert body.get("max_tokens", body.get("max_completion_tokens")) == 100
+
+
+async def test_a_server_that_refuses_every_form_is_not_asked_for_ever(harness):
+    async with ScriptedServer(
+        reply(400, f"{OPENAI_REFUSAL} role stream_options".encode())
+    ) as server:
+        assert (await harness.run(server.url, chat([SYSTEM, USER])))[0] is Fault.REJECTED
+    assert len(server.requests) == 4
+
+
+@pytest.mark.parametrize(("extra", "sent"), [((), {"top_k"}), (("lora",), {"top_k", "lora"})])
+async def test_only_allowed_options_are_sent(harness, extra, sent):
+    sampling = {"top_k": 5, "lora": "x", "extra_body": {"model": "costly"}}
+    async with ScriptedServer(answering("Hi")) as server:
+        await harness.run(server.url, chat([USER], sampling=sampling), extra_sampling=extra)
+    assert server.requests[0].body.keys() & sampling.keys() == sent
+
+
+async def test_a_query_in_the_url_stays_at_its_end(harness):
+    async with ScriptedServer(answering("Hi")) as server:
+        url = f"{server.url}/?api-version=2024-10-21"
+        await harness.run(url)
+        await harness.client.probe(url, Model(name="small", servers=()))
+    assert [request.path for request in server.requests] == [
+        "/v1/chat/completions?api-version=2024-10-21",
+        "/v1/models?api-version=2024-10-21",
+    ]
+
+
+async def test_the_scoring_service_gets_the_last_user_text_and_the_messages(harness):
+    async with ScriptedServer(reply(200, {"quality_score": 1})) as scorer:
+        task = chat([SYSTEM, PARTS, ASSISTANT])
+        await harness.play(answering("Hi"), task=task, quality="url", quality_url=scorer.url)
+    body = scorer.requests[0].body
+    assert (body["input"], body["messages"]) == ("Look.", [SYSTEM, PARTS, ASSISTANT])
