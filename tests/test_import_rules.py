@@ -9,7 +9,7 @@ import pytest
 import keelhaul
 
 ROOT = Path(keelhaul.__file__).parent
-CORES = {"jobs", "routing", "replication", "leader", "executor"}
+CORES = {"admission", "jobs", "routing", "replication", "leader", "executor"}
 TOOLS = {"sim", "bench", "chaos"}
 TOOL_COMMANDS = {"bench", "chaos", "demo", "load", "sim"}
 EFFECTS = {

@@ -15,5 +15,6 @@ async def api():
     asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
     async with scripted_api() as running:
         yield running
-    room = running.server.room
-    assert (errors, room.waiters, room.arriving_bytes) == ([], {}, 0)
+    capacity = running.server.shared.capacity
+    held = [capacity.waiters.used, capacity.upload_bytes.used, capacity.reply_bytes.used]
+    assert (errors, held) == ([], [0, 0, 0])

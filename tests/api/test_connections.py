@@ -56,7 +56,7 @@ async def test_the_body_limit_is_exact_and_refused_before_the_body_is_sent(api):
     fitting = BODY.ljust(limits.BODY_BYTES)
     assert b" 202 " in await reply_to(api, post(len(fitting)) + fitting)
     assert b'"too_large"' in await reply_to(api, post(len(fitting) + 1))
-    assert api.server.room.arriving_bytes == 0
+    assert api.server.shared.capacity.upload_bytes.used == 0
 
 
 async def test_a_chunked_body_meets_the_same_limit(api):
@@ -82,7 +82,7 @@ async def test_a_client_that_leaves_frees_its_waiter(api):
         _, writer = await api.connect(get(path))
         await until(lambda: api.service.waiters == 1)
         writer.close()
-        await until(lambda: api.service.waiters == 0 and not api.server.room.waiters)
+        await until(lambda: api.service.waiters == 0 and not api.server.shared.waiting)
 
 
 async def test_a_client_that_leaves_does_not_cancel_its_submission(api):
@@ -90,29 +90,9 @@ async def test_a_client_that_leaves_does_not_cancel_its_submission(api):
     _, writer = await api.connect(post(len(BODY)) + BODY)
     await until(lambda: api.service.submit_gate._waiters)
     writer.close()
-    await until(lambda: api.server.connections == 0)
+    await until(lambda: api.server.shared.capacity.connections.used == 0)
     api.service.submit_gate.set()
     await until(lambda: api.service.jobs)
-
-
-async def test_waiters_past_the_limit_are_refused_but_submissions_are_not(api):
-    api.server.room.most_waiters = 1
-    path = f"/v1/jobs/{await api.submit()}?wait=300"
-    _, writer = await api.connect(get(path))
-    await until(lambda: api.service.waiters == 1)
-    assert_problem(await api.ask("GET", path), 503, "unavailable", "waiters")
-    await api.submit()
-    writer.close()
-
-
-async def test_connections_past_the_limit_are_told_so(api):
-    api.server.most_connections = 1
-    _, writer = await api.connect()
-    await until(lambda: api.server.connections == 1)
-    assert_problem(await api.ask("GET", "/healthz"), 503, "unavailable", "connections")
-    writer.close()
-    await until(lambda: api.server.connections == 0)
-    assert (await api.ask("GET", "/healthz")).status == 200
 
 
 async def test_stopping_lets_a_submission_finish(api):

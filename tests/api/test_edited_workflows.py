@@ -1,16 +1,14 @@
 """A key and its body still find their job after the workflow that they name has changed."""
 
 import aiohttp
-import msgspec
 import pytest
-import zstandard
 from msgspec.structs import replace
 from support.local_cluster import eventually, running_cluster
 from support.scripted_api import JOB, Api, assert_problem
 
 from keelhaul.config.schema import Workflow
 from keelhaul.jobs.history import digest_overrides, pack_request, same_request, unpack_request
-from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.local.fetch import fetch
 from keelhaul.local.layout import write_config
 
@@ -25,10 +23,17 @@ BODIES = {
         NAMED | {"input": "How?"},
         NAMED | {"deadline_s": 40},
         NAMED | {"timeout_s": 500},
+        NAMED | {"prefer": "speed"},
         NAMED | {"metadata": {"a": 1}},
         NAMED | {"steps": [{"max_tokens": 5}]},
     ],
-    "/v1/chat/completions": [CHAT, CHAT | {"max_tokens": 7}, CHAT | {"temperature": 0}],
+    "/v1/chat/completions": [
+        CHAT,
+        CHAT | {"max_tokens": 7},
+        CHAT | {"temperature": 0},
+        CHAT | {"top_k": 2},
+        CHAT | {"deadline_s": 40},
+    ],
 }
 
 
@@ -65,15 +70,12 @@ async def test_only_the_same_body_gets_the_same_job_after_an_edit(cluster):
         assert len((await send(nodes[0], "/v1/jobs", NAMED, "new")).data["steps"]) == 1
 
 
-def test_requests_with_and_without_a_digest_are_understood_by_both_releases():
+def test_requests_with_and_without_a_digest_are_stored_and_compared():
     old = JobRequest("Why?", BEFORE.steps, "review")
     new = replace(old, overrides_digest=digest_overrides({}))
     assert [unpack_request(pack_request(each)) for each in (old, new)] == [old, new]
     assert same_request(old, new) and same_request(new, old)
     assert not same_request(old, replace(new, steps=AFTER.steps))
-    # As release 0.2.0 reads it.
-    text = zstandard.ZstdDecompressor().decompress(pack_request(new))
-    assert msgspec.json.decode(text, type=JobBody) == JobBody("Why?", BEFORE.steps, "review")
 
 
 async def test_a_client_cannot_send_the_digest(api):

@@ -5,7 +5,7 @@ import json
 import re
 
 import pytest
-from support.scripted_api import JOB, assert_problem, until
+from support.scripted_api import JOB, until
 
 from keelhaul.api import limits
 
@@ -73,7 +73,7 @@ async def test_an_offer_of_http_2_is_ignored_and_its_body_is_not(api, body, piec
 async def test_a_client_that_reads_nothing_cannot_make_replies_pile_up(api):
     asking = b"GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n"
     reader, writer = await api.connect(asking * 2000 + LAST)
-    serving = api.server._serving
+    serving = api.server._server
     await until(lambda: any(each.writing_paused for each in serving.connections))
     await asyncio.sleep(0.1)
     assert all(each.transport.get_write_buffer_size() < 2**18 for each in serving.connections)
@@ -107,18 +107,12 @@ async def test_a_refusal_reaches_a_client_that_is_still_sending(api):
 
 
 async def test_a_client_that_leaves_in_mid_body_frees_what_it_sent(api):
-    _, writer = await api.connect(POST + SIZED[:-1])
-    await until(lambda: api.server.room.arriving_bytes)
+    uploads = api.server.shared.capacity.upload_bytes
+    _, writer = await api.connect(POST + b"Content-Length: %d\r\n\r\n" % 2**20 + bytes(2**19))
+    await until(lambda: uploads.used)
     writer.close()
-    await until(lambda: not api.server.room.arriving_bytes)
+    await until(lambda: not uploads.used)
     assert not api.service.jobs and not api.service.tally.requests_refused
-
-
-async def test_large_bodies_past_their_limit_do_not_keep_small_ones_out(api, monkeypatch):
-    monkeypatch.setattr(limits, "ARRIVING_BYTES", 0)
-    large = await api.ask("POST", "/v1/jobs", json=JOB | {"input": "x" * 2**20})
-    assert_problem(large, 503, "unavailable", "large bodies")
-    await api.submit()
 
 
 async def test_head_gets_a_length_and_no_body(api):

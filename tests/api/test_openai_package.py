@@ -1,5 +1,7 @@
 import asyncio
+import json
 
+import msgspec
 import openai
 import pytest
 from support.scripted_api import until
@@ -28,11 +30,16 @@ async def test_a_chat_runs_the_workflow_with_options_on_its_last_step(api, clien
     parts = [{"type": "text", "text": "Why?"}]
     messages = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": parts}]
     reply = await client.chat.completions.create(
-        model="review", messages=messages, temperature=0, max_tokens=50, user="ignored"
+        model="review", messages=messages, temperature=0, max_tokens=50, user="ann"
     )
     request = api.service.requests[reply.id]
-    assert reply.choices[0].message.content == "step 1 of system: Be brief.\n\nuser: Why?"
+    assert reply.choices[0].message.content == "step 1 of Why?"
+    assert [(m.role, m.text) for m in request.messages] == [
+        ("system", "Be brief."),
+        ("user", "Why?"),
+    ]
     assert (reply.usage.completion_tokens, request.deadline_s) == (14, 9)
+    assert request.prompt_cache_key == "ann"
     assert [(s.sampling, s.max_tokens) for s in request.steps] == [
         (None, None),
         ({"temperature": 0}, 50),
@@ -87,14 +94,42 @@ async def test_an_abandoned_chat_goes_on_only_if_a_key_can_find_it(api, client, 
     chatting = asyncio.create_task(client.chat.completions.create(**ASK, extra_headers=headers))
     await until(lambda: api.service.waiters)
     chatting.cancel()
-    await until(lambda: not api.server.room.waiters)
+    await until(lambda: not api.server.shared.waiting)
     assert api.service.jobs["job_0000"].status == status
 
 
-async def test_a_past_tool_call_is_refused_and_not_dropped(client):
-    calling = {"role": "assistant", "tool_calls": [{"id": "1", "type": "function"}]}
-    with pytest.raises(openai.UnprocessableEntityError, match="tool_calls"):
-        await client.chat.completions.create(**ASK | {"messages": [calling]})
+async def test_a_chat_may_set_its_job_s_own_fields(api, client):
+    api.service.automatic = True
+    own = {"deadline_s": 5, "timeout_s": 70, "prefer": "speed", "tenant": "acme", "top_k": 3}
+    reply = await client.chat.completions.create(
+        **ASK, prompt_cache_key="thread", user="ann", logit_bias={"7": -100}, extra_body=own
+    )
+    job = api.service.requests[reply.id]
+    assert (job.deadline_s, job.timeout_s, job.prefer, job.tenant) == (5, 70, "speed", "acme")
+    assert job.prompt_cache_key == "thread"
+    assert job.steps[-1].sampling == {"top_k": 3, "logit_bias": {"7": -100}}
+
+
+async def test_what_real_clients_always_send_is_taken(api, client):
+    api.service.automatic = True
+    call = {"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+    echoed = {"refusal": None, "audio": None, "function_call": None, "annotations": [], "id": "m"}
+    messages = [
+        {"role": "developer", "content": "Be brief."},
+        {"role": "assistant", "content": None, "tool_calls": [call | {"index": 0}], **echoed},
+        {"role": "tool", "tool_call_id": "1", "content": "4"},
+        {"role": "assistant", "content": "Four.", "name": "bot", "tool_calls": [], "parsed": {}},
+    ]
+    idle = {"n": 1, "tools": [], "tool_choice": "auto", "logprobs": False, "store": False}
+    reply = await client.chat.completions.create(
+        model="review", messages=messages, stop=None, audio=None, parallel_tool_calls=True, **idle
+    )
+    assert json.loads(msgspec.json.encode(api.service.requests[reply.id].messages)) == [
+        messages[0],
+        {"role": "assistant", "tool_calls": [call]},
+        messages[2],
+        {"role": "assistant", "content": "Four.", "name": "bot"},
+    ]
 
 
 @pytest.mark.parametrize(
@@ -102,10 +137,24 @@ async def test_a_past_tool_call_is_refused_and_not_dropped(client):
     [
         {"n": 2},
         {"tools": [{"type": "function"}]},
-        {"logit_bias": {"50256": -100}},
+        {"tool_choice": "required"},
         {"modalities": ["audio"]},
+        {"logprobs": True},
+        {"service_tier": "flex"},
+        {"web_search_options": {}},
+        {"deadline": 5},
+        {"deadline_s": -1},
+        {"prefer": "cost"},
+        {"lora_path": "other"},
+        {"stream_options": {"continuous_usage_stats": True}},
+        {"messages": [{"role": "narrator", "content": "x"}]},
+        {"messages": [{"role": "user", "content": "x", "weight": 0}]},
+        {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]},
+        {"messages": [{"role": "assistant", "refusal": "No."}]},
+        {"messages": [{"role": "user"}]},
     ],
 )
-async def test_what_cannot_be_honoured_is_refused(client, option):
-    with pytest.raises(openai.UnprocessableEntityError, match=rf"`{next(iter(option))}(\[0\])?`"):
-        await client.chat.completions.create(**ASK, **option)
+async def test_what_cannot_be_honoured_is_refused(api, client, option):
+    with pytest.raises(openai.UnprocessableEntityError, match=f"`{next(iter(option))}") as caught:
+        await client.chat.completions.create(**ASK, extra_body=option)
+    assert (caught.value.code, api.service.jobs) == ("invalid_request", {})

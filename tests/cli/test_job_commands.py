@@ -78,6 +78,20 @@ async def test_a_listing_pages_and_shows_text_as_text(api):
     assert [job["id"] for job in json.loads(rest.stdout)["jobs"]] == ["job_0000"]
 
 
+@pytest.mark.parametrize(
+    "command", ["get job_0000", "get job_0000 --json", "explain job_0000", "jobs", "jobs --json"]
+)
+async def test_no_command_prints_a_control_character(api, command):
+    text = "a\x1b]0;x\x07\x9b2J\x7f\r\x00b"
+    job = {"input": text, "tenant": text, "steps": [{"kind": f"{text}\nStep 9"}]}
+    submitted = await keelhaul(api, "submit", "-", input=json.dumps(job))
+    shown = (await keelhaul(api, *command.split())).output
+    assert (submitted.output + shown).replace("\n", "").isprintable()
+    assert "\nStep 9" not in shown
+    if "--json" in command:
+        assert json.dumps(text) in json.dumps(json.loads(shown))
+
+
 async def test_status_forecasts_the_disk_and_names_a_missing_signal(api):
     tally = Tally(steps_committed={"small": 1})
     api.service.worker_reports[0] = report("a", tally=tally, disk_full_in_s=3 * 3600)

@@ -77,7 +77,6 @@ async def test_events_resume_at_another_node(api):
         async for job in client.events(job_id):
             versions.append(job.version)
             if job.version == 1:
-                api.server.room.closing = True
                 api.service.commit_step(job_id)
             elif job.version == 2:
                 await api.server.stop()
@@ -135,7 +134,7 @@ async def test_leaving_a_blocking_stream_early_closes_it(api):
     job_id = await api.submit()
     client = Client(api.url)
     assert (await asyncio.to_thread(lambda: next(client.events(job_id)))).version == 1
-    await until(lambda: not api.server.room.waiters)
+    await until(lambda: not api.server.shared.waiting)
     client.close()
 
 

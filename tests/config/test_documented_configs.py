@@ -8,6 +8,7 @@ import pytest
 
 from keelhaul.config import schema
 from keelhaul.config.load import load_config
+from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "docs" / f"{name}.md" for name in ("configuration", "model-servers", "operations")]
@@ -34,6 +35,13 @@ def test_the_example_loads(name, tmp_path, monkeypatch):
     text += "".join(f"\n{table}\n{keys}" for table, keys in REQUIRED.items() if table not in text)
     (tmp_path / "keelhaul.toml").write_text(text)
     assert load_config(tmp_path / "keelhaul.toml").models
+
+
+def test_the_manual_lists_exactly_the_sampling_options():
+    section = re.search(
+        r"### Sampling\n.*?(\| kind.*?)\n\n", (ROOT / "docs/api.md").read_text(), re.S
+    )
+    assert set(re.findall(r"`(\w+)`", section[1])) == STANDARD_OPTIONS
 
 
 @pytest.mark.parametrize("table", ["Cluster", "Key", "Node", "Model", "Workflow", "Tls"])

@@ -113,6 +113,8 @@ def test_accepted_addresses(load, content):
         (MINIMAL.replace("v1/", "v1/chat/completions"), 'must stop before "/chat/completions"'),
         (MINIMAL + 'draining = ["http://127.0.0.1:1"]', "models[0].draining[0]"),
         (MINIMAL + 'quality = "url"', "models[0].quality_url: is required"),
+        (MINIMAL + WORKFLOW + "sampling = { lora = 1 }", "steps[0].sampling.lora: is not a"),
+        (MINIMAL + 'extra_sampling = ["model"]', "is set by keelhaul itself"),
         (MINIMAL + WORKFLOW + 'min_model = "big"', "is 'big', but the models are: small"),
     ],
 )

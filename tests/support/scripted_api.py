@@ -82,7 +82,7 @@ class ScriptedService:
     def commit_step(self, job_id):
         job = self.jobs[job_id]
         index = sum(isinstance(step, CompletedStep) for step in job.steps)
-        output = f"step {index} of {self.requests[job_id].input}"
+        output = f"step {index} of {self.requests[job_id].input_text}"
         job.steps[index] = CompletedStep(
             job.steps[index].kind, output, "small", 0.5, 7, "stop", 1, ()
         )

@@ -1,4 +1,4 @@
-"""One request as a handler sees it, and the room that all requests of a worker share."""
+"""One request as a handler sees it."""
 
 import asyncio
 import contextlib
@@ -10,44 +10,44 @@ from aiohttp import HttpVersion11, web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from keelhaul.api import limits
+from keelhaul.api.access import Keyring
+from keelhaul.api.capacity import Capacity, Claim
+from keelhaul.api.connection import Connection
+from keelhaul.api.privacy import for_tenant
 from keelhaul.api.service import Service
+from keelhaul.config.schema import Key
 from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.view import Rendered
 
 
 @dataclass(slots=True)
-class Room:
-    most_waiters: int
-    # By connection. Only these tasks are cancelled when their client goes away.
-    waiters: dict[object, asyncio.Task[Any]] = field(default_factory=dict)
-    arriving_bytes: int = 0
-    closing: bool = False
+class Shared:
+    """What all the requests of one process have in common."""
+
+    service: Service
+    capacity: Capacity
+    keyring: Keyring = field(default_factory=Keyring)
+    # Waits, event streams and chats.
+    waiting: set["Call"] = field(default_factory=set)
+    stopping: bool = False
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Call:
     http: web.BaseRequest
+    connection: Connection
+    shared: Shared
     service: Service
-    room: Room
     # None for an operator.
     tenant: str | None
+    # The keys that `tenant` was looked up in.
+    keys: tuple[Key, ...]
     # The part of the path that stands for {id}.
     id: str
-
-    def need_room_to_wait(self) -> None:
-        if len(self.room.waiters) >= self.room.most_waiters:
-            raise unavailable(f"This node has its limit of {self.room.most_waiters} waiters.")
-
-    @contextlib.contextmanager
-    def waiting(self) -> Iterator[None]:
-        """Take a waiter's place. The block is cancelled if the client hangs up."""
-        task, connection = asyncio.current_task(), self.http.protocol
-        if task is None or connection.transport is None:
-            raise ConnectionResetError
-        self.room.waiters[connection] = task
-        try:
-            yield
-        finally:
-            del self.room.waiters[connection]
+    _task: asyncio.Task[Any] | None = None
+    _interruption: Exception | None = None
+    _upload: Claim | None = None
+    _reply: Claim | None = None
 
     def idempotency_key(self) -> str | None:
         key = self.http.headers.get("Idempotency-Key")
@@ -59,6 +59,89 @@ class Call:
         # A header is bytes in no set encoding. This keeps them distinct, and always valid text.
         return key.encode(errors="surrogateescape").decode("latin-1")
 
+    def check_key(self) -> None:
+        """Raise if a reload has since removed the caller's key, or given it to another tenant."""
+        keys = self.service.config.keys
+        if keys is not self.keys:
+            if self.shared.keyring.tenant_of(self.http, keys) != self.tenant:
+                raise Problem(401, "unauthorized", "The key's tenant has changed.")
+            self.keys = keys
+
+    def shown(self, job: Rendered) -> Rendered:
+        """The job as this caller may see it. Every job in a reply passes through here."""
+        return job if self.tenant is None else for_tenant(job)
+
+    async def read(
+        self, job_id: str, wait_s: float = 0, after_version: int | None = None
+    ) -> Rendered:
+        job = await self.service.read(job_id, self.tenant, wait_s, after_version)
+        self.check_key()
+        return self.shown(job)
+
+    def release(self) -> None:
+        """Give back the memory that the call has claimed so far."""
+        if self._upload is not None:
+            self.shared.capacity.upload_bytes.release(self._upload)
+        if self._reply is not None:
+            self.shared.capacity.reply_bytes.release(self._reply)
+        self._upload = self._reply = None
+
+    # Waiting
+
+    def need_room_to_wait(self) -> None:
+        if self.shared.stopping:
+            raise unavailable("This node is stopping.")
+        if not self.shared.capacity.waiters.fits(self.tenant, 1):
+            raise unavailable("This key's share of the node's waiters is in use.")
+
+    @contextlib.contextmanager
+    def waiting(self) -> Iterator[None]:
+        """Take a waiter's place. The block raises a Problem if the key goes or the node stops."""
+        self.release()
+        self.shared.waiting.add(self)
+        self.shared.capacity.waiters.add(self.tenant, 1)
+        try:
+            with self.until_hang_up():
+                yield
+        finally:
+            self.shared.capacity.waiters.add(self.tenant, -1)
+            self.shared.waiting.remove(self)
+
+    @contextlib.contextmanager
+    def until_hang_up(self) -> Iterator[None]:
+        """The block raises ConnectionError if the client goes away. It must change nothing."""
+        if not self.connection.connected:
+            raise ConnectionResetError
+        self.connection.on_hang_up = self._hung_up
+        try:
+            with self._interruptible():
+                yield
+        finally:
+            self.connection.on_hang_up = None
+
+    def interrupt(self, cause: Exception) -> None:
+        """Make the call's wait or upload raise `cause`."""
+        if self._task is not None and self._interruption is None:
+            self._interruption = cause
+            self._task.cancel()
+
+    def _hung_up(self) -> None:
+        self.interrupt(ConnectionResetError())
+
+    @contextlib.contextmanager
+    def _interruptible(self) -> Iterator[None]:
+        self._task = task = asyncio.current_task()
+        try:
+            yield
+        except asyncio.CancelledError:
+            if task is None or self._interruption is None or task.uncancel():
+                raise
+            raise self._interruption from None
+        finally:
+            self._task = self._interruption = None
+
+    # The request's body
+
     async def body(self) -> bytes:
         http = self.http
         if http.headers.get("Content-Encoding", "identity") != "identity":
@@ -67,7 +150,8 @@ class Call:
             if http.content.is_eof():
                 # The usual case: it came with the headers, so no timer is needed.
                 return http.content.read_nowait()
-            return await self._arriving_body()
+            with self._interruptible():
+                body = await self._arriving_body()
         except TimeoutError:
             detail = (
                 f"The body must arrive within {limits.BODY_TOTAL_S:g} s, "
@@ -76,9 +160,11 @@ class Call:
             raise Problem(408, "body_timeout", detail) from None
         except (web.RequestPayloadError, HttpProcessingError):
             raise Problem(400, "malformed_http", "The body's framing is broken.") from None
+        self.check_key()
+        return body
 
     async def _arriving_body(self) -> bytes:
-        http, room = self.http, self.room
+        http, limit = self.http, self.shared.capacity.upload_bytes
         _check_size(http.content_length or 0)
         if http.headers.get("Expect", "").lower() == "100-continue" and (
             http.version == HttpVersion11 and http.transport is not None
@@ -86,19 +172,51 @@ class Call:
             http.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         now = asyncio.get_running_loop().time
         last_chance = now() + limits.BODY_TOTAL_S
+        self._upload = claim = Claim(self.tenant, lambda: self.interrupt(_too_many_uploads()))
         body = bytearray()
         try:
             while not http.content.at_eof():
                 async with asyncio.timeout_at(min(last_chance, now() + limits.BODY_SILENCE_S)):
-                    chunk = await http.content.readany()
-                body += chunk
-                room.arriving_bytes += len(chunk)
+                    body += await http.content.readany()
                 _check_size(len(body))
-                if room.arriving_bytes > limits.ARRIVING_BYTES:
-                    raise unavailable("This node is reading too many large bodies at once.")
+                if len(body) >= claim.amount + limits.PIECE_BYTES:
+                    if not limit.take(claim, len(body)):
+                        raise _too_many_uploads()
+                    limit.mark_idle(claim)
+            limit.mark_busy(claim)
+            return bytes(body)
         finally:
-            room.arriving_bytes -= len(body)
-        return bytes(body)
+            # A refusal's traceback would keep the text alive.
+            body.clear()
+
+    # Replies that may be large
+
+    def reserve_reply(self, size: int, *, urgent: bool = False) -> bool:
+        if size <= limits.PIECE_BYTES:
+            return True
+        self._reply = self._reply or Claim(self.tenant, self.connection.abort)
+        return self.shared.capacity.reply_bytes.take(self._reply, size, urgent=urgent)
+
+    async def send(self, response: web.StreamResponse, *parts: bytes) -> None:
+        """Write what `reserve_reply` made room for, no faster than the client takes it."""
+        if self._reply is None:
+            await response.write(b"".join(parts))
+            return
+        try:
+            for part in parts:
+                for start in range(0, len(part), limits.PIECE_BYTES):
+                    self.shared.capacity.reply_bytes.mark_idle(self._reply)
+                    await response.write(part[start : start + limits.PIECE_BYTES])
+        except asyncio.CancelledError:
+            # Nothing can follow half an event.
+            self.connection.abort()
+            raise
+        finally:
+            self.release()
+
+
+def _too_many_uploads() -> Problem:
+    return unavailable("This key's share of the node's memory for uploads is in use.")
 
 
 def _check_size(size: int) -> None:

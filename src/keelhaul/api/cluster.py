@@ -19,7 +19,7 @@ async def alive(call: Call) -> web.Response:
 
 
 async def ready(call: Call) -> web.Response:
-    cause = await call.service.unready()
+    cause = "This node is stopping." if call.shared.stopping else await call.service.unready()
     if cause is not None:
         # Not raised, since a load balancer's probe must not count as a refused request.
         return replies.refusal(Problem(503, "unavailable", cause))

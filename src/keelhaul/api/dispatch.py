@@ -1,27 +1,27 @@
 """From a request to its handler, and from any failure to an RFC 9457 reply."""
 
 import re
+from typing import cast
 from urllib.parse import unquote
 
 from aiohttp import web
 
-from keelhaul.api import replies
-from keelhaul.api.access import Keyring, guard_keyless
-from keelhaul.api.call import Call, Room
+from keelhaul.api import limits, replies
+from keelhaul.api.access import guard_keyless
+from keelhaul.api.call import Call, Shared
+from keelhaul.api.connection import Connection
 from keelhaul.api.route import Route
 from keelhaul.api.routes import ROUTES
-from keelhaul.api.service import Service
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.tally import add
 
 _WITH_ID = re.compile(r"(/v1/\w+/)([^/]+)(/\w+)?")
 
 
 class Dispatcher:
-    def __init__(self, service: Service, room: Room) -> None:
-        self._service = service
-        self._room = room
-        self._keyring = Keyring()
+    def __init__(self, shared: Shared) -> None:
+        self._shared = shared
+        self._service = shared.service
         self._paths: dict[str, dict[str, Route]] = {}
         for route in ROUTES:
             methods = self._paths.setdefault(route.path, {})
@@ -30,6 +30,8 @@ class Dispatcher:
                 methods["HEAD"] = route
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        connection = cast(Connection, request.protocol)
+        call = None
         try:
             keys = self._service.config.keys
             if not keys:
@@ -38,16 +40,29 @@ class Dispatcher:
             route = methods.get(request.method)
             if route is None:
                 return self._wrong_method(", ".join(methods))
-            tenant = None if route.audience == "anyone" else self._keyring.tenant_of(request, keys)
+            tenant = None
+            if route.audience != "anyone":
+                tenant = self._shared.keyring.tenant_of(request, keys)
+                connection.begin_request(tenant)
             if tenant is not None and route.audience == "operator":
                 raise Problem(403, "forbidden", "This needs an operator's key, not a tenant's.")
-            return await route.handler(Call(request, self._service, self._room, tenant, id_))
+            call = Call(request, connection, self._shared, self._service, tenant, keys, id_)
+            response = await route.handler(call)
+            if not response.prepared and (response.content_length or 0) > limits.PIECE_BYTES:
+                response = await _send_in_pieces(call, cast(web.Response, response))
         except Problem as problem:
-            return self.refuse(problem)
+            response = self.refuse(problem)
         except ConnectionError:
             if request.transport is None or request.transport.is_closing():
                 return web.Response(status=499)  # Nobody is left to read it.
             raise
+        finally:
+            connection.end_request()
+            if call is not None:
+                call.release()
+        if self._shared.stopping:
+            response.force_close()
+        return response
 
     def refuse(self, problem: Problem) -> web.Response:
         add(self._service.tally.requests_refused, problem.code)
@@ -66,3 +81,18 @@ class Dispatcher:
         response = self.refuse(Problem(405, "method_not_allowed", f"This path takes {allowed}."))
         response.headers["Allow"] = allowed
         return response
+
+
+async def _send_in_pieces(call: Call, whole: web.Response) -> web.StreamResponse:
+    """Count a large reply against the caller's share until its client has taken it."""
+    body, method = cast(bytes, whole.body), call.http.method
+    if method == "HEAD":
+        return whole
+    # Only a read can be refused at this point, since any other request has had its effect.
+    if not call.reserve_reply(len(body), urgent=method != "GET") and method == "GET":
+        raise unavailable("This key's share of the node's memory for unread replies is in use.")
+    response = web.StreamResponse(status=whole.status, headers=whole.headers)
+    response.content_length = len(body)
+    await response.prepare(call.http)
+    await call.send(response, body)
+    return response

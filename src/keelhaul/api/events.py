@@ -1,16 +1,14 @@
 """Following one job as it changes."""
 
 import asyncio
-import contextlib
 import re
 import time
-from collections.abc import AsyncIterator
 
 from aiohttp import web
 
 from keelhaul.api import limits, replies
 from keelhaul.api.call import Call
-from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Rendered
 
 HEARTBEAT = b": waiting\n\n"
@@ -19,48 +17,57 @@ _PATIENCE_S = 5.0
 _PAUSE_S = 0.2
 
 
-async def changes(call: Call, job: Rendered) -> AsyncIterator[Rendered | None]:
-    """Each later version up to the last, and None when a heartbeat is due."""
+async def next_change(call: Call, job_id: str, after_version: int | None) -> Rendered | None:
+    """The job once it has ended or passed that version, or None when a heartbeat is due."""
     failing_since = None
-    while not job.ended:
-        if call.room.closing:
-            raise unavailable("This node is stopping.")
+    while True:
         try:
-            latest = await call.service.read(job.id, call.tenant, limits.HEARTBEAT_S, job.version)
-            failing_since = None
+            job = await call.read(job_id, limits.HEARTBEAT_S, after_version)
         except Problem as problem:
             failing_since = failing_since or time.monotonic()
             if problem.status < 500 or time.monotonic() - failing_since > _PATIENCE_S:
                 raise
-            latest = job
-        if latest.version > job.version:
-            job = latest
-            yield job
-        else:
-            yield None
-            # A stopping or cut-off node answers at once, which must not become a busy loop.
+            # A cut-off node answers at once, which must not become a busy loop.
             await asyncio.sleep(_PAUSE_S)
+        else:
+            is_news = job.ended or (after_version is not None and job.version > after_version)
+            return job if is_news else None
 
 
 async def stream(call: Call) -> web.StreamResponse:
     seen = _last_event_id(call)
     call.need_room_to_wait()
-    with call.waiting():
-        first = await call.service.read(call.id, call.tenant)
-        response = replies.event_stream()
-        await response.prepare(call.http)
-        await response.write(_event(first, seen))
-        # The status line is gone, so closing is the only way left to say "resume elsewhere".
-        with contextlib.suppress(Problem):
-            async for job in changes(call, first):
-                await response.write(_event(job, seen))
+    response = replies.event_stream()
+    try:
+        with call.waiting():
+            await _follow(call, response, seen)
+    except Problem:
+        # Once the status line is gone, closing is the only way left to say "resume elsewhere".
+        if not response.prepared:
+            raise
     return response
 
 
-def _event(job: Rendered | None, seen: int) -> bytes:
-    if job is None or job.version <= seen:
-        return HEARTBEAT
-    return b"id: %d\ndata: %b\n\n" % (job.version, job.json)
+async def _follow(call: Call, response: web.StreamResponse, seen: int) -> None:
+    """A job may be megabytes, so it is let go of before each wait."""
+    job: Rendered | None = await call.read(call.id)
+    await response.prepare(call.http)
+    version = 0
+    while True:
+        if job is None or job.version <= seen:
+            await response.write(HEARTBEAT)
+        elif call.reserve_reply(size := len(job.json)):
+            await call.send(response, b"id: %d\ndata: " % job.version, job.json, b"\n\n")
+        else:
+            version, job = job.version - 1, None
+            while not call.reserve_reply(size):
+                await asyncio.sleep(limits.STALLED_S / 2)
+                await response.write(HEARTBEAT)
+        if job is not None:
+            if job.ended:
+                return
+            version, job = job.version, None
+        job = await next_change(call, call.id, version)
 
 
 def _last_event_id(call: Call) -> int:

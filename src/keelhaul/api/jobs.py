@@ -20,11 +20,11 @@ from keelhaul.jobs.request import DEFAULT_TENANT, JobBody, JobRequest
 async def submit(call: Call) -> web.Response:
     key, config = call.idempotency_key(), call.service.config
     request = _decode_job(await call.body(), config)
-    _check_steps(request, config)
+    check_steps(request, config)
     tenant = acting_for(call.tenant, request.tenant) or DEFAULT_TENANT
     request = replace(request, tenant=tenant, metadata=request.metadata or {})
     job, created = await call.service.submit(request, key)
-    response = replies.encoded(job.json, 202 if created else 200)
+    response = replies.encoded(call.shown(job).json, 202 if created else 200)
     response.headers["Location"] = f"/v1/jobs/{job.id}"
     return response
 
@@ -51,25 +51,23 @@ def _decode_job(body: bytes, config: Config) -> JobRequest:
     return JobRequest(**fields, overrides_digest=digest_overrides(overrides))
 
 
-def _check_steps(request: JobRequest, config: Config) -> None:
+def check_steps(request: JobRequest, config: Config) -> None:
     for index, step in enumerate(request.steps):
         if objection := step_objection(step, config.models):
             raise invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
 
 
 async def read(call: Call) -> web.Response:
-    wait_s = decode_query(call.http.query, JobQuery).wait
-    if wait_s:
-        call.need_room_to_wait()
-        with call.waiting():
-            job = await call.service.read(call.id, call.tenant, wait_s)
-    else:
-        job = await call.service.read(call.id, call.tenant)
-    return replies.encoded(job.json)
+    wait_s = decode_query(call.http.query, JobQuery).wait if call.http.query_string else 0
+    if not wait_s:
+        return replies.encoded((await call.read(call.id)).json)
+    call.need_room_to_wait()
+    with call.waiting():
+        return replies.encoded((await call.read(call.id, wait_s)).json)
 
 
 async def cancel(call: Call) -> web.Response:
-    return replies.encoded((await call.service.cancel(call.id, call.tenant)).json)
+    return replies.encoded(call.shown(await call.service.cancel(call.id, call.tenant)).json)
 
 
 async def delete(call: Call) -> web.Response:
@@ -91,7 +89,8 @@ async def list_recent(call: Call) -> web.Response:
         before = (float(created_at), job_id)
     tenant = acting_for(call.tenant, query.tenant or None)
     # One more than a page tells whether another page follows.
-    jobs = await call.service.list_jobs(tenant, query.status or None, before, query.limit + 1)
+    with call.until_hang_up():
+        jobs = await call.service.list_jobs(tenant, query.status or None, before, query.limit + 1)
     page, cursor = jobs[: query.limit], None
     if len(jobs) > len(page):
         cursor = f"{float(page[-1].created_at)!r}~{page[-1].id}"

@@ -6,16 +6,25 @@ BODY_DEPTH = 64
 BODY_MARKS = 100_000
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
-# All the bodies that one worker is part-way through reading.
-ARRIVING_BYTES = 128 * 2**20
+
+# These two and `CONNECTIONS` are for one process, and its tenants share them.
+# Bodies that are arriving or being acted on.
+UPLOAD_BYTES = 256 * 2**20
+# Replies and events that their clients have not yet taken.
+REPLY_BYTES = 128 * 2**20
+# Bodies and replies move in pieces of this size. One that has not moved a piece for `STALLED_S`
+# gives way when its tenant needs the room.
+PIECE_BYTES = 64 * 2**10
+STALLED_S = 2.0
 
 KEY_CHARS = 1024
 WAIT_S = 300
 PAGE_JOBS = 1000
 
-CONNECTIONS = 60_000
+CONNECTIONS = 75_000
 # Waiters leave the rest of the connections to submissions and health checks.
 WAITER_SHARE = 0.9
+HANDSHAKE_S = 10.0
 # Longer than common proxies and clients keep an idle connection, so that they close it first.
 IDLE_S = 120.0
 # How long a client may leave a reply unread.

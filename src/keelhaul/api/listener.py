@@ -6,9 +6,13 @@ dead one would wait ten seconds for theirs.
 
 import asyncio
 import contextlib
+import functools
 import socket
 import ssl
 from collections.abc import Callable
+
+from keelhaul.api import limits
+from keelhaul.api.connection import Connection
 
 _BACKLOG = 4096
 _MOST_A_TURN = 256
@@ -33,13 +37,16 @@ class Listener:
     def __init__(
         self,
         sockets: list[socket.socket],
-        connect: Callable[[], asyncio.Protocol],
-        tls: ssl.SSLContext | None = None,
+        connect: Callable[[], Connection],
+        tls: ssl.SSLContext | None,
+        most_connections: int,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._sockets = sockets
         self._connect = connect
         self._tls = tls
+        # An evicted connection keeps its descriptor for a few more turns of the loop.
+        self._most_a_turn = min(_MOST_A_TURN, most_connections // 16 + 1)
         self._opening: set[asyncio.Task[None]] = set()
         for listening in sockets:
             listening.setblocking(False)
@@ -56,21 +63,36 @@ class Listener:
             self._loop.add_reader(listening, self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(_MOST_A_TURN):
+        for _ in range(self._most_a_turn):
             try:
-                connection, _ = listening.accept()
+                accepted, _ = listening.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError:
                 self._loop.remove_reader(listening)
                 self._loop.call_later(_OUT_OF_FILES_PAUSE_S, self._watch, listening)
                 return
-            task = self._loop.create_task(self._open(connection))
+            connection = self._connect()
+            connection.opening = task = self._loop.create_task(self._open(accepted, connection))
             self._opening.add(task)
-            task.add_done_callback(self._opening.discard)
+            task.add_done_callback(functools.partial(self._opened, accepted, connection))
 
-    async def _open(self, connection: socket.socket) -> None:
+    async def _open(self, accepted: socket.socket, connection: Connection) -> None:
         # A client that hangs up or fails its handshake is no news.
         with contextlib.suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._loop.connect_accepted_socket(self._connect, connection, ssl=self._tls)
+            accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._loop.connect_accepted_socket(
+                lambda: connection,
+                accepted,
+                ssl=self._tls,
+                ssl_handshake_timeout=limits.HANDSHAKE_S if self._tls else None,
+            )
+
+    def _opened(
+        self, accepted: socket.socket, connection: Connection, task: asyncio.Task[None]
+    ) -> None:
+        self._opening.discard(task)
+        connection.opening = None
+        if not connection.connected:
+            connection.release()
+            accepted.close()

@@ -9,13 +9,14 @@ import msgspec
 from keelhaul.api import limits
 from keelhaul.api.route import Route
 from keelhaul.api.shapes import ProblemDetails
+from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 _Json = dict[str, Any]
 _MEANINGS = {
     200: "Done.",
     202: "Saved on a majority of nodes.",
     204: "Done.",
-    400: "The request is malformed. `detail` names the cause.",
+    400: "The request is malformed, or a chat's job failed because of it. See `detail`.",
     401: "The key is missing or unknown.",
     403: "The key may not do this, or a keyless cluster was asked from a web page.",
     404: "No such thing exists for this key.",
@@ -42,12 +43,7 @@ def describe(routes: Sequence[Route]) -> _Json:
         types, ref_template="#/components/schemas/{name}"
     )
     schemas = dict(zip(types, references, strict=True))
-    job = components["JobRequest"]
-    job["description"] = "A job. `steps` may be left out if `workflow` names a configured one."
-    job["examples"] = [{"input": "Why?", "steps": [{"kind": "solve", "instruction": "Answer."}]}]
-    del job["properties"]["overrides_digest"]
-    job["required"] = ["input"]
-    job["anyOf"] = [{"required": ["steps"]}, {"required": ["workflow"]}]
+    _amend(components)
     paths: _Json = {}
     for route in routes:
         paths.setdefault(route.path, {})[route.method.lower()] = _operation(route, schemas)
@@ -60,6 +56,20 @@ def describe(routes: Sequence[Route]) -> _Json:
             "securitySchemes": {"key": {"type": "http", "scheme": "bearer"}},
         },
     }
+
+
+def _amend(components: _Json) -> None:
+    """Add the rules that the types alone do not express."""
+    job = components["JobBody"]
+    job["description"] = "A job. `steps` may be left out if `workflow` names a configured one."
+    job["examples"] = [{"input": "Why?", "steps": [{"kind": "solve", "instruction": "Answer."}]}]
+    job["allOf"] = [
+        {"anyOf": [{"required": [name]} for name in either]}
+        for either in (("input", "messages"), ("steps", "workflow"))
+    ]
+    del job["properties"]["steps"]["default"]
+    options = components["ChatRequest"]["properties"]
+    options |= {name: {} for name in sorted(STANDARD_OPTIONS - options.keys())}
 
 
 def _operation(route: Route, schemas: dict[Any, _Json]) -> _Json:

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from keelhaul.api.shapes import ProblemDetails
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.view import JobError
 
 _UNSHARED = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 _JSON = {"Content-Type": "application/json", **_UNSHARED}
@@ -27,7 +28,10 @@ def json(value: object) -> web.Response:
 
 def refusal(problem: Problem) -> web.Response:
     status, detail = problem.status, problem.detail
-    details = ProblemDetails("about:blank", _TITLES[status], status, problem.code, detail, detail)
+    error = JobError(problem.code, detail)
+    details = ProblemDetails(
+        "about:blank", _TITLES[status], status, problem.code, detail, detail, error
+    )
     response = web.Response(body=msgspec.json.encode(details), status=status, headers=_PROBLEM)
     if status in (429, 503):
         # Clients refused together must not all come back in the same second.

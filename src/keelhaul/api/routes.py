@@ -7,7 +7,8 @@ from aiohttp import web
 
 from keelhaul.api import chat, cluster, dashboard, events, jobs, metrics, replies
 from keelhaul.api.call import Call
-from keelhaul.api.chat_shapes import ChatCompletion, ChatRequest, ModelCard, ModelList
+from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
+from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.openapi import describe
 from keelhaul.api.route import Route
 from keelhaul.api.shapes import (
@@ -20,7 +21,7 @@ from keelhaul.api.shapes import (
     Members,
     Pool,
 )
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import JobBody
 from keelhaul.jobs.view import Job
 
 
@@ -36,7 +37,7 @@ def _encoded_schema() -> bytes:
 # fmt: off
 ROUTES = (
     Route("POST", "/v1/jobs", jobs.submit, "tenant", "Submit a job",
-          headers=("Idempotency-Key",), body=JobRequest, reply=Job, successes=(202, 200),
+          headers=("Idempotency-Key",), body=JobBody, reply=Job, successes=(202, 200),
           refusals=(429, 504)),
     Route("GET", "/v1/jobs", jobs.list_recent, "tenant", "List jobs, newest first",
           query=ListQuery, reply=JobPage),

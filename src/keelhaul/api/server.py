@@ -1,7 +1,6 @@
-"""Listening for the HTTP API, and the life of each connection."""
+"""Starting and stopping the HTTP API."""
 
 import asyncio
-import logging
 import resource
 import socket
 import ssl
@@ -10,18 +9,20 @@ import sys
 from aiohttp import web
 
 from keelhaul.api import limits
-from keelhaul.api.call import Room
+from keelhaul.api.call import Shared
+from keelhaul.api.capacity import Capacity
+from keelhaul.api.connection import Connection
 from keelhaul.api.dispatch import Dispatcher
 from keelhaul.api.listener import Listener, bind
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
 from keelhaul.jobs.problem import Problem, unavailable
 
-log = logging.getLogger(__name__)
-
+_KEY_CHECK_S = 0.5
+# How long a stopping node at least goes on listening, for load balancers to see /readyz fail.
+_NOTICE_S = 1.0
+_DRAIN_POLL_S = 0.05
 _GRACE_S = 3.0
-# Connections past the limit are told so. Past this many times the limit they are just closed.
-_OVERFLOW = 1.1
 
 
 async def start_api(
@@ -44,13 +45,10 @@ def _connection_limit() -> int:
 class ApiServer:
     def __init__(self, service: Service, most_connections: int) -> None:
         self._service = service
-        self.most_connections = most_connections
-        self.connections = 0
-        self.room = Room(most_waiters=int(most_connections * limits.WAITER_SHARE))
-        self.dispatcher = Dispatcher(service, self.room)
+        self.shared = Shared(service, Capacity(most_connections))
+        self._dispatcher = Dispatcher(self.shared)
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
-        self._serving = web.Server(self.dispatcher.handle, handler_cancellation=False)
-        self._refusing = web.Server(self._refuse_connection)
+        self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
 
     async def listen(self, *, reuse_port: bool, tls: ssl.SSLContext | None) -> None:
         service = self._service
@@ -61,73 +59,47 @@ class ApiServer:
             for listening in sockets:
                 unread_ms = limits.UNREAD_S * 1000
                 listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, unread_ms)
-        self._listener = Listener(sockets, self._connect, tls)
+        most_connections = self.shared.capacity.connections.limit
+        self._listener = Listener(sockets, self._connect, tls, most_connections)
+        self._key_watch = asyncio.create_task(self._watch_keys())
+
+    async def drain(self, timeout_s: float) -> None:
+        """Fail /readyz, take no new waits, streams or chats, and let those under way finish.
+
+        Other requests are still served. The node must keep answering reads until this returns.
+        """
+        self.shared.stopping = True
+        now = asyncio.get_running_loop().time
+        deadline = now() + timeout_s
+        await asyncio.sleep(_NOTICE_S)
+        while self.shared.waiting and now() < deadline:
+            await asyncio.sleep(_DRAIN_POLL_S)
 
     async def stop(self) -> None:
-        """Stop listening, and give the requests under way a few seconds to finish."""
-        self.room.closing = True
+        """Stop listening, end the waiters, and give other requests a few seconds to finish."""
+        self.shared.stopping = True
         self._listener.close()
+        self._key_watch.cancel()
         # Lets requests that have already arrived reach their handlers.
         await asyncio.sleep(0.01)
-        servers = (self._serving, self._refusing)
-        for server in servers:
-            server.pre_shutdown()
-        await asyncio.gather(*(server.shutdown(_GRACE_S) for server in servers))
+        for call in self.shared.waiting:
+            call.interrupt(unavailable("This node is stopping."))
+        self._server.pre_shutdown()
+        # aiohttp waits this long twice: before it cancels a handler, and after.
+        await self._server.shutdown(_GRACE_S)
 
-    def _connect(self) -> "_Connection":
-        full = self.connections >= self.most_connections
-        return _Connection(self, self._refusing if full else self._serving)
+    def _connect(self) -> Connection:
+        return Connection(self._server, self.shared.capacity.connections, self._dispatcher.refuse)
 
-    async def _refuse_connection(self, request: web.BaseRequest) -> web.Response:
-        cause = f"This node has its limit of {self.most_connections} connections."
-        response = self.dispatcher.refuse(unavailable(cause))
-        response.force_close()
-        return response
-
-
-class _Connection(web.RequestHandler):
-    __slots__ = ("_api",)
-
-    def __init__(self, api: ApiServer, server: web.Server) -> None:
-        super().__init__(
-            server,
-            loop=asyncio.get_running_loop(),
-            access_log=None,  # type: ignore[arg-type]
-            auto_decompress=False,
-            keepalive_timeout=limits.IDLE_S,
-        )
-        self._api = api
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        self._api.connections += 1
-        if self._api.connections > self._api.most_connections * _OVERFLOW + 1:
-            self.force_close()
-
-    def connection_lost(self, exc: BaseException | None) -> None:
-        super().connection_lost(exc)
-        self._api.connections -= 1
-        if waiter := self._api.room.waiters.get(self):
-            waiter.cancel()
-
-    def handle_error(
-        self,
-        request: web.BaseRequest,
-        status: int = 500,
-        exc: BaseException | None = None,
-        message: str | None = None,
-    ) -> web.StreamResponse:
-        """Called by aiohttp for bytes that are not HTTP, and for a bug in a handler."""
-        if status == 400:
-            # The parser's message quotes the offending line, which may hold a key.
-            detail = "This is not valid HTTP, or its first line or a header passes 8190 bytes."
-            problem = Problem(400, "malformed_http", detail)
-        else:
-            log.error("request failed", exc_info=exc)
-            detail = "The node met an error, which its log describes. The outcome is unknown."
-            problem = Problem(500, "internal", detail)
-        if request.writer.output_size > 0:
-            raise ConnectionError("The reply has already begun.")
-        response = self._api.dispatcher.refuse(problem)
-        response.force_close()
-        return response
+    async def _watch_keys(self) -> None:
+        """End each wait, stream and chat whose key a reload has removed."""
+        keys = self._service.config.keys
+        while True:
+            await asyncio.sleep(_KEY_CHECK_S)
+            if keys != self._service.config.keys:
+                keys = self._service.config.keys
+                for call in self.shared.waiting:
+                    try:
+                        call.check_key()
+                    except Problem as problem:
+                        call.interrupt(problem)

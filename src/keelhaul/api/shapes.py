@@ -8,7 +8,7 @@ from msgspec import UNSET, Meta, UnsetType
 from keelhaul.api import limits
 from keelhaul.api.service import NodeState
 from keelhaul.jobs.request import Label
-from keelhaul.jobs.view import JobSummary, Status
+from keelhaul.jobs.view import JobError, JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
@@ -27,8 +27,9 @@ class ProblemDetails(msgspec.Struct):
     status: int
     code: str
     detail: str
-    # `detail` again, under the only name that OpenAI's clients show.
+    # `detail` and `code` again, where OpenAI's clients look for them.
     message: str
+    error: JobError
 
 
 class Feedback(msgspec.Struct, forbid_unknown_fields=True):

@@ -66,12 +66,15 @@ def _no_constant(word: str) -> NoReturn:
 def _checked(job: Any, place: str) -> dict[str, Any]:
     if not isinstance(job, dict):
         raise ValueError(f"{place} must be a JSON object")
-    # Only the cluster knows whether a workflow of that name can supply the steps.
-    stand_in: dict[str, Any] = {"steps": [{}]} if job.get("workflow") else {}
     try:
-        msgspec.json.decode(msgspec.json.encode(stand_in | job), type=JobBody)
+        msgspec.json.decode(msgspec.json.encode(job), type=JobBody)
     except msgspec.ValidationError as error:
         raise ValueError(f"{place}: {explain(error, JobBody)}") from None
     except UnicodeEncodeError:
         raise ValueError(f"{place} holds half of a surrogate pair") from None
+    if ("input" in job) == (job.get("messages") is not None):
+        raise ValueError(f"{place}: `input` is required, or `messages` in its place, but not both.")
+    # Only the cluster knows whether a workflow of that name can supply the steps.
+    if "steps" not in job and not job.get("workflow"):
+        raise ValueError(f"{place}: `steps` is required.")
     return job

@@ -74,9 +74,16 @@ def harmless(text: str) -> str:
     return _CONTROLS.sub("\N{REPLACEMENT CHARACTER}", text.replace("\r\n", "\n"))
 
 
+def one_line(text: str) -> str:
+    """A label or a message must not pass for further lines of ours."""
+    return harmless(text).replace("\n", " ").replace("\t", " ")
+
+
 def print_json(value: object) -> None:
+    # JSON itself escapes only the controls below the space.
+    text = _CONTROLS.sub(lambda c: f"\\u{ord(c[0]):04x}", msgspec.json.encode(value).decode())
     # Not click.echo, which would write underneath a progress bar.
-    print(msgspec.json.encode(value).decode(), flush=True)
+    print(text, flush=True)
 
 
 def print_table(headings: str, rows: Iterable[Iterable[object]]) -> None:
@@ -87,7 +94,7 @@ def print_table(headings: str, rows: Iterable[Iterable[object]]) -> None:
     ]
     table = Table(*columns, box=box.SIMPLE_HEAD, show_edge=False, pad_edge=False)
     for row in rows:
-        table.add_row(*(Text("" if cell is None else harmless(str(cell))) for cell in row))
+        table.add_row(*(Text("" if cell is None else one_line(str(cell))) for cell in row))
     # A pipe has no width, and what reads it wants each row on one line.
     Console(width=None if sys.stdout.isatty() else 1000).print(table)
 
@@ -98,9 +105,11 @@ def headline(job: Job) -> str:
     if job.duration_s is not None:
         late = job.deadline_s is not None and job.duration_s > job.deadline_s
         line += f", {job.duration_s:.1f} s" + (" (late)" if late else "")
+    if job.truncated:
+        line += ", truncated at a step's max_tokens"
     if job.error is not None:
         line += f": {job.error.message} ({job.error.code})"
-    return harmless(line)
+    return one_line(line)
 
 
 def print_job(job: Job, as_json: bool) -> None:
@@ -110,4 +119,4 @@ def print_job(job: Job, as_json: bool) -> None:
         return
     click.echo(headline(job), err=job.output is not None)
     if job.output is not None:
-        click.echo(harmless(job.output) if sys.stdout.isatty() else job.output, color=True)
+        click.echo(harmless(job.output))

@@ -1,6 +1,6 @@
 import click
 
-from keelhaul.cli._remote import harmless, headline, print_json, print_table, remote
+from keelhaul.cli._remote import headline, one_line, print_json, print_table, remote
 from keelhaul.client import AsyncClient, CompletedStep
 from keelhaul.jobs.result import Decision
 
@@ -16,7 +16,7 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
         return
     click.echo(headline(job))
     for number, step in enumerate(job.steps, 1):
-        title = harmless(f"\nStep {number}, {step.kind}")
+        title = f"\nStep {number}, {one_line(step.kind)}"
         if not isinstance(step, CompletedStep):
             click.echo(f"{title}: not committed")
             continue

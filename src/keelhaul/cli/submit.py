@@ -8,7 +8,7 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
 from keelhaul.cli._job_files import read_jobs
-from keelhaul.cli._remote import harmless, headline, print_job, print_json, remote
+from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError, OutcomeUnknown, Unavailable
 
 # After one of these, the remaining jobs would only meet the same.
@@ -117,7 +117,7 @@ class _Batch:
         if self._as_json:
             print_json(outcome if isinstance(outcome, Job) else _error_line(outcome))
         else:
-            line = headline(outcome) if isinstance(outcome, Job) else harmless(str(outcome))
+            line = headline(outcome) if isinstance(outcome, Job) else one_line(str(outcome))
             print(f"{number}: {line}", flush=True)
 
 

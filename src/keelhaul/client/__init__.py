@@ -14,6 +14,7 @@ from keelhaul.client._errors import (
     Unavailable,
     WaitTimeout,
 )
+from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import StepRequest as Step
 from keelhaul.jobs.view import CompletedStep, Job, PendingStep
 
@@ -28,6 +29,7 @@ __all__ = [
     "Job",
     "JobFailed",
     "KeelhaulError",
+    "Message",
     "NotFound",
     "OutcomeUnknown",
     "PendingStep",

@@ -14,7 +14,8 @@ import msgspec
 from keelhaul.api.shapes import ClusterStatus, JobPage
 from keelhaul.client._errors import JobFailed, KeelhaulError, Unavailable, WaitTimeout
 from keelhaul.client._transport import Transport
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.messages import Message
+from keelhaul.jobs.request import Preference, StepRequest
 from keelhaul.jobs.view import Job, Status
 
 T = TypeVar("T")
@@ -33,6 +34,10 @@ class JobOptions(TypedDict, total=False):
     deadline_s: float | None
     timeout_s: float | None
     metadata: dict[str, Any] | None
+    # In place of `input`.
+    messages: Sequence[Message | Mapping[str, Any]] | None
+    prefer: Preference | None
+    prompt_cache_key: str | None
     idempotency_key: str | None
 
 
@@ -69,7 +74,7 @@ class AsyncClient:
         await self._transport.close()
 
     async def run(
-        self, input: str, steps: Steps | None = None, **options: Unpack[JobOptions]
+        self, input: str | None = None, steps: Steps | None = None, **options: Unpack[JobOptions]
     ) -> Job:
         """Submit a job and return it completed. Raises `JobFailed` if it fails."""
         job = await self.submit(input, steps, **options)
@@ -84,7 +89,7 @@ class AsyncClient:
         return job
 
     async def submit(
-        self, input: str, steps: Steps | None = None, **options: Unpack[JobOptions]
+        self, input: str | None = None, steps: Steps | None = None, **options: Unpack[JobOptions]
     ) -> Job:
         """Return the job once it is saved on a majority. Retries never create a second one.
 

@@ -26,8 +26,7 @@ _decode_request = msgspec.json.Decoder(JobRequest).decode
 _decode_result = msgspec.msgpack.Decoder(StepResult).decode
 _decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
 
-# Release 0.2.0 refuses a request with a field that it does not know. So the digest follows the
-# JSON in a skippable frame (RFC 8878, 3.1.2), which that release keeps and does not read.
+# On disk, the digest follows the JSON in a skippable frame (RFC 8878, 3.1.2).
 _DIGEST_BYTES = 16
 _DIGEST_HEADER = struct.pack("<II", 0x184D2A50, _DIGEST_BYTES)
 
@@ -61,6 +60,9 @@ def digest_overrides(overrides: dict[str, Any]) -> bytes:
 
 
 def same_request(first: JobRequest, second: JobRequest) -> bool:
+    """Whether `second` repeats the stored request `first`."""
+    if first.messages is None and second.format_1_digest is not None:
+        second = _as_in_format_1(second)
     second_digest = second.overrides_digest
     second = replace(second, overrides_digest=first.overrides_digest)
     if second_digest is not None and second_digest == first.overrides_digest:
@@ -69,6 +71,21 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
         second = replace(second, **{name: getattr(first, name) for name in settled})
     # Not ==, to which true and 1 are the same.
     return _to_sorted_json(first) == _to_sorted_json(second)
+
+
+def _as_in_format_1(chat: JobRequest) -> JobRequest:
+    """Disk format 1 holds a chat's messages as one text, and lacks some of its fields."""
+    messages = chat.messages or ()
+    text = "\n\n".join(f"{message.role}: {message.text}" for message in messages)
+    return replace(
+        chat,
+        input=messages[0].text if len(messages) == 1 else text,
+        messages=None,
+        prefer="balanced",
+        prompt_cache_key=None,
+        overrides_digest=chat.format_1_digest,
+        format_1_digest=None,
+    )
 
 
 def history_of(row: Row) -> list[Entry]:
@@ -134,6 +151,7 @@ class JobState:
             created_at=self.accepted.created_at,
             deadline_s=request.deadline_s,
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
+            truncated=any(result.finish_reason == "length" for result in results),
         )
         return Rendered(job.id, job.version, ended, _to_json(job))
 

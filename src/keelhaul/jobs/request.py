@@ -82,3 +82,5 @@ class JobRequest(JobBody, frozen=True):
     # Set if a configured workflow filled the job in. It stands for what the client itself said
     # about steps and times, so that a repeat is known as one after the workflow has changed.
     overrides_digest: bytes | None = None
+    # Set for a chat: the `overrides_digest` that disk format 1 has for the same chat.
+    format_1_digest: bytes | None = None

@@ -17,7 +17,7 @@ STANDARD_OPTIONS = frozenset(
         *("dynatemp_range", "dynatemp_exponent", "mirostat", "mirostat_tau", "mirostat_eta"),
         *("xtc_probability", "xtc_threshold", "dry_multiplier", "dry_base", "dry_allowed_length"),
         *("dry_penalty_last_n", "dry_sequence_breakers", "min_keep", "samplers"),
-        *("reasoning_effort", "verbosity"),
+        *("ignore_eos", "skip_special_tokens", "reasoning_effort", "verbosity"),
     }
 )
 

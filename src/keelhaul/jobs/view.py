@@ -1,6 +1,6 @@
 """A job as a client reads it."""
 
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import msgspec
 
@@ -12,6 +12,8 @@ Status = Literal["accepted", "in_progress", "completed", "failed"]
 class PendingStep(msgspec.Struct, tag_field="status", tag="pending"):
     kind: str
 
+    status: ClassVar[Literal["pending"]] = "pending"
+
 
 class CompletedStep(msgspec.Struct, tag_field="status", tag="completed"):
     kind: str
@@ -22,6 +24,8 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed"):
     finish_reason: str
     attempts: int
     routing: tuple[Decision, ...]
+
+    status: ClassVar[Literal["completed"]] = "completed"
 
 
 class JobError(msgspec.Struct, frozen=True):
@@ -44,6 +48,8 @@ class Job(msgspec.Struct):
     deadline_s: float | None
     # From acceptance to the end; None until then.
     duration_s: float | None
+    # Whether any step's output stopped at its `max_tokens`.
+    truncated: bool = False
 
 
 class JobSummary(msgspec.Struct, frozen=True):

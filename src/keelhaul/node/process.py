@@ -32,7 +32,8 @@ from keelhaul.telemetry.logs import configure_logging
 
 _log = logging.getLogger(__name__)
 
-# A node exits within 30 s of SIGTERM. Steps may run on until this long after it.
+# A node exits within 30 s of SIGTERM. Callers, and then steps, may go on until this long after it.
+_DRAIN_S = 22.0
 _FINISH_S = 26.0
 
 
@@ -145,8 +146,10 @@ class _Process:
         worker, siblings = self._service.worker, self._siblings
         until = asyncio.get_running_loop().time() + _FINISH_S
         siblings.stop()
+        draining = asyncio.create_task(api.drain(_DRAIN_S))
         if worker is not None:
             await worker.hand_over()
+        await draining
         await siblings.meet()
         closing = asyncio.create_task(api.stop())
         if worker is not None:

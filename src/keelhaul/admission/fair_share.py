@@ -1,0 +1,32 @@
+"""Shares a limit among tenants without knowing how many of them will come.
+
+A tenant may hold four times what is still free. One alone gets 80% of the limit, two get 44% each,
+and something is always left for the next. Network switches share their buffers by the same rule,
+which is known as a dynamic threshold.
+"""
+
+from collections.abc import Hashable
+
+_HELD_FOR_EACH_FREE = 4
+
+
+def is_within_share(held: float, free: float) -> bool:
+    return held <= _HELD_FOR_EACH_FREE * free
+
+
+class FairShare:
+    def __init__(self, limit: int) -> None:
+        self.limit = limit
+        self.used = 0
+        self._held: dict[Hashable, int] = {}
+
+    def fits(self, tenant: Hashable, amount: int) -> bool:
+        """A tenant that holds nothing is never refused, however the others have used the limit."""
+        held = self._held.get(tenant)
+        return held is None or is_within_share(held + amount, self.limit - self.used - amount)
+
+    def add(self, tenant: Hashable, amount: int) -> None:
+        """A negative amount gives back."""
+        self.used += amount
+        if held := self._held.pop(tenant, 0) + amount:
+            self._held[tenant] = held

@@ -1,0 +1,74 @@
+"""The limits that all clients of one process share, and who holds how much of each."""
+
+import time
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+
+from keelhaul.admission.fair_share import FairShare
+from keelhaul.api import limits
+
+# Holds the connections that have shown no key yet, unfinished TLS handshakes included.
+STRANGERS = object()
+
+
+@dataclass(slots=True, eq=False)
+class Claim:
+    # A tenant's name, None for the operators, or `STRANGERS`.
+    holder: Hashable
+    # Ends whatever the claim was for. The claim has been released by then.
+    evict: Callable[[], None]
+    amount: int = 0
+
+
+class SharedLimit(FairShare):
+    """A holder at its share makes room by evicting its own idle claims, the oldest first.
+
+    So stalled clients cannot shut out working ones, even where both have the same key or none.
+    """
+
+    def __init__(self, limit: int) -> None:
+        super().__init__(limit)
+        # For each holder, since when each claim has been idle.
+        self._idle = defaultdict[Hashable, OrderedDict[Claim, float]](OrderedDict)
+
+    def take(self, claim: Claim, amount: int, *, urgent: bool = False) -> bool:
+        """Set the claim's amount, or release it and return False.
+
+        An urgent claim evicts any idle one. Others evict only those that have stalled.
+        """
+        self.release(claim)
+        idle = self._idle[claim.holder]
+        while not self.fits(claim.holder, amount):
+            oldest = next(iter(idle), None)
+            if oldest is None or not (urgent or time.monotonic() - idle[oldest] > limits.STALLED_S):
+                return False
+            self.release(oldest)
+            oldest.evict()
+        self.add(claim.holder, amount)
+        claim.amount = amount
+        return True
+
+    def release(self, claim: Claim) -> None:
+        if claim.amount:
+            self.mark_busy(claim)
+            self.add(claim.holder, -claim.amount)
+            claim.amount = 0
+
+    def mark_idle(self, claim: Claim) -> None:
+        """From now on the claim waits for its client."""
+        if claim.amount:
+            idle = self._idle[claim.holder]
+            idle[claim] = time.monotonic()
+            idle.move_to_end(claim)
+
+    def mark_busy(self, claim: Claim) -> None:
+        self._idle[claim.holder].pop(claim, None)
+
+
+class Capacity:
+    def __init__(self, most_connections: int) -> None:
+        self.connections = SharedLimit(most_connections)
+        self.waiters = FairShare(int(most_connections * limits.WAITER_SHARE))
+        self.upload_bytes = SharedLimit(limits.UPLOAD_BYTES)
+        self.reply_bytes = SharedLimit(limits.REPLY_BYTES)

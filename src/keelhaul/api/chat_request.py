@@ -1,0 +1,124 @@
+"""OpenAI's chat request, and the job that it becomes. Each field is applied or refused."""
+
+from collections.abc import Sequence
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from keelhaul.api.parsing import decode_body, explain, invalid
+from keelhaul.api.workflows import job_fields
+from keelhaul.config.schema import Model, Workflow
+from keelhaul.jobs.history import digest_overrides
+from keelhaul.jobs.request import (
+    MAX_LABEL_CHARS,
+    JobRequest,
+    Label,
+    Messages,
+    Preference,
+    Seconds,
+    Tokens,
+)
+from keelhaul.jobs.sampling import STANDARD_OPTIONS
+
+_TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
+_JOB_FIELDS = ("deadline_s", "timeout_s", "prefer")
+_Nothing = Annotated[list[Any], Meta(max_length=0)]
+
+
+class StreamOptions(msgspec.Struct, forbid_unknown_fields=True):
+    include_usage: bool | None = None
+    include_obfuscation: bool | None = None
+
+
+class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """`model` names a workflow. The token limit, format and sampling apply to its last step."""
+
+    model: str
+    messages: Messages
+    stream: bool | None = None
+    stream_options: StreamOptions | None = None
+    max_tokens: Tokens | None = None
+    max_completion_tokens: Tokens | None = None
+    response_format: dict[str, Any] | None = None
+    # Any other option of a step's `sampling` may stand beside these.
+    temperature: float | None = None
+    top_p: float | None = None
+    stop: str | list[str] | None = None
+    seed: int | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+
+    metadata: dict[str, Any] | None = None
+    tenant: Label | None = None
+    deadline_s: Seconds | None = None
+    timeout_s: Seconds | None = None
+    prefer: Preference | None = None
+    prompt_cache_key: str | None = None
+    # As at OpenAI, it stands in for a missing `prompt_cache_key`.
+    user: str | None = None
+
+    # Only the values that ask for what happens anyway are taken.
+    n: Literal[1] | None = None
+    tools: _Nothing | None = None
+    functions: _Nothing | None = None
+    tool_choice: Literal["auto", "none"] | None = None
+    function_call: Literal["auto", "none"] | None = None
+    modalities: list[Literal["text"]] | None = None
+    service_tier: Literal["auto", "default"] | None = None
+    logprobs: bool | None = None
+    top_logprobs: Literal[0] | None = None
+    # No value of these can change the answer.
+    parallel_tool_calls: bool | None = None
+    store: bool | None = None
+    safety_identifier: str | None = None
+    prompt_cache_retention: str | None = None
+
+
+def decode_chat(body: bytes, models: Sequence[Model]) -> tuple[ChatRequest, dict[str, Any]]:
+    """The request, and the sampling options that it has no fields for."""
+    # Clients write null for what they leave out.
+    given = decode_body(body, dict[str, Any])
+    given = {name: value for name, value in given.items() if value is not None}
+    options = STANDARD_OPTIONS.union(*(model.extra_sampling for model in models))
+    sampling = {
+        name: given.pop(name) for name in sorted(options & given.keys() - {*_TYPED_OPTIONS})
+    }
+    try:
+        chat = msgspec.convert(given, ChatRequest)
+    except msgspec.ValidationError as error:
+        raise invalid(explain(error, ChatRequest)) from None
+    if chat.logprobs:
+        raise invalid("`logprobs` cannot be given, since only an answer's text is kept.")
+    return chat, sampling
+
+
+def to_job(
+    chat: ChatRequest, more_sampling: dict[str, Any], workflow: Workflow, tenant: str
+) -> JobRequest:
+    typed = _given(chat, _TYPED_OPTIONS)
+    sampling = typed | more_sampling
+    options: dict[str, Any] = {
+        "max_tokens": chat.max_completion_tokens or chat.max_tokens,
+        "response_format": chat.response_format,
+    }
+    step_fields = {name: value for name, value in options.items() if value}
+    overrides = _given(chat, _JOB_FIELDS)
+    *earlier, last = workflow.steps
+    last = replace(last, **step_fields, sampling=(last.sampling or {}) | sampling or None)
+    fields = job_fields(workflow) | overrides
+    fields["steps"] = (*earlier, last)
+    return JobRequest(
+        **fields,
+        messages=chat.messages,
+        tenant=tenant,
+        metadata=chat.metadata or {},
+        prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
+        overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),
+        format_1_digest=digest_overrides(step_fields | ({"sampling": typed} if typed else {})),
+    )
+
+
+def _given(chat: ChatRequest, names: Sequence[str]) -> dict[str, Any]:
+    return {name: value for name in names if (value := getattr(chat, name)) is not None}

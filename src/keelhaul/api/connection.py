@@ -1,0 +1,103 @@
+"""One client's connection, from its acceptance to its end."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Hashable
+
+from aiohttp import web
+
+from keelhaul.api import limits
+from keelhaul.api.capacity import STRANGERS, Claim, SharedLimit
+from keelhaul.jobs.problem import Problem, unavailable
+
+log = logging.getLogger(__name__)
+
+
+class Connection(web.RequestHandler):
+    __slots__ = ("_claim", "_limit", "_refuse", "_stream", "on_hang_up", "opening")
+
+    def __init__(
+        self, server: web.Server, limit: SharedLimit, refuse: Callable[[Problem], web.Response]
+    ) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            keepalive_timeout=limits.IDLE_S,
+        )
+        # Runs until the TLS handshake, if there is one, is done.
+        self.opening: asyncio.Task[None] | None = None
+        self.on_hang_up: Callable[[], None] | None = None
+        self._limit = limit
+        self._refuse = refuse
+        # aiohttp forgets its transport once it starts to close, which a client can drag out.
+        self._stream: asyncio.Transport | None = None
+        self._claim = Claim(STRANGERS, self.abort)
+        self._join(STRANGERS, urgent=True)
+        self.end_request()
+
+    def begin_request(self, tenant: str | None) -> None:
+        """Count the connection toward the tenant whose key it has shown."""
+        if self._claim.holder == tenant:
+            self._limit.mark_busy(self._claim)
+        elif self._claim.amount and not self._join(tenant, urgent=False):
+            self._join(STRANGERS, urgent=True)
+            self.close()
+            raise unavailable("This key's share of the node's connections is in use.")
+
+    def end_request(self) -> None:
+        self._limit.mark_idle(self._claim)
+
+    def abort(self) -> None:
+        if self._stream is not None:
+            self._stream.abort()
+        elif self.opening is not None:
+            self.opening.cancel()
+
+    def release(self) -> None:
+        self._limit.release(self._claim)
+
+    def _join(self, holder: Hashable, *, urgent: bool) -> bool:
+        self.release()
+        self._claim.holder = holder
+        return self._limit.take(self._claim, 1, urgent=urgent)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._stream = self.transport
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        super().connection_lost(exc)
+        self.release()
+        # The claim refers back to this object, and the cycle would wait for a garbage collection.
+        self._claim.evict = _nothing
+        self._stream = self.opening = None
+        if self.on_hang_up is not None:
+            self.on_hang_up()
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """Called by aiohttp for bytes that are not HTTP, and for a bug in a handler."""
+        if status == 400:
+            # The parser's message quotes the offending line, which may hold a key.
+            detail = "This is not valid HTTP, or its first line or a header passes 8190 bytes."
+            problem = Problem(400, "malformed_http", detail)
+        else:
+            log.error("request failed", exc_info=exc)
+            detail = "The node met an error, which its log describes. The outcome is unknown."
+            problem = Problem(500, "internal", detail)
+        if request.writer.output_size > 0:
+            raise ConnectionError("The reply has already begun.")
+        response = self._refuse(problem)
+        response.force_close()
+        return response
+
+
+def _nothing() -> None:
+    pass

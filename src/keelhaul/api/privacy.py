@@ -1,0 +1,59 @@
+"""What a tenant may not see of a job: where it ran, and what the servers said in their own words.
+
+This is done as a job is read, so it covers every job however long ago it was stored.
+"""
+
+import re
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.jobs.sampling import STANDARD_OPTIONS
+from keelhaul.jobs.view import JobError, Rendered
+
+_decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+# A quote inside a string is escaped, so in a job's steps this can only be a real member.
+_SERVER = re.compile(rb',"server":("(?:[^"\\]|\\.)*")')
+
+# A failure is told as "Model NAME said: OUR WORDS: THE SERVER'S WORDS", at the end of a message.
+_QUOTATION = re.compile(r"( said: .*?|HTTP \d{3}): .*", re.DOTALL)
+_REQUEST_FIELDS = STANDARD_OPTIONS | {"max_tokens", "messages", "response_format", "json_schema"}
+_ADDRESS = re.compile(
+    r"\w+://\S+|\d{1,3}(\.\d{1,3}){3}\S*|\S*::\S*|(\w{1,4}:){7}\S+|[\w.-]+:\d{2,5}\b"
+)
+
+
+def for_tenant(job: Rendered) -> Rendered:
+    if b',"server":"' not in job.json and not job.ended:
+        return job
+    members = _decode_members(job.json)
+    members["steps"] = msgspec.Raw(_number_servers(members["steps"]))
+    if (error := msgspec.json.decode(members["error"], type=JobError | None)) is not None:
+        error = replace(error, message=without_quotation(error.message))
+        members["error"] = msgspec.Raw(msgspec.json.encode(error))
+    return replace(job, json=msgspec.json.encode(members))
+
+
+def _number_servers(steps: msgspec.Raw) -> bytes:
+    """Name servers in the order in which the job met them, which says nothing of an address."""
+    numbers: dict[bytes, int] = {}
+
+    def numbered(found: re.Match[bytes]) -> bytes:
+        return b',"server":"server-%d"' % numbers.setdefault(found[1], len(numbers) + 1)
+
+    return _SERVER.sub(numbered, memoryview(steps))
+
+
+def without_quotation(message: str) -> str:
+    """Keep of a server's words only the request's fields that they name.
+
+    Hiding just the parts that match a secret would let a tenant spell the secret out, by having a
+    server repeat guesses and seeing which of them are hidden.
+    """
+    return _ADDRESS.sub("[address]", _QUOTATION.sub(_summary, message))
+
+
+def _summary(quotation: re.Match[str]) -> str:
+    named = sorted(_REQUEST_FIELDS.intersection(re.findall(r"\w+", quotation[0])))
+    about = f", about `{'`, `'.join(named)}`" if named else ""
+    return f"{quotation[1]}{about}. An operator's key shows the server's own words."

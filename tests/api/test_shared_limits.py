@@ -1,0 +1,146 @@
+"""No tenant, and no client without a key, can take all of what a node's clients share."""
+
+import asyncio
+import contextlib
+import json
+import random
+import socket
+import ssl
+import sys
+
+import psutil
+import pytest
+from support.certificates import self_signed
+from support.local_cluster import eventually
+from support.mock_cluster import ask, mock_cluster
+from support.scripted_api import JOB, assert_problem, scripted_api, until
+from support.scripted_server import answering
+
+from keelhaul.admission.fair_share import FairShare
+from keelhaul.api import limits
+from keelhaul.config.schema import Key, Tls, split_address
+
+KEYS = (Key("hog", "hog"), Key("other", "other"))
+HOG, OTHER = ({"Authorization": f"Bearer {key.token}"} for key in KEYS)
+MIB = 2**20
+LARGE_JOB = JOB | {"metadata": {"text": "x" * (7 * MIB)}}
+
+
+@pytest.fixture
+async def keyed():
+    async with scripted_api(keys=KEYS) as api:
+        api.capacity = api.server.shared.capacity
+        yield api
+    assert (api.capacity.upload_bytes.used, api.capacity.reply_bytes.used) == (0, 0)
+
+
+def head(line, extra=""):
+    return (
+        f"{line} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer hog\r\n{extra}\r\n".encode()
+    )
+
+
+@contextlib.contextmanager
+def silent_clients(address, count, raw=b""):
+    """Each sends `raw` and reads nothing."""
+    with contextlib.ExitStack() as stack:
+        for _ in range(count):
+            client = stack.enter_context(socket.socket())
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            client.connect(address)
+            client.sendall(raw)
+        yield
+
+
+def test_whatever_others_take_something_is_left():
+    draws, share, held = random.Random(1), FairShare(10_000), dict.fromkeys("abc", 0)
+    for _ in range(20_000):
+        tenant, amount = draws.choice("aaaabbc"), draws.randint(1, 20)
+        if draws.random() < 0.2 and held[tenant] >= amount:
+            amount = -amount
+        elif not share.fits(tenant, amount):
+            continue
+        share.add(tenant, amount)
+        held[tenant] += amount
+        assert share.used == sum(held.values()) < 10_000 and max(held.values()) <= 8_000
+    assert share.used > 9_000 and min(held.values()) > 2_500
+
+
+async def test_one_tenant_s_waiters_leave_room_for_its_submissions_and_for_others(keyed):
+    keyed.capacity.waiters.limit = 10
+    path = f"/v1/jobs/{await keyed.submit(headers=HOG)}?wait=300"
+    with silent_clients(("127.0.0.1", keyed.port), 12, head(f"GET {path}")):
+        await until(lambda: keyed.service.tally.requests_refused == {"unavailable": 4})
+        assert_problem(await keyed.ask("GET", path, headers=HOG), 503, "unavailable", "waiters")
+        await keyed.submit(headers=HOG)
+        own = f"/v1/jobs/{await keyed.submit(headers=OTHER)}?wait=0.01"
+        assert (await keyed.ask("GET", own, headers=OTHER)).status == 200
+
+
+async def test_one_tenant_s_connections_leave_room_for_others(keyed):
+    keyed.capacity.connections.limit = 20
+    raw = head(f"GET /v1/jobs/{await keyed.submit(headers=HOG)}?wait=300")
+    refused, writers = keyed.service.tally.requests_refused, []
+    for count in range(1, 31):
+        writers.append((await keyed.connect(raw))[1])
+        await until(lambda: keyed.service.waiters + refused.get("unavailable", 0) == count)  # noqa: B023
+    assert 14 <= keyed.service.waiters <= 16
+    await keyed.submit(headers=OTHER)
+    for writer in writers:
+        writer.close()
+
+
+async def test_stalled_uploads_keep_nobody_out(keyed, monkeypatch):
+    keyed.capacity.upload_bytes.limit = 20 * MIB
+    monkeypatch.setattr(limits, "STALLED_S", 1000)
+    raw = head("POST /v1/jobs", f"Content-Length: {4 * MIB}\r\n") + b" " * (3 * MIB)
+    clients = [await keyed.connect(raw) for _ in range(16)]
+    await until(lambda: keyed.service.tally.requests_refused.get("unavailable", 0) >= 11)
+    assert (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=OTHER)).status == 202
+    await keyed.submit(headers=HOG)
+    # In time they also give way to their own tenant's live ones.
+    monkeypatch.setattr(limits, "STALLED_S", 0)
+    assert (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=HOG)).status == 202
+    for _, writer in clients:
+        writer.close()
+    await until(lambda: not keyed.capacity.upload_bytes.used)
+
+
+async def test_readers_past_their_share_of_memory_take_turns(keyed):
+    keyed.capacity.reply_bytes.limit = 10 * MIB
+    keyed.service.automatic = True
+    job = (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=HOG)).data
+    path = f"/v1/jobs/{job['id']}/events"
+    for reply in await asyncio.gather(*(keyed.ask("GET", path, headers=HOG) for _ in range(3))):
+        assert json.loads(reply.data.partition(b"data: ")[2]) == job
+
+
+@pytest.mark.parametrize("ending", ["", "/events"])
+def test_unread_replies_take_bounded_memory(tmp_path, ending):
+    with mock_cluster(tmp_path, lambda _: answering("Yes."), nodes=1, keys=KEYS) as (cluster, _):
+        jobs, node = f"{cluster.urls[0]}/v1/jobs", psutil.Process(cluster.children["n1"].pid)
+        ids = [json.loads(ask(jobs, LARGE_JOB, token=key.token)[1])["id"] for key in KEYS]
+        before = node.memory_info().rss
+        address = split_address(cluster.config.nodes[0].api)
+        with silent_clients(address, 100, head(f"GET /v1/jobs/{ids[0]}{ending}")):
+            for _ in range(5):
+                status, text = ask(f"{jobs}/{ids[1]}?wait=30", token="other")
+                assert status == 200 and json.loads(text)["metadata"] == LARGE_JOB["metadata"]
+                assert node.memory_info().rss - before < 2 * limits.REPLY_BYTES
+
+
+def test_connections_that_never_shake_hands_leave_descriptors_and_room(tmp_path):
+    tls = ssl.create_default_context(cafile=self_signed(tmp_path)[0])
+    settings = {"keys": KEYS, "tls": Tls(certificate="node.pem", private_key="node.key")}
+    command = ["sh", "-c", 'ulimit -n 300; exec "$@"', "sh", sys.executable, "-m", "keelhaul"]
+    with mock_cluster(
+        tmp_path, lambda _: answering("Yes."), nodes=1, command=command, **settings
+    ) as (cluster, _):
+        jobs, node = f"{cluster.urls[0]}/v1/jobs", psutil.Process(cluster.children["n1"].pid)
+        before = node.num_fds()
+        with silent_clients(split_address(cluster.config.nodes[0].api), 600):
+            job = json.loads(ask(jobs, JOB, token="other", tls=tls)[1])
+            assert node.num_fds() <= before + 200
+            assert "completed" in ask(f"{jobs}/{job['id']}?wait=30", token="other", tls=tls)[1]
+        eventually(lambda: node.num_fds() < before + 20)
+        assert "Too many open files" not in cluster.log("n1").read_text()

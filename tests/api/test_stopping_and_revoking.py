@@ -1,0 +1,93 @@
+"""Callers that are under way when a node stops, or when their key is removed."""
+
+import asyncio
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from msgspec.structs import replace
+from support.local_cluster import eventually
+from support.mock_cluster import ask, mock_cluster
+from support.scripted_api import until
+from support.scripted_server import HANG, answering
+
+from keelhaul.config.schema import Cluster, Key, Workflow
+from keelhaul.jobs.request import StepRequest
+from keelhaul.local.layout import write_config
+
+WORKFLOWS = (Workflow("two", (StepRequest("Plan."), StepRequest("Do."))),)
+CHAT = {"model": "two", "messages": [{"role": "user", "content": "Why?"}]}
+
+
+def posts(servers):
+    return sum(request.method == "POST" for request in servers["small"].requests)
+
+
+@pytest.mark.parametrize(("nodes", "workers", "chats"), [(1, 1, 2), (1, 4, 2), (3, 2, 8)])
+def test_sigterm_lets_chats_finish(tmp_path, nodes, workers, chats):
+    settings = {"nodes": nodes, "workflows": WORKFLOWS, "cluster": Cluster(workers=workers)}
+    with (
+        mock_cluster(tmp_path, lambda _: [2.0, *answering("Because.")], **settings) as running,
+        ThreadPoolExecutor(chats) as threads,
+    ):
+        cluster, servers = running
+        url = cluster.urls[0]
+        replies = [
+            threads.submit(ask, f"{url}/v1/chat/completions", CHAT | {"stream": number % 2 == 0})
+            for number in range(chats)
+        ]
+        eventually(lambda: posts(servers) >= chats)
+        began = time.monotonic()
+        cluster.children["n1"].signal(signal.SIGTERM)
+        eventually(lambda: ask(f"{url}/readyz")[0] == 503)
+        assert ask(f"{url}/healthz")[0] == 200
+        for status, text in (reply.result() for reply in replies):
+            assert status == 200 and "Because." in text and "error" not in text
+        eventually(lambda: not cluster.children["n1"].alive)
+        assert cluster.stop("n1") == [0] and time.monotonic() - began < 30
+
+
+async def test_a_chat_that_outlasts_the_stop_is_told_its_job_which_goes_on(api):
+    chat = {"model": "review", "messages": CHAT["messages"]}
+    chatting = asyncio.create_task(api.ask("POST", "/v1/chat/completions", json=chat))
+    await until(lambda: api.service.waiters)
+    await api.server.drain(0)
+    late = await api.ask("POST", "/v1/chat/completions", json=chat)
+    assert (late.data["code"], late.headers["Connection"]) == ("unavailable", "close")
+    await api.server.stop()
+    reply = await chatting
+    assert (reply.status, reply.headers["X-Should-Retry"]) == (504, "false")
+    assert "/v1/jobs/job_0000" in reply.data["error"]["message"]
+    assert [job.status for job in api.service.jobs.values()] == ["accepted"]
+
+
+def test_waits_streams_and_chats_end_with_their_key(tmp_path):
+    keys = (Key("kept", "acme"), Key("gone", "acme"))
+    with (
+        mock_cluster(
+            tmp_path, lambda _: [HANG], nodes=1, keys=keys, workflows=WORKFLOWS
+        ) as running,
+        ThreadPoolExecutor(5) as threads,
+    ):
+        cluster, servers = running
+        url, job = cluster.urls[0], {"input": "Why?", "workflow": "two"}
+        path = f"{url}/v1/jobs/{json.loads(ask(f'{url}/v1/jobs', job, token='gone')[1])['id']}"
+        kept = threads.submit(ask, f"{path}/events", token="kept")
+        calls = [
+            (f"{path}?wait=300", None),
+            (f"{path}/events", None),
+            (f"{url}/v1/chat/completions", CHAT),
+            (f"{url}/v1/chat/completions", CHAT | {"stream": True}),
+        ]
+        revoked = [threads.submit(ask, *call, token="gone") for call in calls]
+        eventually(lambda: posts(servers) >= 3)
+        write_config(cluster.config_path, replace(cluster.config, keys=keys[:1]))
+        cluster.reload()
+        wait, events, chat, chat_stream = (call.result(8) for call in revoked)
+        assert (wait[0], chat[0]) == (401, 401)
+        assert "accepted" in events[1] and "unauthorized" in chat_stream[1]
+        assert not kept.done()
+        ask(f"{path}/cancel", {}, token="kept")
+        assert "cancelled" in kept.result(20)[1]
