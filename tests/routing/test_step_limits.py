@@ -2,7 +2,7 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.routing.interface import Completion, Fault, Task
+from keelhaul.routing.interface import Fault, Task
 
 
 @pytest.mark.parametrize(
@@ -92,26 +92,6 @@ def test_an_output_cut_to_fit_is_redone_where_there_is_more_room():
     pool.run(100)
     assert any(attempt.model == "large" for attempt in pool.sent)
     assert {(t.results[0].model, t.results[0].finish_reason) for t in tasks} == {("small", "stop")}
-
-
-@pytest.mark.parametrize(("prompt_tokens", "model"), [(10, "small"), (None, "large")])
-def test_an_output_that_a_server_cuts_early_is_redone_if_it_was_counted(prompt_tokens, model):
-    pool = ScriptedPool(models(contexts=(8000, 4000)))
-    task = pool.submit(step=StepRequest(max_tokens=1000))
-    (attempt,) = pool.sent
-    assert (attempt.model, attempt.max_tokens) == ("large", 1000)
-    pool.servers[attempt.server].streams.clear()
-    pool.router.finished(pool.now, attempt, Completion("cut", "length", 500, prompt_tokens))
-    pool.run(5)
-    assert task.results[0].model == model
-
-
-def test_an_output_cut_by_the_largest_context_is_committed():
-    pool = ScriptedPool(models(contexts=(1000, 1500)))
-    pool.length = lambda attempt: 2000
-    task = pool.submit()
-    pool.run(60)
-    assert (task.results[0].model, task.results[0].finish_reason) == ("large", "length")
 
 
 def test_min_model_waits_for_its_model():

@@ -6,7 +6,7 @@ import reprlib
 import time
 from email.utils import mktime_tz, parsedate_tz
 
-from keelhaul.backends.overflow import read_overflow
+from keelhaul.backends.overflow import is_full_cache, read_overflow
 from keelhaul.backends.redaction import MAX_MESSAGE_CHARS, brief, redacted
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Failure, Fault
@@ -42,6 +42,8 @@ class AttemptError(Exception):
         """What the router is told of a request for `max_tokens` that ended in this error."""
         message = brief(f"{self}: {redacted(self.wording, model)}" if self.wording else str(self))
         may_be_overflow = self.fault in (Fault.REJECTED, Fault.BROKEN)
+        if may_be_overflow and is_full_cache(self.wording):
+            return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
         if may_be_overflow and (limits := read_overflow(self.wording, self.status, max_tokens)):
             return Failure(Fault.CONTEXT, message, self.status, None, *limits)
         return Failure(self.fault, message, self.status, self.retry_after_s)

@@ -41,6 +41,8 @@ class Cell:
         self.servers = {}
         for rank, model in enumerate(models):
             tier = old_tiers.get(model.name) or Tier(model, self.predictor.position(model.name))
+            if tier.model is not model:
+                tier.profiles.clear()  # a reload is how the operator says that servers have changed
             tier.model, tier.rank, tier.servers = model, rank, []
             tier.margin = ordered_margin(rank, len(models))
             self.tiers.append(tier)

@@ -89,6 +89,10 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     context_tokens: int | None = None
     most_output_tokens: int | None = None
     prompt_tokens: int | None = None
+    # The length at which the output was cut, if the request ran at all.
+    cut_tokens: int | None = None
+    # The server ran out of a cache that its requests share.
+    cache_was_full: bool = False
 
 
 @dataclass(slots=True)

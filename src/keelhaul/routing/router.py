@@ -15,7 +15,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
-from keelhaul.routing.mechanics import admission, attempts, blame, fitting, record
+from keelhaul.routing.mechanics import admission, attempts, blame, vetting
 from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
@@ -88,6 +88,9 @@ class CellRouter:
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if not isinstance(attempt, Run) or not attempt.live:
             return
+        if failure := vetting.check(attempt, completion, self.cell.tiers):
+            self.failed(now, attempt, failure)
+            return
         run, step, tier = attempt, attempt.step, attempt.choice.tier
         attempts.release(now, run)
         blame.note_answer(self.cell, now, run)
@@ -95,11 +98,7 @@ class CellRouter:
         draft = self.cell.predictor.read(now, run, completion, self._watch.woke_at)
         self.cell.backlog.note_output(tier)
         self._revise(step, tier, completion.output_tokens)
-        if fitting.find_more_room(run, completion, self.cell.tiers):
-            step.cut_draft, step.reason = draft, "more_room"
-            record.note_setback(now, run, "cut_short")
-        else:
-            self.cell.predictor.judge.keep(step, draft)
+        self.cell.predictor.judge.keep(step, draft)
         for other in step.runs[:]:
             attempts.close(self.cell, now, other)
         self._dispatcher.route(now, step)
@@ -135,7 +134,15 @@ class CellRouter:
     def server_loads(self, now: float) -> list[ServerLoad]:
         leaving = [server for server in self.cell.leaving.values() if server.runs]
         return [
-            ServerLoad(s.url, s.tier.name, s.state, len(s.runs), s.reserved_tokens(now), s.cause)
+            ServerLoad(
+                s.url,
+                s.tier.name,
+                s.state,
+                len(s.runs),
+                s.reserved_tokens(now),
+                s.cause,
+                s.tier.profiles[s.url].changed_id,
+            )
             for s in (*self.cell.servers.values(), *leaving)
         ]
 

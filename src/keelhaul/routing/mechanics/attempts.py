@@ -4,7 +4,7 @@ import math
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Close, Send
-from keelhaul.routing.mechanics import record
+from keelhaul.routing.mechanics import fitting, record
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import REVISION_CHARS, SILENCE_S, Choice, Run, Step
 
@@ -18,7 +18,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         job.task,
         tier.name,
         server.url,
-        choice.max_tokens,
+        fitting.max_tokens_on(server, step, choice),
         stop_loops=step.stop_loops,
         step=step,
         choice=choice,

@@ -5,7 +5,7 @@ import itertools
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Commit, Fail
-from keelhaul.routing.mechanics import attempts, fitting, record
+from keelhaul.routing.mechanics import attempts, fitting, record, vetting
 from keelhaul.routing.mechanics.fitting import MaxTokens
 from keelhaul.routing.mechanics.trials import Trials
 from keelhaul.routing.policy import Policy
@@ -19,7 +19,7 @@ REROUTED_PER_EVENT = 8
 QUEUE_LOOKAHEAD = 8
 # A waiting step's model is chosen again after twice its predicted wait, or this part of its time.
 RECONSIDER = 0.3
-TOO_LONG = ("context_exceeded", "The prompt does not fit the context of any model allowed for it.")
+TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
 
 
 class Dispatcher:
@@ -206,8 +206,6 @@ class Dispatcher:
             self._commit(now, step, self._policy.best_draft(step))
         elif step.runs:
             self.withdraw(step)
-        elif step.cut_draft is not None and code == TOO_LONG[0]:
-            self._commit(now, step, step.cut_draft)
         else:
             self.forget(now, step.job)
             message = f"Step {step.index + 1}: {message}"
@@ -226,7 +224,7 @@ class Dispatcher:
 
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
-        job = step.job
+        job, best = step.job, vetting.whole_first(step, best)
         self._cell.backlog.note_commit(len(step.drafts))
         job.last_server = best.run.host
         self._cell.predictor.judge.commit(step, best)

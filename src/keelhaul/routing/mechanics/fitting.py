@@ -4,22 +4,34 @@ The router sees characters, not tokens. So the room in a context is an estimate,
 refusal or its count of the prompt corrects.
 """
 
+import math
 from collections.abc import Sequence
 
 from keelhaul.config.permitted import permitted_ranks
 from keelhaul.jobs.request import StepRequest
-from keelhaul.routing.interface import Completion
+from keelhaul.routing.interface import Completion, Failure
+from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
-from keelhaul.routing.pool.work import Run, Step
+from keelhaul.routing.pool.work import Choice, Run, Step
 
 TEMPLATE_TOKENS = 32
-FIRST_CORRECTION = 0.1
+# How much too low an estimate of a prompt's tokens often is.
+ESTIMATE_ERROR = 0.1
 # No tokenizer packs ordinary text tighter, so a prompt this long is not even tried.
 MOST_CHARS_PER_TOKEN = 12
 # An output is unlikely to pass this many times its predicted length.
 ROOM_MARGIN = 4
-# An output that is cut before this part of its `max_tokens` was cut by something else.
-EARLY = 0.9
+# An output that was cut is made again only with this many times the room, or more.
+LEAST_GROWTH = 1.1
+# The default limit grows by this factor when it has cut an output, up to about the largest output.
+DEFAULT_GROWTH = 4
+MOST_DEFAULT_TOKENS = 1 << 18
+MAX_RESTARTS = 3
+# A cache that stays full for this long with nothing else of ours in it is too small for the step.
+FULL_CACHE_S = 10.0
+# A server whose cache was full may run this many more requests at once for each that it finishes.
+RUNNING_GROWTH = 0.125
 
 # Models, weakest first, each with the `max_tokens` to ask of it.
 MaxTokens = dict[Tier, int]
@@ -27,10 +39,17 @@ MaxTokens = dict[Tier, int]
 
 def room(step: Step, tier: Tier) -> int:
     """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
-    if tier in step.room:
-        return step.room[tier]
-    prompt_tokens = step.prompt_chars / tier.speed.prompt_chars_per_token
-    return tier.model.context_tokens - int(prompt_tokens) - TEMPLATE_TOKENS
+    if tier in step.fits:
+        return step.fits[tier].room
+    return tier.model.context_tokens - _estimated_prompt_tokens(step, tier)
+
+
+def _estimated_prompt_tokens(step: Step, tier: Tier) -> int:
+    return int(step.prompt_chars / tier.speed.prompt_chars_per_token) + TEMPLATE_TOKENS
+
+
+def _ample_prompt_tokens(step: Step, tier: Tier) -> int:
+    return int((1 + ESTIMATE_ERROR) * _estimated_prompt_tokens(step, tier)) + TEMPLATE_TOKENS
 
 
 def permitted_tiers(request: StepRequest, tiers: Sequence[Tier]) -> Sequence[Tier]:
@@ -71,43 +90,126 @@ def suitable(step: Step, tiers: Sequence[Tier]) -> MaxTokens:
     }
 
 
-def note_overflow(run: Run, tiers: Sequence[Tier]) -> None:
-    """A server found that the request does not fit. Ask for less, faster each time."""
-    step, refused = run.step, run.choice.tier
-    step.overflows += 1
-    smaller = run.max_tokens // 2 ** min(step.overflows - 1, 3)
-    if step.overflows == 1:
-        # Most often the estimate was only a little low.
-        prompt_tokens = step.prompt_chars / refused.speed.prompt_chars_per_token
-        smaller = max(
-            smaller - int(FIRST_CORRECTION * prompt_tokens) - TEMPLATE_TOKENS, smaller // 2
-        )
+def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
+    """The model's `max_tokens`, within the limits that this server has shown to earlier steps.
+
+    If those leave the step too little room, it asks regardless, and the server has the last word.
+    """
+    tier = choice.tier
+    profile = tier.profiles[server.url]
+    if profile.room(0) == math.inf or tier in step.fits:
+        return choice.max_tokens
+    tokens = profile.room(_ample_prompt_tokens(step, tier))
+    return int(tokens) if 1 <= tokens < choice.max_tokens else choice.max_tokens
+
+
+def note_accepted(run: Run, completion: Completion) -> None:
+    """A server ran the request, so its limits are at least that large."""
+    tier, prompt_tokens = run.choice.tier, completion.prompt_tokens
+    profile, fit = tier.profiles[run.server], run.step.fits.get(tier)
+    run.host.most_running += RUNNING_GROWTH
+    if run.max_tokens > profile.room(prompt_tokens or 0):
+        profile.context_tokens = profile.most_output_tokens = math.inf
+    if fit is None:
+        return
+    prompt_tokens = prompt_tokens or _ample_prompt_tokens(run.step, tier)
+    if prompt_tokens + fit.refused_tokens < tier.model.context_tokens:
+        for refuser in fit.unexplained:
+            refuser.context_tokens = prompt_tokens + run.max_tokens
+
+
+def is_momentary(now: float, run: Run, failure: Failure) -> bool:
+    """Whether other requests had filled the cache. If so, the server is given fewer at once."""
+    step, tier = run.step, run.choice.tier
+    if not failure.cache_was_full or room(step, tier) < 1:
+        return False
+    profile = tier.profiles[run.server]
+    if run.host.runs:
+        # All of them fail together, so trying again with as many would never end.
+        profile.crowded_at, run.host.most_running = now, len(run.host.runs)
+        tier.recount(run.host)
+    step.first_full_cache_at = min(step.first_full_cache_at, now)
+    return now - max(step.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
+
+
+def note_overflow(run: Run, failure: Failure, tiers: Sequence[Tier]) -> None:
+    """The request was too large for its server, or its output for the request. Choose the next."""
+    step, tier = run.step, run.choice.tier
+    fit = step.fits.setdefault(tier, Fit(run.max_tokens))
+    if failure.cut_tokens is None:
+        _ask_for_less(run, failure, fit)
+    else:
+        _ask_for_more(run, failure.cut_tokens, failure.prompt_tokens, fit)
+    if min(fit.room, step.wanted_tokens) <= LEAST_GROWTH * fit.cut_tokens:
+        _give_up_on_server(run, fit)
+    if not fit.cut_tokens and tier.profiles[run.server].room(0) >= tier.model.context_tokens:
+        _share_refusal(step, fit, tier.model.context_tokens, tiers)
+
+
+def _share_refusal(step: Step, fit: Fit, context_tokens: int, tiers: Sequence[Tier]) -> None:
+    """The prompt is longer than was thought, so no model as small need repeat the search."""
     for tier in tiers:
-        if tier.model.context_tokens <= refused.model.context_tokens:
-            step.room[tier] = min(smaller, room(step, tier)) if tier is not refused else smaller
-            if smaller < 1:
-                step.barred.add(tier)
+        if tier.model.context_tokens <= context_tokens:
+            other = step.fits.setdefault(tier, Fit(room(step, tier)))
+            if not other.cut_tokens:
+                other.room = min(other.room, max(fit.room, 1))
+                other.refusals = max(other.refusals, fit.refusals)
 
 
-def find_more_room(run: Run, completion: Completion, tiers: Sequence[Tier]) -> bool:
-    """If a context cut this output short, steer the step to more room."""
-    if completion.finish_reason != "length":
-        return False
-    step, tier, prompt_tokens = run.step, run.choice.tier, completion.prompt_tokens
-    # Some servers stop where their context ends, and do not refuse a request that asks for more.
-    # Only one that reports its usage has counted the output.
-    is_early = prompt_tokens is not None and completion.output_tokens < EARLY * run.max_tokens
-    if run.max_tokens >= step.wanted_tokens and not is_early:
-        return False
-    context = tier.model.context_tokens
-    allowed = allowed_tiers(step, tiers)
-    if any(other.model.context_tokens > context for other in allowed):
-        step.barred.update(other for other in allowed if other.model.context_tokens <= context)
-        return True
-    if prompt_tokens is not None and step.cut_draft is None and not is_early:
-        true_room = context - prompt_tokens
-        if true_room > 1.1 * run.max_tokens + 2 * TEMPLATE_TOKENS:
-            step.room[tier] = true_room
-            step.barred.update(other for other in allowed if other is not tier)
-            return True
-    return False
+def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
+    step, tier = run.step, run.choice.tier
+    profile = tier.profiles[run.server]
+    profile.context_tokens = failure.context_tokens or profile.context_tokens
+    profile.most_output_tokens = failure.most_output_tokens or profile.most_output_tokens
+    fit.refusals += 1
+    fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
+    if failure.context_tokens and failure.prompt_tokens:
+        # SGLang wants one token to spare.
+        stated: float = failure.context_tokens - failure.prompt_tokens - 1
+    elif failure.context_tokens:
+        # An estimate of no room at all may be wrong.
+        stated = max(profile.room(_ample_prompt_tokens(step, tier)), failure.context_tokens // 16)
+    else:
+        stated = failure.most_output_tokens or math.inf
+    if stated < run.max_tokens:
+        fit.room = int(stated)
+        return
+    if stated == math.inf:
+        fit.unexplained.append(profile)
+    if fit.cut_tokens:
+        fit.room = (fit.cut_tokens + run.max_tokens) // 2
+    elif fit.refusals == 1:
+        # Most often the estimate was only a little low.
+        error = _ample_prompt_tokens(step, tier) - _estimated_prompt_tokens(step, tier)
+        fit.room = max(run.max_tokens - error, run.max_tokens // 2)
+    else:
+        fit.room = run.max_tokens // 2 ** min(fit.refusals - 1, 3)
+
+
+def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit) -> None:
+    step, tier = run.step, run.choice.tier
+    step.reason, step.tokens = "more_room", max(step.tokens, cut_tokens)
+    fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
+    if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.default_tokens:
+        step.default_tokens = min(DEFAULT_GROWTH * step.default_tokens, MOST_DEFAULT_TOKENS)
+    if cut_tokens < run.max_tokens:
+        fit.room = 0  # the server stopped at the end of its context
+        return
+    least_prompt_tokens = prompt_tokens or step.prompt_chars // MOST_CHARS_PER_TOKEN
+    fit.room = tier.model.context_tokens - least_prompt_tokens
+    if fit.room >= fit.refused_tokens:
+        fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2
+
+
+def _give_up_on_server(run: Run, fit: Fit) -> None:
+    """And on its model too, unless the server has less room than the model's others may have."""
+    step, tier = run.step, run.choice.tier
+    shown = tier.profiles[run.server].room(0)
+    no_larger = [server for server in tier.servers if tier.profiles[server.url].room(0) <= shown]
+    has_other = tier.slots > sum(server.counted_slots for server in no_larger)
+    if has_other and shown < tier.model.context_tokens and fit.restarts < MAX_RESTARTS:
+        step.avoided.update(dict.fromkeys(no_larger, math.inf))
+        del step.fits[tier]
+        step.fits[tier] = Fit(room(step, tier), restarts=fit.restarts + 1)
+    else:
+        step.barred.add(tier)

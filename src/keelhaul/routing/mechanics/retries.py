@@ -42,10 +42,12 @@ class Retries:
 
     def failed(self, now: float, run: Run, failure: Failure) -> None:
         """`run` has been released already."""
+        if fitting.is_momentary(now, run, failure):
+            failure = Failure(Fault.OVERLOADED, failure.message, failure.status)
         step, fault = run.step, failure.fault
         said = _note(now, run, failure)
         if fault is Fault.CONTEXT:
-            fitting.note_overflow(run, self._cell.tiers)
+            fitting.note_overflow(run, failure, self._cell.tiers)
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
             self._dispatcher.route(now, step)
             return

@@ -35,6 +35,8 @@ class Server:
     closing: int = 0
     # Its slots that their last holder's requests still fill.
     occupied: int = 0
+    # How many requests fit in its cache at once, if that has been found to be full.
+    most_running: float = math.inf
     # The sum of its runs' `predicted_rest`, worked out afresh at every inspection.
     predicted_tokens: float = 0.0
     # Its time for a request over its model's usual time. Failures add to it, and it fades.
@@ -58,7 +60,10 @@ class Server:
 
     @property
     def has_free_slot(self) -> bool:
-        return len(self.runs) + self.closing + self.occupied < self.slots
+        running = len(self.runs)
+        return (
+            running + self.closing + self.occupied < self.slots and running + 1 <= self.most_running
+        )
 
     @property
     def healthy(self) -> bool:

@@ -1,12 +1,14 @@
 """One model within a cell: its servers, and the steps that wait for one of their slots."""
 
 import math
+from collections import defaultdict
 from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.estimates.sampler import Sampler
 from keelhaul.routing.estimates.scores import Scale
 from keelhaul.routing.estimates.speed import Speed
+from keelhaul.routing.pool.limits import Profile
 from keelhaul.routing.pool.line import Line
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import SILENCE_S, Choice, Step
@@ -34,6 +36,8 @@ class Tier:
         self.speed = Speed()
         self.sampler = Sampler()
         self.servers: list[Server] = []
+        # By URL, so that they outlast the slots here.
+        self.profiles = defaultdict[str, Profile](Profile)
         # Slots on healthy servers, and those servers that have one free.
         self.slots = 0
         self.open: list[Server] = []

@@ -14,6 +14,7 @@ from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect, judged
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
 from keelhaul.routing.pool.crashes import Loss
+from keelhaul.routing.pool.limits import Fit
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
@@ -110,14 +111,14 @@ class Step(msgspec.Struct, eq=False):
     # Whole outputs, one of which will be committed.
     drafts: list[Draft] = []
     best: Draft | None = None
-    # An output cut short to fit a context, kept in case no model turns out to have more room.
-    cut_draft: Draft | None = None
     # Servers that failed it and until when to shun them, models that cannot run it, and room
     # that differs from the estimate.
     avoided: dict[Server, float] = {}
     barred: set[Tier] = set()
-    room: dict[Tier, int] = {}
-    overflows: int = 0
+    fits: dict[Tier, Fit] = {}
+    # The limit on its output if it has none of its own. It is raised after it has cut one.
+    default_tokens: int = DEFAULT_MAX_TOKENS
+    first_full_cache_at: float = math.inf
     # The code and message to fail with if nothing else can be tried.
     problem: tuple[str, str] | None = None
     ended: list[Decision] = []
@@ -125,7 +126,7 @@ class Step(msgspec.Struct, eq=False):
 
     @property
     def wanted_tokens(self) -> int:
-        return self.request.max_tokens or DEFAULT_MAX_TOKENS
+        return self.request.max_tokens or self.default_tokens
 
 
 class Plan(msgspec.Struct, gc=False):

@@ -1,0 +1,67 @@
+# What counts as an answer
+
+## The problem
+
+0.3.0 took any stream with a `finish_reason` for an answer. On mock servers it committed blank text, loops, prose for a
+JSON schema, stubs cut by a server's own limit, and another model's replies. On a real llama.cpp it took a cache that was
+full for a moment for a prompt that was too long, and lowered `max_tokens` to 1. Each had the same root: the server's word
+was believed, and our own choices (the default limit, a lowered one) were treated as the caller's.
+
+## Where the check lives
+
+| option | verdict |
+| --- | --- |
+| All in the stream reader | It cannot tell whether a limit can be raised, or what the model's other servers answer. The virtual-clock benchmark would also bypass it. |
+| All in the router | Text would be examined in a core that must stay cheap, and a loop could not be stopped while it streams. |
+| **What one reply shows in `backends/checks.py`, and the rest in `routing/mechanics/vetting.py`** | Both give a `Failure`, so blame and retries have one path. |
+
+## Loops
+
+| option | verdict |
+| --- | --- |
+| The last 100 characters have appeared three times | Cheap, but tests, tables and boilerplate do that honestly. At a step's own limit a false alarm fails the job. Not built. |
+| Compression ratio, or repeats after masking digits | Calls a list of numbers a loop. Not built. |
+| **The text ends in one passage, repeated exactly** | One `rfind` gives the only candidate period, and one comparison proves it. |
+
+It misses a loop with a counter in it. That one runs to its limit, and is then treated like any long output.
+The nearest earlier occurrence of the text's end can lie inside the passage, so the search repeats with a longer end; a
+seeded test builds such passages.
+
+## Schemas
+
+A tenant writes the schema, and the check runs in a process that serves every tenant.
+`jsonschema-rs` is far quicker, but cannot be interrupted: 20 nested `allOf`s of two references each took 0.03 s, and 24 took
+0.45 s, so 40 would stop a node for hours. The Python `jsonschema` lets each keyword look at the clock. A check runs in
+the event loop for 2 ms, and starts again on a thread with a budget in proportion to the output if that was too little.
+
+Ways round that were closed: a nested `$schema` switches back to the library's own validator, `additionalProperties`
+runs the expressions of `patternProperties`, and `uniqueItems` compares every pair of objects. Leaving `pattern` unchecked
+has a cost of its own: it makes both arms of a `oneOf` pass. So such schemas are read leniently.
+
+## The end of a stream
+
+0.3.0 ended a stream one second after a `finish_reason`. A server that marks every chunk and then pauses lost the rest. No
+waiting time is safe, so there is none: the end is `[DONE]`, the end of the HTTP body, or a usage chunk after a single
+`finish_reason`. A server that sends none of those looks silent, and the step runs elsewhere.
+
+An unknown `finish_reason` counts as a stop, unless it contains one of the usual words for a cut. Refusing all unknown ones
+would turn away healthy servers for their vocabulary, and the count of tokens is checked anyway.
+
+## Limits
+
+A limit that a server states is kept for that server, not its model: one server started with a small context must not
+shrink the others. It only lowers a step's first request. If that leaves too little room the step asks regardless, so a
+limit that is out of date costs one attempt and needs no expiry. Between a `max_tokens` that cut and one that was refused,
+the step bisects.
+
+## Model ids
+
+Asking a model's other servers for their id with a one-token request would settle a change at once, but would use slots
+that other routers hold. So the evidence is what retries bring. A router knows only the servers that it holds, and a router
+that has just started takes each server's first id on trust.
+
+## Errors that tenants read
+
+Replacing the key and the addresses in a server's text misses masked keys, encoded ones, and machines behind a gateway.
+Dropping the text leaves a tenant guessing why its schema was refused. So plain words and numbers pass, and nothing else.
+A host whose name is an ordinary word, is not in the file and does not follow "host" would still pass.

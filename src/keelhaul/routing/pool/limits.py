@@ -1,0 +1,44 @@
+"""What replies have shown of a server's limits and model, and of the room that a step needs."""
+
+import math
+from dataclasses import dataclass, field
+
+
+@dataclass(slots=True, eq=False)
+class Profile:
+    """One server, until the settings are next loaded."""
+
+    # Limits that it has shown. They may be out of date, so no step fails on their word alone.
+    context_tokens: float = math.inf
+    most_output_tokens: float = math.inf
+    # When its cache was last full while it ran several requests.
+    crowded_at: float = -math.inf
+    # The model id in its first reply, the one that is accepted from it, and the latest.
+    first_id: str | None = None
+    accepted_id: str | None = None
+    latest_id: str | None = None
+
+    @property
+    def changed_id(self) -> tuple[str, str] | None:
+        if self.first_id and self.latest_id and self.first_id != self.latest_id:
+            return self.first_id, self.latest_id
+        return None
+
+    def room(self, prompt_tokens: float) -> float:
+        return min(self.context_tokens - prompt_tokens, self.most_output_tokens)
+
+
+@dataclass(slots=True, eq=False)
+class Fit:
+    """One step's search for a `max_tokens` that a model takes, and that does not cut the output."""
+
+    # The most to ask for next.
+    room: int
+    # The longest output that was cut, and the least `max_tokens` that was refused.
+    cut_tokens: int = 0
+    refused_tokens: float = math.inf
+    refusals: int = 0
+    # Servers that refused it without saying what their limit is.
+    unexplained: list[Profile] = field(default_factory=list)
+    # How often the search began again because a server had less room than the settings say.
+    restarts: int = 0

@@ -1,0 +1,93 @@
+"""A real node in front of scripted servers, of which one at a time goes wrong."""
+
+import asyncio
+import json
+
+import pytest
+from support.scripted_server import DONE, ScriptedServer, delta, finish, reply, streamed, usage
+
+from keelhaul.client import AsyncClient
+from keelhaul.local.cluster import LocalCluster
+from keelhaul.local.fetch import fetch
+from keelhaul.local.ports import free_ports
+
+KEY = "sk-0Zq7xWvut9Kjm"
+GOOD = '{"answer": 42}'
+STEP = {"instruction": "Answer.", "max_tokens": 5000, "response_format": {"type": "json_object"}}
+
+
+def saying(text, reason="stop", tokens=10, model="alias"):
+    return streamed(delta(text), finish(reason, model=model), usage(tokens, 20), DONE)
+
+
+WRONG = {
+    "blank": saying("\n\n"),
+    "loop": saying("#" * 5000, "length", 5000),
+    "prose": saying("The answer is 42."),
+    "stub": saying('{"answer": 4}', "length"),
+    "filtered": saying('{"answer": 4}', "content_filter"),
+}
+
+
+class Pool:
+    def __init__(self, servers, cluster):
+        self.servers, self.cluster = servers, cluster
+
+    def play(self, number, script):
+        self.servers[number].scripts = [lambda request: script if request.body else reply(200)]
+
+    async def run(self, jobs):
+        async with AsyncClient(self.cluster.urls) as client:
+            accepted = [await client.submit("Why?", [STEP]) for _ in range(jobs)]
+            return [await client.wait(job.id) for job in accepted]
+
+    async def warnings(self):
+        _, body = await asyncio.to_thread(fetch, f"{self.cluster.urls[0]}/v1/status")
+        return json.dumps(json.loads(body)["warnings"])
+
+
+@pytest.fixture
+async def pool(tmp_path):
+    api, peer = free_ports(17)[:2]
+    async with ScriptedServer(saying(GOOD)) as first, ScriptedServer(saying(GOOD)) as second:
+        (tmp_path / "keelhaul.toml").write_text(
+            f'[[nodes]]\nname = "a"\napi = "127.0.0.1:{api}"\npeer = "127.0.0.1:{peer}"\n'
+            f'[[models]]\nname = "small"\napi_key = "{KEY}"\nquality = "none"\n'
+            f'servers = ["{first.url}", "{second.url}"]\n'
+        )
+        with LocalCluster(tmp_path / "keelhaul.toml", tmp_path / "data") as cluster:
+            cluster.start()
+            await asyncio.to_thread(cluster.wait_ready)
+            yield Pool([first, second], cluster)
+
+
+async def test_no_job_completes_on_what_is_no_answer(pool):
+    for name, script in WRONG.items():
+        pool.play(0, script)
+        pool.play(1, saying(GOOD))
+        assert {job.output for job in await pool.run(10)} == {GOOD}, name
+        pool.play(1, script)
+        (job,) = await pool.run(1)
+        assert job.error.code == "unusable_output", name
+
+
+async def test_a_changed_model_is_refused_and_shown_until_a_reload(pool):
+    await pool.run(30)
+    pool.play(0, saying('{"answer": "new"}', model="other"))
+    assert {job.output for job in await pool.run(30)} == {GOOD}
+    async with asyncio.timeout(30):
+        while "other" not in await pool.warnings():
+            await asyncio.sleep(0.1)
+        pool.cluster.reload()
+        while {job.output for job in await pool.run(10)} == {GOOD}:
+            await asyncio.sleep(0.1)
+
+
+async def test_a_jobs_error_quotes_neither_key_nor_address(pool):
+    for number, server in enumerate(pool.servers):
+        pool.play(
+            number, reply(400, {"error": f"Key {KEY[:7]}...{KEY[-4:]} is bad at {server.url}"})
+        )
+    (job,) = await pool.run(1)
+    assert job.error.code == "rejected"
+    assert job.error.message.endswith("Key [hidden] is bad at [hidden]")

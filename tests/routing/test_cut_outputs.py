@@ -1,0 +1,196 @@
+"""Only a step's own `max_tokens` may cut what is committed, and limits are learned once."""
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Completion, Failure, Fault
+
+FULL = Failure(Fault.CONTEXT, "full", 500, cache_was_full=True)
+
+
+def one_model(servers=2, context=32_768):
+    return models(servers, names=("only",), contexts=(context,))
+
+
+class Pool(ScriptedPool):
+    """Servers answer at once, as `answer` says: with a Completion or a Failure."""
+
+    def __init__(self, pool, answer):
+        super().__init__(pool)
+        self.answer = answer
+
+    def _send(self, attempt):
+        self.sent.append(attempt)
+        outcome = self.answer(attempt)
+        report = self.router.failed if isinstance(outcome, Failure) else self.router.finished
+        report(self.now, attempt, outcome)
+
+    def result(self, **job):
+        task = self.submit(**job)
+        for _ in range(600):
+            if task in self.ended_at:
+                break
+            self.run(0.1)
+        return self.failures.get(task) or task.results[0]
+
+
+def writing(tokens, attempt, prompt_tokens=20):
+    reason = "stop" if tokens < attempt.max_tokens else "length"
+    return Completion("text", reason, min(tokens, attempt.max_tokens), prompt_tokens)
+
+
+def vllm(tokens, context, prompt_tokens=20, says=True):
+    def answer(attempt):
+        if prompt_tokens + attempt.max_tokens <= context:
+            return writing(tokens, attempt, prompt_tokens)
+        counts = {"context_tokens": context, "prompt_tokens": prompt_tokens} if says else {}
+        return Failure(Fault.CONTEXT, "too long", 400, **counts)
+
+    return answer
+
+
+def test_the_steps_own_limit_may_cut_it():
+    pool = Pool(one_model(), lambda attempt: writing(500, attempt))
+    assert pool.result(step=StepRequest(max_tokens=50)).finish_reason == "length"
+
+
+@pytest.mark.parametrize("prompt_tokens", [20, None])
+@pytest.mark.parametrize("own", [None, 5000])
+def test_a_stub_is_never_committed(prompt_tokens, own):
+    def answer(attempt):
+        is_bad = attempt.server in bad
+        return Completion("stub", "length", 10, prompt_tokens) if is_bad else writing(99, attempt)
+
+    pool, bad = Pool(one_model(), answer), {"only-0"}
+    assert {pool.result(step=StepRequest(max_tokens=own)).output for _ in range(20)} == {"text"}
+    assert sum(attempt.server in bad for attempt in pool.sent) <= 5
+    bad.add("only-1")
+    assert pool.result(step=StepRequest(max_tokens=own)) == "unusable_output"
+
+
+def test_our_default_is_raised_after_it_cut_and_only_for_that_step():
+    pool = Pool(one_model(context=200_000), vllm(40_000, 200_000))
+    for _ in range(2):
+        assert pool.result().output_tokens == 40_000
+    assert [attempt.max_tokens for attempt in pool.sent] == [8192, 32_768, 131_072] * 2
+
+
+@pytest.mark.parametrize("context", [1500, 32_768, 10_000_000])
+@pytest.mark.parametrize("prompt_tokens", [20, None])
+def test_an_output_that_no_model_has_room_for_fails(context, prompt_tokens):
+    pool = Pool(one_model(context=context), lambda a: writing(10**9, a, prompt_tokens))
+    assert pool.result() == "context_exceeded"
+    assert len(pool.sent) <= 4
+
+
+def test_an_own_limit_that_was_lowered_to_fit_is_not_the_steps_own():
+    pool = Pool(one_model(context=2048), vllm(500, 2048, prompt_tokens=2014))
+    assert pool.result(text="x" * 8000, step=StepRequest(max_tokens=400)) == "context_exceeded"
+
+
+def test_room_that_the_estimate_missed_is_used():
+    pool = Pool(one_model(context=2048), vllm(500, 2048, prompt_tokens=1000))
+    assert pool.result(text="x" * 7900).output_tokens == 500
+
+
+def test_a_model_that_rambles_to_the_end_of_its_context_does_not_speak_for_the_others():
+    for rambler in ("small", "large"):
+        pool = Pool(models(), lambda a, r=rambler: writing(10**9 if a.model == r else 99, a))
+        assert pool.result().output_tokens == 99
+
+
+@pytest.mark.parametrize("cut_first", [True, False])
+def test_a_cut_draft_never_beats_a_whole_one(cut_first):
+    def answer(attempt):
+        if (len(pool.sent) == 1) == cut_first:
+            return Completion("cut", "length", 50, 20, 1.0)
+        return Completion("whole", "stop", 40, 20, 0.0)
+
+    pool = Pool(one_model(), answer)
+    policy = pool.router.policy
+    policy.is_content = lambda step: len(step.drafts) == 2
+    policy.try_again = lambda now, step, choices: choices[0]
+    policy.best_draft = lambda step: max(step.drafts, key=lambda d: d.completion.quality_score)
+    result = pool.result(step=StepRequest(max_tokens=50))
+    assert (result.output, result.attempts) == ("whole", 2)
+
+
+def output_limit(attempt):
+    too_large = Failure(Fault.CONTEXT, "too large", 400, most_output_tokens=4096)
+    return too_large if attempt.max_tokens > 4096 else writing(99, attempt)
+
+
+@pytest.mark.parametrize("answer", [vllm(99, 2048), vllm(99, 2048, says=False), output_limit])
+def test_what_a_server_taught_is_remembered(answer):
+    pool = Pool(one_model(), answer)
+    for _ in range(40):
+        assert pool.result().finish_reason == "stop"
+    assert len(pool.sent) <= 40 + 2 * 3
+
+
+def test_a_limit_that_no_longer_holds_fails_no_job():
+    pool = Pool(one_model(1), vllm(99, 2048))
+    pool.result()
+    pool.answer = vllm(5000, 32_768)
+    assert [pool.result().attempts for _ in range(2)] == [2, 1]
+
+
+@pytest.mark.parametrize(("tokens", "prompt_tokens"), [(5000, 20), (99, 3000)])
+def test_one_server_with_little_room_does_not_speak_for_its_model(tokens, prompt_tokens):
+    def answer(attempt):
+        return vllm(tokens, 32_768 if attempt.server == "only-2" else 2048, prompt_tokens)(attempt)
+
+    pool = Pool(one_model(3), answer)
+    for _ in range(10):
+        assert pool.result(text="x" * 4 * prompt_tokens).output_tokens == tokens
+
+
+def test_a_cache_that_is_full_for_a_moment_lowers_no_limit():
+    pool = Pool(one_model(1, 2048), lambda a: FULL if pool.now < 105 else writing(500, a))
+    assert pool.result().output_tokens == 500
+    assert len({attempt.max_tokens for attempt in pool.sent}) == 1
+    pool.answer = lambda attempt: FULL
+    assert pool.result() == "context_exceeded"
+
+
+def naming(ids):
+    return lambda a: Completion(ids[a.server], "stop", 9, 20, model_id=ids[a.server])
+
+
+def test_a_server_that_changes_its_model_is_not_believed_until_a_reload():
+    ids = {"only-0": "alias-1", "only-1": "alias-2"}
+    pool = Pool(one_model(), naming(ids))
+    assert {pool.result().output for _ in range(20)} == {"alias-1", "alias-2"}
+    assert len(pool.sent) == 20
+    ids["only-0"] = "other"
+    assert {pool.result().output for _ in range(20)} == {"alias-2"}
+    assert pool.load("only-0").changed_id == ("alias-1", "other")
+    pool.router.hold(pool.now, one_model(), dict.fromkeys(ids, 4))
+    pool.run(10)
+    assert "other" in {pool.result().output for _ in range(40)}
+    assert pool.load("only-0").changed_id is None
+
+
+@pytest.mark.parametrize(("new_id", "outcome"), [("large-2", "large-2"), ("small", None)])
+def test_an_id_that_all_of_a_models_servers_give_is_accepted_unless_it_is_anothers(new_id, outcome):
+    ids = {f"large-{n}": "large" for n in range(12)}
+    pool, step = Pool(models(12), naming(ids)), StepRequest(min_model="large")
+    for _ in range(200):
+        pool.result(step=step)
+    ids.update(dict.fromkeys(ids, new_id))
+    result = pool.result(step=step)
+    assert result.output == outcome if outcome else result == "unusable_output"
+    assert pool.load("large-0").changed_id == ("large", new_id)
+
+
+def test_requests_that_fill_a_shared_cache_together_take_turns():
+    pool = ScriptedPool(one_model(1, 2048))
+    streams, tasks = pool.servers["only-0"].streams, [pool.submit() for _ in range(8)]
+    for _ in range(300):
+        pool.run(0.1)
+        for attempt in list(streams) if len(streams) > 1 else ():
+            del streams[attempt]
+            pool.router.failed(pool.now, attempt, FULL)
+        pool.perform()
+    assert set(pool.completed) == set(tasks)
