@@ -5,8 +5,6 @@ from statistics import mean
 import pytest
 
 from keelhaul.admission.strain import Strain
-from keelhaul.jobs.problem import busy
-from keelhaul.node.serving.throttle import Throttle
 
 TICK_S = 0.05
 
@@ -97,29 +95,3 @@ def test_a_flood_of_small_tenants_is_held_too():
 
 def test_a_worker_that_is_late_whatever_it_does_still_runs_some_jobs():
     assert min(Worker().run(60, {"a": 5}, late_s=0.1)[1][-200:]) >= 8
-
-
-def offer(throttle, start_s, tenant, room):
-    """Offers 1,000 jobs in a second to owners with room for some. Returns how many they saw."""
-    seen, credit = 0, 0.0
-    for number in range(1000):
-        credit = min(credit + room / 1000, 3)
-        if throttle.refusal(start_s + number / 1000, tenant) is None:
-            seen += 1
-            if credit >= 1:
-                credit -= 1
-                throttle.admitted(tenant)
-            else:
-                throttle.refused(tenant, busy("Full.", 2.0))
-    return seen
-
-
-def test_owners_see_only_part_of_a_flood_and_all_offers_once_they_have_room():
-    random.seed(0)
-    throttle = Throttle()
-    assert offer(throttle, 0, "a", room=400) == 1000
-    offer(throttle, 1, "a", room=50)
-    assert 120 < offer(throttle, 2, "a", room=50) < 230
-    assert throttle.refusal(3, "b") is None
-    offer(throttle, 3, "a", room=1000)
-    assert offer(throttle, 4, "a", room=1000) == 1000

@@ -8,7 +8,7 @@ from unittest.mock import patch
 import msgspec
 import zstandard
 
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.node.requests import Read
 from keelhaul.node.serving import naming
@@ -111,6 +111,9 @@ class JobWorkload:
         held, began_at = promises.holder(slot), self._cluster.timeline.now
         least_version = held.version if held else 0
         try:
+            # As a door does in a flood.
+            if keyed and random.random() < 0.05 and not await front.is_taken(slot):
+                raise busy("Too busy.", 1.0)
             rendered, _ = await front.submit(slot, sent, keyed=keyed)
         except Problem as problem:
             held_throughout = held is not None and promises.holder(slot) is held

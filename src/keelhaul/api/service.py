@@ -1,6 +1,6 @@
 """What the HTTP API needs from the node behind it.
 
-Every method raises `Problem` to refuse, and answers within 7 s plus its own wait. A `tenant` of
+Every method raises `Problem` to refuse, and answers within 9 s plus its own wait. A `tenant` of
 None stands for an operator, who sees every job.
 """
 

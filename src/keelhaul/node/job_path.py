@@ -65,6 +65,8 @@ class JobPath:
             case requests.Submit():
                 job = msgspec.json.decode(request.json, type=JobRequest)
                 return await self.front.submit(request.slot, job, keyed=request.keyed)
+            case requests.IsTaken():
+                return await self.front.is_taken(request.slot)
             case requests.Stop():
                 return await self.front.cancel(request.job)
             case requests.Delete():

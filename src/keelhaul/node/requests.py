@@ -105,5 +105,13 @@ class ReadArchive(_Request, frozen=True, tag=19):
     query: bytes | ArchivePage
 
 
-JobsRequest = OwnerRequest | Submit | Read | Stop | Delete | Feedback | ListJobs | ReadArchive
+class IsTaken(_Request, frozen=True, tag=9):
+    """Whether a job has this slot. A no is as good as the leader's own."""
+
+    slot: bytes
+
+
+JobsRequest = (
+    OwnerRequest | Submit | IsTaken | Read | Stop | Delete | Feedback | ListJobs | ReadArchive
+)
 Request = JobsRequest | Report | Health | CopyRow

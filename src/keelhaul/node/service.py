@@ -1,13 +1,15 @@
 """The API's way into a node: sends each request to the process that keeps its partition."""
 
 import asyncio
+import time
 from typing import TypeVar, cast
 
 import msgspec
 
+from keelhaul.admission.door import Door
 from keelhaul.api.service import NodeState, WorkerReport
 from keelhaul.config.schema import Config
-from keelhaul.jobs.problem import Problem, not_found, outcome_unknown, unavailable
+from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
 from keelhaul.node import requests
@@ -15,10 +17,12 @@ from keelhaul.node.formation import Formation
 from keelhaul.node.roles import Worker
 from keelhaul.node.serving.listing import newest
 from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
-from keelhaul.node.serving.owner_calls import PATIENCE_S
+from keelhaul.node.serving.owner_calls import in_time
 from keelhaul.telemetry.tally import Tally
 
 _T = TypeVar("_T")
+# Beyond the time that a node gives a request, so that a second node can be tried.
+_RELAY_S = 2.5
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -30,16 +34,31 @@ class NodeService:
         # Set in turn as the node starts.
         self.formation: Formation | None = None
         self.worker: Worker | None = None
+        self._door = Door()
 
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
         slot = random_slot() if key is None else slot_of_key(worker.charter.id, tenant, key)
         lane = lane_of(slot, worker.charter.partitions)
-        if (partition := worker.partitions.get(lane)) is not None:
-            return await partition.path.front.submit(slot, request, keyed=key is not None)
-        submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
-        return await self._ask(lane, submit, tuple[Rendered, bool], changes=True)
+        # "Busy" promises that no job has the key, and a repeat must get its job.
+        if (refusal := self._door.refusal(time.monotonic(), tenant)) is not None and not (
+            key is not None and await self._ask(lane, requests.IsTaken(slot), bool)
+        ):
+            raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+        try:
+            if (partition := worker.partitions.get(lane)) is not None:
+                submitted = await partition.path.front.submit(slot, request, keyed=key is not None)
+            else:
+                submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
+                submitted = await self._ask(lane, submit, tuple[Rendered, bool])
+        except Problem as problem:
+            if problem.code == "busy":
+                self._door.refused(tenant, problem)
+            raise
+        self._door.admitted(tenant)
+        # A relay's second try may find the job that its first created.
+        return submitted[0], submitted[1] or key is None
 
     async def read(
         self, job_id: str, tenant: str | None, wait_s: float = 0, after_version: int | None = None
@@ -50,15 +69,15 @@ class NodeService:
 
     async def cancel(self, job_id: str, tenant: str | None) -> Rendered:
         lane, job = self._locate(job_id, tenant)
-        return await self._ask(lane, requests.Stop(job), Rendered, changes=True)
+        return await self._ask(lane, requests.Stop(job), Rendered)
 
     async def delete(self, job_id: str, tenant: str | None) -> None:
         lane, job = self._locate(job_id, tenant)
-        await self._ask(lane, requests.Delete(job), object, changes=True)
+        await self._ask(lane, requests.Delete(job), object)
 
     async def feedback(self, job_id: str, tenant: str | None, correct: bool) -> None:
         lane, job = self._locate(job_id, tenant)
-        await self._ask(lane, requests.Feedback(job, correct), object, changes=True)
+        await self._ask(lane, requests.Feedback(job, correct), object)
 
     async def list_jobs(
         self,
@@ -154,17 +173,12 @@ class NodeService:
         result: type[_T],
         *,
         wait_s: float = 0.0,
-        changes: bool = False,
     ) -> _T:
         worker = self._started()
         if (partition := worker.partitions.get(lane)) is not None:
             return cast(_T, await partition.serve(request))
         if lane in worker.kept:
             raise unavailable(self._starting())
-        try:
-            async with asyncio.timeout(wait_s + PATIENCE_S + 1):
-                raw = await worker.uplinks[lane].call(request, changes=changes)
-        except TimeoutError:
-            silent = unavailable("The process that keeps this job does not answer.")
-            raise outcome_unknown() if changes else silent from None
+        async with in_time(wait_s + _RELAY_S) as doubt:
+            raw = await worker.uplinks[lane].relay.call(request, doubt)
         return msgspec.msgpack.decode(raw, type=result)

@@ -1,19 +1,17 @@
 """A process's connections to the nodes' copies of one partition, as their guest."""
 
 import asyncio
-import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
 
 from keelhaul.config.schema import Config, split_address
-from keelhaul.jobs.problem import Problem, outcome_unknown, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Orders
 from keelhaul.node.guests import Guest, Members
 from keelhaul.node.identity import Charter, Greeting, peer_security
-from keelhaul.node.requests import Request
-from keelhaul.peers.calls import CallMessage, Calls, Interrupted
+from keelhaul.node.serving.relay import Relay
+from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.runtime.executor_host import ExecutorHost
@@ -43,29 +41,9 @@ class Uplink:
         self._members: dict[str, str] = {}
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
-        self._turns = itertools.count()
-
-    async def call(self, request: Request, *, changes: bool) -> msgspec.Raw:
-        """Ask a worker of this process's own node or, from a runner, any node that can answer."""
-        own, is_runner = self._guest.profile.machine, self._guest.profile.is_runner
-        links = [
-            link for n, link in self.mesh.outgoing.items() if is_runner or self._names[n] == own
-        ]
-        who = "No node answers." if is_runner else "One of this node's workers does not answer."
-        problem, first = unavailable(who), next(self._turns)
-        for turn in range(first, first + len(links)):
-            if (link := links[turn % len(links)]).closed:
-                continue
-            try:
-                return await self._calls.call(link, request)
-            except Interrupted:
-                if changes:
-                    raise outcome_unknown() from None
-            except Problem as refusal:
-                if refusal.code != "unavailable":
-                    raise
-                problem = refusal
-        raise problem
+        is_runner = guest.profile.is_runner
+        absent = "No node answers." if is_runner else "One of this node's workers does not answer."
+        self.relay = Relay(self._calls, self._serving_links, absent)
 
     def identify(self, greeting: bytes) -> int:
         hello = msgspec.msgpack.decode(greeting, type=Greeting)
@@ -99,6 +77,13 @@ class Uplink:
         self._calls.disconnected(link)
         if self._executor is not None and link.peer is not None:
             self._executor.disconnected(self._names[link.peer])
+
+    def _serving_links(self) -> dict[int, Link]:
+        """A node answers its clients itself, so its workers ask only one another."""
+        profile, links = self._guest.profile, self.mesh.outgoing
+        if profile.is_runner:
+            return links
+        return {n: link for n, link in links.items() if self._names[n] == profile.machine}
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
         # The file's address for a node wins, since it is how this machine reaches that node.

@@ -5,7 +5,7 @@ import time
 
 from keelhaul.jobs.history import JobState, pack_request, same_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
-from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
+from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, JobRequest
 from keelhaul.jobs.view import Rendered
@@ -13,9 +13,8 @@ from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs
-from keelhaul.node.serving.naming import new_job_id, redraw_shard, shard_of
+from keelhaul.node.serving.naming import new_job_id, shard_of
 from keelhaul.node.serving.owner_calls import RETRY_S, Doubt, NotDone, OwnerCalls, in_time
-from keelhaul.node.serving.throttle import Throttle
 from keelhaul.replication.replica import Replica
 
 # An ended job is served without asking the owner if no deletion older than this can be unheard of.
@@ -40,25 +39,19 @@ class Front:
         self._owners = owners
         self._condition = condition
         self._confirmations = confirmations
-        self._throttle = Throttle()
         self._now = asyncio.get_running_loop().time
 
     async def submit(
         self, slot: bytes, request: JobRequest, *, keyed: bool
     ) -> tuple[Rendered, bool]:
-        tenant = request.tenant or DEFAULT_TENANT
         async with in_time() as doubt:
-            refusal = self._throttle.refusal(self._now(), tenant)
-            if refusal is not None and not (keyed and await self._is_taken(slot)):
-                raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
-            try:
-                submitted = await self._submit(slot, request, keyed, doubt)
-            except Problem as problem:
-                if problem.code == "busy":
-                    self._throttle.refused(tenant, problem)
-                raise
-        self._throttle.admitted(tenant)
-        return submitted
+            return await self._submit(slot, request, keyed, doubt)
+
+    async def is_taken(self, slot: bytes) -> bool:
+        shard = shard_of(slot, len(self._replica.shards))
+        async with in_time():
+            await self._confirmations.catch_up(shard)
+            return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
 
     async def read(self, read: Read) -> Rendered:
         return (await self._read(read)).render()
@@ -105,8 +98,6 @@ class Front:
             try:
                 job_id = await self._owners.try_once(accept, doubt)
             except NotDone:
-                if not (keyed or doubt.raised):
-                    slot = redraw_shard(slot)
                 await asyncio.sleep(RETRY_S)
                 continue
             if job_id in tries:
@@ -119,11 +110,6 @@ class Front:
                 if not same_request(job.request, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
-
-    async def _is_taken(self, slot: bytes) -> bool:
-        shard = shard_of(slot, len(self._replica.shards))
-        await self._confirmations.catch_up(shard)
-        return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
 
     async def _read(self, read: Read) -> JobState:
         shard, until = self._shard(read), self._now() + read.wait_s

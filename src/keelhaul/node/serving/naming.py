@@ -25,11 +25,6 @@ def random_slot() -> bytes:
     return os.urandom(_SLOT_BYTES)
 
 
-def redraw_shard(slot: bytes) -> bytes:
-    """Another random slot in the same lane."""
-    return slot[:4] + random_slot()[4:]
-
-
 def new_job_id(slot: bytes) -> str:
     return f"job_{slot.hex()}{os.urandom(_NONCE_BYTES).hex()}"
 

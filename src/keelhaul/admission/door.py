@@ -1,4 +1,8 @@
-"""Repeats the owners' refusals here, where they cost less, while a tenant floods the cluster."""
+"""Refuses a flood in the process that it arrives at, where a refusal costs least.
+
+This is adaptive throttling: a tenant may pass a few offers to the leaders for each that they have
+lately admitted, and the rest get the leaders' last refusal at once.
+"""
 
 import random
 from dataclasses import dataclass
@@ -6,7 +10,7 @@ from dataclasses import dataclass
 from keelhaul.jobs.problem import Problem
 from keelhaul.routing.interface import Refusal
 
-# Owners see this many offers for each that they admit, so they can choose, and show new room.
+# More than one, so that routers can choose among the offers and new room is soon found.
 _PASSED_FOR_EACH_ADMITTED = 3
 _ALWAYS_PASSED = 8
 _HALF_LIFE_S = 0.25
@@ -19,7 +23,7 @@ class _Lately:
     refused: float = 0.0
 
 
-class Throttle:
+class Door:
     def __init__(self) -> None:
         # Only tenants that were refused lately.
         self._tenants: dict[str, _Lately] = {}
