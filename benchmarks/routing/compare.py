@@ -119,6 +119,8 @@ def main():
         for side in sides:
             side.append(result)
     Console(width=220, markup=False).print(verdicts.figures(rows), verdicts.targets(rows))
+    if unrivalled := sum(row.rival is None for row in rows):
+        print(f"{unrivalled} of {len(rows)} rows have no rival yet: see prepare_rivals.py.")
     cpu_s = os.times().children_user + os.times().children_system
     print(f"{time.monotonic() - started:.0f} s, {cpu_s / 60:.1f} core-minutes")
 
