@@ -66,6 +66,7 @@ class ScriptedPool:
         self.servers = {url: ScriptedServer(m) for m in self.models for url in m.servers}
         self.length = lambda attempt: 100
         self.score = lambda attempt: None
+        self.text = lambda attempt: None
         self.fault = lambda attempt: None
         self.sent, self.closed, self.probes = [], [], []
         self.completed, self.failures, self.refusals = [], {}, []
@@ -174,7 +175,7 @@ class ScriptedPool:
             if tokens == min(stream.tokens, attempt.max_tokens):
                 del server.streams[attempt]
                 reason = "stop" if tokens == stream.tokens else "length"
-                text, score = "word" * tokens, self.score(attempt)
+                text, score = self.text(attempt) or "word" * tokens, self.score(attempt)
                 completion = Completion(text, reason, tokens, stream.prompt_tokens, score)
                 self.router.finished(self.now, attempt, completion)
         self.perform()

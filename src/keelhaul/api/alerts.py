@@ -194,13 +194,22 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
 
 
 def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
+    for load in status.models:
+        if load.degraded:
+            message = (
+                f"Model {load.name} has got worse: its answers are judged right less often than "
+                "before, and other models' are not. It now gets less work. Check what it serves."
+            )
+            yield Alert("model_degraded", "ticket", message, (load.name,))
     scored = {load.name for load in status.models if load.scored}
+    compared = {load.name for load in status.models if load.compared}
     for model in config.models:
         has_run = any(n.load.tally.steps_committed.get(model.name) for n in status.nodes if n.load)
-        if model.quality == "none" or (has_run and model.name not in scored):
+        is_unscored = model.quality == "none" or (has_run and model.name not in scored)
+        if is_unscored and model.name not in compared:
             message = (
-                f"Model {model.name} has no quality signal, so routing relies on the configured "
-                "order and on feedback. Its `quality` setting chooses a signal."
+                f"Model {model.name} has no quality signal: no scores, and no final answers that "
+                "were compared. Routing relies on the configured order and on feedback."
             )
             yield Alert("no_quality_signal", "notice", message, (model.name,))
 

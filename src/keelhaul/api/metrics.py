@@ -48,7 +48,9 @@ _MODEL_GAUGES = {
     "waiting": "Steps waiting here for a slot.",
     "reserved_tokens": "Predicted output still to come from this node's requests.",
     "price": "The congestion price that routing charges.",
-    "scored": "1 if outputs arrive with a quality signal.",
+    "scored": "1 if outputs arrive with a score.",
+    "compared": "1 if outputs' final answers are being compared.",
+    "degraded": "1 if outputs have become worse than they were.",
 }
 # Present from the start, so that an alert on their rate sees the first one.
 _FROM_ZERO = {"requests_refused": ("busy", "unavailable", "outcome_unknown", "internal")}

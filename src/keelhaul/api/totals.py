@@ -63,6 +63,8 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
         price=sum(part.price * part.slots for part in parts) / max(slots, 1),
         tokens_per_s=sum(part.tokens_per_s for part in measured) / max(len(measured), 1),
         scored=any(part.scored for part in parts),
+        compared=any(part.compared for part in parts),
+        degraded=any(part.degraded for part in parts),
     )
 
 

@@ -27,6 +27,7 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
 
 def _print_decision(decision: Decision) -> None:
     score = "" if decision.quality_score is None else f", scored {decision.quality_score:.2f}"
+    score += f", with answer {decision.answer}" if decision.answer else ""
     if decision.queued_s:
         click.echo(f"It waited {decision.queued_s:.2f} s for a slot.")
     click.echo(

@@ -56,5 +56,5 @@ def _model_row(model: ModelLoad, status: ClusterStatus) -> tuple[object, ...]:
         model.waiting,
         f"{model.reserved_tokens:,}",
         f"{model.price:.3g}",
-        "yes" if model.scored else "none seen",
+        "scores" if model.scored else "agreement" if model.compared else "none seen",
     )

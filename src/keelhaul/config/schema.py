@@ -46,6 +46,8 @@ class Model(Section, frozen=True):
     api_key: str | None = None
     quality: Literal["field", "logprobs", "url", "none"] = "field"
     quality_url: str | None = None
+    # Whether its spare slots may run audits, exploration and agreement drafts.
+    side_requests: bool = True
     # Such as "think", for a server that leaves <think>...</think> in the content.
     reasoning_tag: str | None = None
     # Options that a step's `sampling` may send to this model, beside the standard ones.

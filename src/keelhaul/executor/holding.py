@@ -12,7 +12,7 @@ from keelhaul.routing.interface import Probe, Router
 # With no sign of life from any server for this long, the fault is likelier this machine's.
 _BLIND_S = 4.0
 _SURVEY_S = 1.0
-_TAKES_NO_WORK = ("down", "failing")
+_TAKES_NO_WORK = ("down", "failing", "degraded")
 
 
 class Holding:

@@ -32,6 +32,8 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     queued_s: float = 0.0
     # On the last: how long it then waited for a slot for one more attempt, which was not made.
     held_s: float = 0.0
+    # If final answers were compared: attempts that gave the same one have the same number, from 1.
+    answer: int = 0
 
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):

@@ -35,7 +35,10 @@ class Task:
 
 @dataclass(slots=True, eq=False)
 class Attempt:
-    """One request to one server, for step `len(task.results)`. A router may subclass it."""
+    """One request to one server, for step `len(task.results)` as of its `Send`.
+
+    An audit may outlast its step and its job. A router may subclass this.
+    """
 
     task: Task
     model: str
@@ -162,6 +165,10 @@ class ServerLoad(msgspec.Struct):
     # The model id that it gave before and the one that it gives now, if that has changed.
     changed_id: tuple[str, str] | None = None
 
+    @property
+    def degraded(self) -> bool:
+        return self.state == "degraded"
+
 
 class ModelLoad(msgspec.Struct):
     name: str
@@ -173,6 +180,10 @@ class ModelLoad(msgspec.Struct):
     tokens_per_s: float
     # Whether this model's outputs have been arriving with a quality signal.
     scored: bool
+    # Whether their final answers have been compared with other outputs'.
+    compared: bool = False
+    # Whether they have become worse than they were.
+    degraded: bool = False
 
 
 class Router(Protocol):

@@ -10,6 +10,7 @@ from keelhaul.routing.interface import (
     Attempt,
     Completion,
     Failure,
+    Fault,
     ModelLoad,
     Refusal,
     ServerLoad,
@@ -83,6 +84,7 @@ class CellRouter:
 
     def drop(self, now: float, task: Task) -> None:
         if task in self.cell.backlog.jobs:
+            self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, self.cell.backlog.jobs[task])
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
@@ -97,8 +99,12 @@ class CellRouter:
         self._watch.notice_own_stall(now)
         draft = self.cell.predictor.read(now, run, completion, self._watch.woke_at)
         self.cell.backlog.note_output(tier)
+        if step.original is not None:
+            self._dispatcher.end_side(now, run, draft)
+            return
         self._revise(step, tier, completion.output_tokens)
         self.cell.predictor.judge.keep(step, draft)
+        self.cell.predictor.voting.count(step)
         for other in step.runs[:]:
             attempts.close(self.cell, now, other)
         self._dispatcher.route(now, step)
@@ -107,6 +113,11 @@ class CellRouter:
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
             attempts.release(now, attempt)
+            if attempt.step.original is not None:
+                if failure.fault is not Fault.CONTEXT:
+                    blame.note_failure(self.cell, now, attempt, failure)
+                self._dispatcher.end_side(now, attempt, None)
+                return
             self._retries.failed(now, attempt, failure)
             self._dispatcher.fill(now, attempt.choice.tier)
 
@@ -119,7 +130,7 @@ class CellRouter:
 
     def tick(self, now: float) -> None:
         self._watch.tick(now)
-        self.cell.predictor.tick()
+        self.cell.predictor.tick(now)
         self.cell.backlog.gauge()
         self.policy.tick(now)
         self._dispatcher.tick(now)
@@ -159,6 +170,8 @@ class CellRouter:
                 self.policy.price(tier),
                 1 / tier.speed.token_s if tier.speed.samples else 0.0,
                 tier.scored,
+                tier.compared,
+                tier.standing.is_degraded,
             )
             for tier in self.cell.tiers
         ]

@@ -1,5 +1,6 @@
 """Gaussian beliefs that are updated one observation at a time."""
 
+import copy
 from typing import NamedTuple
 
 import msgspec
@@ -21,6 +22,11 @@ class Effect:
         # Given the shared part, a model that was seen has `offset + weight * shared`, within this
         # variance. Keeping it in that form makes the update exact at a constant cost.
         self.own: dict[int, tuple[float, float, float]] = {}
+
+    def copy(self) -> "Effect":
+        other = copy.copy(self)
+        other.own = self.own.copy()
+        return other
 
     def on(self, model: int) -> tuple[float, float, float]:
         """Its mean on this model, and the variances that are shared and the model's own."""

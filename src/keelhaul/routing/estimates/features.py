@@ -63,6 +63,5 @@ class FeatureReader:
 
     def _locate_pairs(self, kind: int, workflow: int, model: int) -> tuple[int, int]:
         """How one model differs on this kind of step, and on this workflow."""
-        position = self._table.position
-        kind_key, workflow_key, model_key = self._table.keys[[kind, workflow, model]].tolist()
-        return position(PAIRS, kind_key, model_key), position(PAIRS, workflow_key, model_key)
+        derived = self._table.derived
+        return derived(PAIRS, "kind", kind, model), derived(PAIRS, "workflow", workflow, model)

@@ -1,6 +1,6 @@
 """What is believed about one job."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from keelhaul.routing.estimates.effects import Effect
 from keelhaul.routing.estimates.features import Features
@@ -29,6 +29,10 @@ class Forecast:
     luck: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
     sound: float = 1.0
+
+    def copy(self) -> "Forecast":
+        size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
+        return replace(self, size=size, ease=ease, wordiness=wordiness, luck=None)
 
     @property
     def step_variance(self) -> float:

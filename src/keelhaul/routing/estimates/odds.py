@@ -46,9 +46,19 @@ def density(margin: float) -> float:
     return _PEAK * exp(-0.5 * margin * margin)
 
 
+def information(margin: float) -> float:
+    """What knowing whether an attempt was right would tell about its margin (Fisher's measure)."""
+    return density(margin) ** 2 / (chance(margin) * chance(-margin))
+
+
 def judged(prior: float, odds: float) -> float:
     """The chance of being right, after evidence that is `odds` times likelier if so."""
     return prior * odds / (1 + prior * (odds - 1))
+
+
+def evidence_for(prior: float, posterior: float) -> float:
+    """The inverse of `judged`."""
+    return posterior * (1 - prior) / (prior * max(1 - posterior, 1e-9))
 
 
 def surprise(prospect: Prospect, odds: float) -> float:

@@ -10,7 +10,7 @@ from operator import itemgetter
 import msgspec
 import numpy as np
 
-from keelhaul.routing.estimates.effects import Effect
+from keelhaul.routing.estimates.effects import Effect, Lesson
 from keelhaul.routing.estimates.table import CEILING, TABLE_SIZE, Positions, Table
 
 MAX_SHARED_WEIGHTS = 512
@@ -74,6 +74,16 @@ class Regression:
                 precisions[at] = precision + gained
         self._has_news = True
         return spread
+
+    def learn(self, positions: Sequence[int], slope: float, lesson: Lesson) -> None:
+        """`lesson` is for a quantity that rises by `slope` for each unit of these weights."""
+        gradient, curvature = lesson[0] * slope, lesson[1] * slope * slope
+        if curvature > 1e-9:
+            self.observe(positions, gradient / curvature, 1 / curvature)
+
+    def reopen(self, position: int, precision: float) -> None:
+        """What the weight stands for has changed, so let it move quickly again."""
+        self.precisions[position] = min(self.precisions[position], precision)
 
     def conclude(self, positions: Positions, effect: Effect) -> None:
         """Credit what a job's steps showed, if anything, to its words and labels."""

@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from keelhaul.routing.estimates.odds import chance, probit
+from keelhaul.routing.estimates.odds import bounded, chance, probit
 
 Floats = NDArray[np.float64]
 
@@ -25,7 +25,7 @@ LEAST_SCORES = 20
 SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
-TRUSTED_SCORES = 500
+TRUSTED_SCORES = 750
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
@@ -33,6 +33,10 @@ CHANCE_MISFIT = 0.65
 LEAST_SEPARATION = 2.0
 # A grader that is sure of itself is still wrong at times.
 MOST_SEPARATION = 3.2
+# Scores that tell less than this are not read at all.
+TELLING_SEPARATION = 0.3
+# A scale is read anew when a correction to it has moved by this much.
+CORRECTION_STEP = 0.03
 MAX_SHARED_SCORES = 64
 USUAL_SEPARATION = 1.8
 SEPARATION_SPREAD = 0.5
@@ -111,6 +115,10 @@ class Scale:
         # 0 until enough scores have been seen to read one.
         self.separation = 0.0
         self.margin = 0.0
+        # The margin and separation that the histogram suggests, and what verdicts add to them.
+        self._estimate: tuple[float, float] | None = None
+        self._correction = (0.0, 0.0)
+        self._ranks = [0.0] * BINS
         self._unshared: list[tuple[int, float]] = []
         self._fitted_total = 0.0
         self._odds = [1.0] * BINS
@@ -125,6 +133,20 @@ class Scale:
     def odds(self, score: float) -> float:
         """How many times likelier this score is for a right output than for a wrong one."""
         return self._odds[bisect(_INNER_EDGES, score)]
+
+    def rank(self, score: float) -> float | None:
+        """Its place among the model's scores, as a standard normal. None if that is unknown."""
+        return self._ranks[bisect(_INNER_EDGES, score)] if self._estimate else None
+
+    def correct(self, margin: float, separation: float) -> None:
+        if math.dist((margin, separation), self._correction) > CORRECTION_STEP:
+            self._correction = margin, separation
+            self._read()
+
+    def can_move(self, direction: float) -> bool:
+        """Whether a correction of the separation in this direction would keep it in its range."""
+        separation = (self._estimate or (0.0, 0.0))[1] + self._correction[1]
+        return separation < MOST_SEPARATION if direction > 0 else separation > 0
 
     def share(self) -> News | None:
         if not self._unshared:
@@ -192,8 +214,12 @@ class Scale:
         fit /= 1 / self.total + 1 / TRUSTED_SCORES + MISFIT * misfit
         self._fit = np.exp(fit - fit.max()).reshape(self._fit.shape) + 1e-30
 
-    def _read_as(self, margin: float, separation: float) -> None:
-        self.margin, self.separation = margin, separation
+    def _read(self) -> None:
+        if self._estimate is None:
+            return
+        self.margin = margin = bounded(self._estimate[0] + self._correction[0], _MARGINS[-1])
+        separation = min(self._estimate[1] + self._correction[1], MOST_SEPARATION)
+        self.separation = separation = separation if separation >= TELLING_SEPARATION else 0.0
         # A score that has never been seen is read like its neighbours.
         shares = np.cumsum(self.counts + 0.5 / BINS) / (self.total + 0.5)
         mixture = _mixture(_X, chance(margin), separation)
@@ -201,6 +227,8 @@ class Scale:
         if_right = np.diff(_cdf(edges - separation / 2)) + 1e-12
         if_wrong = np.diff(_cdf(edges + separation / 2)) + 1e-12
         self._odds = (if_right / if_wrong).clip(0.004, 250).tolist()
+        middles = shares - (self.counts + 0.5 / BINS) / (2 * self.total + 1)
+        self._ranks = np.interp(middles, _NORMAL_CDF, _X).tolist()
         if self.counts.max() > 0.995 * self.total:
             self.separation = 0.0
 
@@ -238,7 +266,5 @@ def calibrate(scales: Sequence[Scale]) -> None:
         belief = (scale._fit * (near_margin.T @ (common / support) @ near_separation.T)).sum(axis=0)
         belief /= belief.sum()
         separation = math.exp(belief.sum(axis=0) @ log_separations)
-        scale._read_as(
-            float(belief.sum(axis=1) @ _MARGINS),
-            min(max(separation, LEAST_SEPARATION), MOST_SEPARATION),
-        )
+        scale._estimate = float(belief.sum(axis=1) @ _MARGINS), max(separation, LEAST_SEPARATION)
+        scale._read()

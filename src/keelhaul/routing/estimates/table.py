@@ -35,8 +35,11 @@ KINDS = Region(1025, 1024, 0.3, 0.05, 0.001)
 DETAILS = Region(2049, 4096, 0.03, 0.01, 0.001)
 GROUPS = Region(6145, 4096, 0.05, 0.015, 0.001)
 PAIRS = Region(10241, 4096, 0.01, 0.007, 0.001)
-WORDS = Region(14337, 16381, 0.003, 0.002, 0.0003)
-_NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS)
+# Shares of outputs, and what verdicts have taught. Only the regression of quality has these.
+RATES = Region(14337, 4096, 1.0, 0.03, 0.0003)
+CORRECTIONS = Region(18433, 2048, 1.0, 0.04, 0.0002)
+WORDS = Region(20481, 16381, 0.003, 0.002, 0.0003)
+_NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS)
 _REGIONS = (OVERALL, *_NAMED, WORDS)
 _SIZES = [region.size for region in _REGIONS]
 TABLE_SIZE = sum(_SIZES)
@@ -68,6 +71,10 @@ class Table:
         digest = int.from_bytes(blake2b(ascii(name).encode(), digest_size=7).digest())
         # The top byte names the region, so that a peer knows where to put a name that is new to it.
         return self._locate((1 + _NAMED.index(region)) << 56 | digest)
+
+    def derived(self, region: Region, label: object, *positions: int) -> int:
+        """The position for something that belongs to the names at `positions` together."""
+        return self.position(region, label, *[int(self.keys[at]) for at in positions])
 
     def locate(self, keys: Keys) -> Positions:
         """Raises ValueError for a key that no table gives out."""

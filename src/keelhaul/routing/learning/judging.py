@@ -7,9 +7,10 @@ from keelhaul.routing.estimates.effects import Effect, Lesson, Limits
 from keelhaul.routing.estimates.forecast import HARM, Forecast
 from keelhaul.routing.estimates.odds import Prospect
 from keelhaul.routing.estimates.scores import Scale
+from keelhaul.routing.learning.decline import Declines
 from keelhaul.routing.learning.quality import Quality
 from keelhaul.routing.pool.tier import Tier
-from keelhaul.routing.pool.work import Draft, Step
+from keelhaul.routing.pool.work import Draft, Signals, Step
 
 OVERRUN = Limits(-0.6, 0.6, 3000.0)
 EXCESS = Limits(-5.0, 5.0, 10.0)
@@ -23,7 +24,8 @@ HOPELESS_MARGIN = -1.0
 
 
 class Judge:
-    def __init__(self, quality: Quality) -> None:
+    def __init__(self, quality: Quality, declines: Declines) -> None:
+        self._declines = declines
         self._quality = quality
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
@@ -36,14 +38,18 @@ class Judge:
         if best is not None:
             same_model = best.run.choice.tier is tier
             draft.beside_best = odds.second_chances(best.prospect, draft.prospect, same_model)
-        if score is None:
-            return
-        if weight:
+        if score is not None and weight:
             expected = prior if best is None else _chance_beside(best, draft)
             # A model that is given the hard steps will score low, and its scale allows for that.
             tier.scale.add(score, odds.chance(odds.probit(expected) - draft.prospect.learned))
-        if not tier.scale.separation:
+        # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
+        rank = None if score is None or best is not None else tier.scale.rank(score)
+        if score is None or not tier.scale.separation:
+            length = odds.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
+            draft.signals = Signals(rank, length)
+            draft.evidence = math.exp(tier.length_slope * length)
             return
+        draft.signals = Signals(rank)
         slope, most, limits = traits.overrun, MOST_OVERRUN, OVERRUN
         if best is not None:
             slope, most, limits = traits.excess, MOST_EXCESS, EXCESS
@@ -55,6 +61,8 @@ class Judge:
         unscored = odds.judged(prior, by_length)
         by_score, scored = _read_score(score, tier.scale, step.job.forecast, unscored)
         draft.evidence = by_length * by_score
+        if best is None or tier is not best.run.choice.tier:
+            self._declines.note_score(draft.run.host, unscored, scored)
         # Surprises are few and say the most, so none is passed over and each stands for itself.
         if abs(scored - unscored) > SURPRISE:
             weight = 1
@@ -68,8 +76,12 @@ class Judge:
         """Add an output to the step's. Of two, the loser lives on only as news of the step."""
         step.drafts.append(draft)
         best, forecast = step.best, step.job.forecast
+        if draft.vote is not None:
+            step.voters.append(draft)
         if best is None:
             step.best = draft
+            return
+        if step.is_polled:
             return
         if_wrong, if_right = draft.beside_best
         gain = (1 - best.prospect.chance) * if_wrong * draft.evidence
@@ -83,7 +95,8 @@ class Judge:
 
     def commit(self, step: Step, draft: Draft) -> None:
         forecast = step.job.forecast
-        _absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease)
+        if not step.is_polled:
+            _absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease)
         if_wrong, stake = forecast.stakes(step.index)
         forecast.sound, forecast.luck = if_wrong + stake * draft.confidence, None
 

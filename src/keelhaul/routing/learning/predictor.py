@@ -14,13 +14,17 @@ from keelhaul.routing.estimates.speed import Speed
 from keelhaul.routing.estimates.table import MODELS, Table
 from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.learning import timing
+from keelhaul.routing.learning.agreement import Agreement
+from keelhaul.routing.learning.calibration import Calibration
+from keelhaul.routing.learning.decline import Declines
 from keelhaul.routing.learning.judging import Judge
 from keelhaul.routing.learning.lengths import Lengths, Variances
 from keelhaul.routing.learning.quality import Quality, Traits
+from keelhaul.routing.learning.voting import Voting
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Draft, Run
 
-FORMAT = 4
+FORMAT = 5
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -38,6 +42,7 @@ class _Saved(msgspec.Struct):
     lengths: SavedRegression
     quality: SavedRegression
     models: dict[str, tuple[Speed, scores.Histogram]]
+    grants: dict[str, int]
     traits: Traits
     variances: Variances
 
@@ -49,7 +54,12 @@ class Predictor:
         self._reader = FeatureReader(self._table)
         self.lengths = Lengths(self._table)
         self.quality = Quality(self._table, self._reader)
-        self.judge = Judge(self.quality)
+        regression = self.quality.regression
+        self.agreement = Agreement(self._table, regression)
+        self._calibration = Calibration(self._table, regression)
+        self._declines = Declines(tiers, regression)
+        self.judge = Judge(self.quality, self._declines)
+        self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
 
@@ -73,6 +83,7 @@ class Predictor:
             overrun = self.lengths.compare(forecast, tier, completion, step.best)
         draft = Draft(run, completion, now, run.choice.prospect)
         self.judge.weigh(draft, overrun, weight)
+        self.voting.read(draft, weight > 0)
         return draft
 
     def note_end(self, forecast: Forecast) -> None:
@@ -89,7 +100,7 @@ class Predictor:
         self.judge.learn_label(forecast, steps, correct)
         self._conclude(forecast)
 
-    def tick(self) -> None:
+    def tick(self, now: float) -> None:
         self._ticks += 1
         self._table.make_room([tier.position for tier in self._tiers])
         for tier in self._tiers:
@@ -98,6 +109,7 @@ class Predictor:
         if self._ticks % CONCLUDING_TICKS:
             self._calibrate()
             return
+        self._declines.tick(now)
         while self._ended:
             self._conclude(self._ended.popleft())
 
@@ -108,6 +120,8 @@ class Predictor:
 
     def _calibrate(self) -> None:
         scores.calibrate([tier.scale for tier in self._tiers])
+        for tier in self._tiers:
+            self._calibration.correct(tier)
 
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
@@ -132,6 +146,7 @@ class Predictor:
             self.lengths.regression.save(),
             self.quality.regression.save(),
             {tier.name: (tier.speed, tier.scale.save()) for tier in self._tiers},
+            {tier.name: tier.allowance.grant for tier in self._tiers},
             self.quality.traits,
             self.lengths.variances,
         )
@@ -149,4 +164,5 @@ class Predictor:
             if tier.name in saved.models:
                 tier.speed, histogram = saved.models[tier.name]
                 tier.scale.restore(histogram)
+                tier.allowance.grant = min(tier.allowance.grant, saved.grants[tier.name])
                 self._calibrate()

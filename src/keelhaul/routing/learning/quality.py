@@ -109,9 +109,14 @@ class Quality:
         """Teach the model's weights and the step's what an output showed of its margin."""
         labels = forecast.features.steps[index]
         pairs = self._pairs(labels[1], forecast.features.workflow, tier.position)
-        gradient, curvature = lesson
-        positions = (*labels, tier.position, *pairs)
-        self.regression.observe(positions, gradient / curvature, 1 / curvature)
+        self.regression.learn((*labels, tier.position, *pairs), 1.0, lesson)
+
+    def learn_from_poll(self, forecast: Forecast, index: int, lessons: dict[Tier, Lesson]) -> None:
+        for tier, lesson in lessons.items():
+            self.learn(forecast, index, tier, lesson)
+            self.learn_spreads(forecast.ease, tier, lesson)
+        for tier, lesson in lessons.items():
+            forecast.ease.observe(tier.position, *lesson)
 
     def learn_spreads(self, ease: Effect, tier: Tier, lesson: Lesson) -> None:
         """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""

@@ -7,10 +7,12 @@ from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.mechanics import attempts, fitting, record, vetting
 from keelhaul.routing.mechanics.fitting import MaxTokens
+from keelhaul.routing.mechanics.sides import Sides
 from keelhaul.routing.mechanics.trials import Trials
 from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
-from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Step, Ticket
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Run, Step, Ticket
 
 # Once a step has an output, no attempt is made after this many.
 MAX_ATTEMPTS_TO_IMPROVE = 8
@@ -28,6 +30,7 @@ class Dispatcher:
         self._policy = policy
         self.economizes = False
         self.trials = Trials()
+        self.sides = Sides(cell)
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[Tier] = set()
@@ -53,6 +56,7 @@ class Dispatcher:
             step.ticket = Ticket(step)
             step.priority = self._policy.priority(now, step)
             lobby.join(step, step.priority)
+            self.sides.make_way(now)
             self._call_from_lobby(now)
         else:
             self.route(now, step)
@@ -87,6 +91,9 @@ class Dispatcher:
         """Commit the best of the step's outputs, unless the policy wants another."""
         choice = None
         may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and not self.economizes
+        if may_improve and step.sides and (until := self.sides.awaited_until(now, step)):
+            self.postpone(step, until)
+            return
         if may_improve and not self._policy.is_content(step):
             usable = _usable(now, step, fitting.suitable(step, self._cell.tiers))
             if choices := self.choices(step, usable):
@@ -94,8 +101,15 @@ class Dispatcher:
         if choice is None:
             self._commit(now, step, self._policy.best_draft(step))
         else:
-            step.reason = "low_score"
+            step.reason = "disagreement" if step.is_polled else "low_score"
             self._place(now, step, choice)
+
+    def end_side(self, now: float, run: Run, draft: Draft | None) -> None:
+        """A side request has been released. Its step may have been waiting for it."""
+        step = self.sides.note_end(run, draft)
+        if step.drafts and not step.runs:
+            self.route(now, step)
+        self.refill(now, run.choice.tier)
 
     def postpone(self, step: Step, until: float) -> None:
         self.withdraw(step)
@@ -124,7 +138,7 @@ class Dispatcher:
                 server = self._policy.pick_server(now, step, choice)
                 if server is not None:
                     self.withdraw(step)
-                    attempts.send(self._cell, now, step, choice, server)
+                    self._send(now, step, choice, server)
                     break
             else:
                 return
@@ -213,6 +227,7 @@ class Dispatcher:
 
     def forget(self, now: float, job: Job) -> None:
         if job.step is not None:
+            self.sides.cancel(now, job.task)
             self.stop(now, job.step)
         self._cell.backlog.leave(job)
 
@@ -229,6 +244,7 @@ class Dispatcher:
         job.last_server = best.run.host
         self._cell.predictor.judge.commit(step, best)
         self._cell.actions.append(Commit(job.task, record.result(now, step, best)))
+        self.sides.settle(now, step)
         # Runs point back at their step, so this frees them without the cycle collector.
         step.drafts.clear()
         step.best = None
@@ -238,7 +254,7 @@ class Dispatcher:
         if tier.open and not tier.waiting:
             server = self._policy.pick_server(now, step, choice)
             if server is not None:
-                attempts.send(self._cell, now, step, choice, server)
+                self._send(now, step, choice, server)
                 return
         if step.priority is None:
             step.priority = self._policy.priority(now, step)
@@ -249,6 +265,13 @@ class Dispatcher:
             until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
             heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
         self.fill(now, tier)
+        self.sides.make_way(now)
+
+    def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
+        attempts.send(self._cell, now, step, choice, server)
+        choice.tier.allowance.earn()
+        if step.companions and step.attempts == 1 and not self.economizes:
+            self.sides.accompany(now, step)
 
 
 def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:

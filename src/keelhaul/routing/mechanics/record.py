@@ -26,15 +26,14 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
     drafts, routing = step.drafts or [best], step.ended[:]
     for draft in drafts:
         outcome = "committed" if draft is best else "outscored"
-        routing.append(
-            _decision(draft.run, draft.ended_at, outcome, draft.completion.quality_score)
-        )
+        score = draft.completion.quality_score
+        routing.append(_decision(draft.run, draft.ended_at, outcome, score, draft.group))
     if step.ended:
         routing.sort(key=lambda decision: decision.started_s)
     queued_s = _round(routing[0].started_s - _round(step.ready_at - step.job.task.accepted_at))
     routing[0] = replace(routing[0], options=step.options, queued_s=queued_s)
-    if now > drafts[-1].ended_at:
-        routing[-1] = replace(routing[-1], held_s=_round(now - drafts[-1].ended_at))
+    if now > (ended_at := max([draft.ended_at for draft in drafts])):
+        routing[-1] = replace(routing[-1], held_s=_round(now - ended_at))
     completion = best.completion
     return StepResult(
         completion.text,
@@ -47,7 +46,9 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
     )
 
 
-def _decision(run: Run, ended_at: float, outcome: str, score: float | None) -> Decision:
+def _decision(
+    run: Run, ended_at: float, outcome: str, score: float | None, answer: int = 0
+) -> Decision:
     accepted_at = run.task.accepted_at
     return Decision(
         run.model,
@@ -58,6 +59,7 @@ def _decision(run: Run, ended_at: float, outcome: str, score: float | None) -> D
         _round(ended_at - accepted_at),
         run.job_remaining_tokens,
         score,
+        answer=answer,
     )
 
 

@@ -27,7 +27,8 @@ class Trials:
         else:
             return None
         for server in servers:
-            if not server.has_free_slot or server.throttled_until or not server.may_host(now, step):
+            is_resting = server.throttled_until or server.degraded_until
+            if is_resting or not server.has_free_slot or not server.may_host(now, step):
                 continue
             if now >= server.breaker.trial_at and not server.healthy:
                 server.breaker.trial_at = math.inf

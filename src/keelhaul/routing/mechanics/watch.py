@@ -160,6 +160,8 @@ class Watch:
         if silent_s < patience_s:
             if run.stalled and run.silent_s(now) < SILENCE_S:
                 self._resume(now, run)
+        elif step.original is not None:
+            self._dispatcher.sides.close(now, run)
         elif not run.stalled:
             run.stalled = True
             step.avoided[server] = math.inf

@@ -13,6 +13,8 @@ from keelhaul.routing.pool.work import Choice, Plan, Step
 # What a right answer is worth when it is late, and what using up a whole deadline costs anyway.
 LATE_WORTH = 0.05
 TIME_COST = 0.02
+# What any further request must gain, for the work that it causes outside the model server.
+LEAST_GAIN = 0.004
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
 COMMITMENT = 0.6
 # The share of later mistakes that second attempts will leave.

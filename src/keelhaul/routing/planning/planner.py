@@ -5,23 +5,19 @@ from collections.abc import Sequence
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.estimates import odds
-from keelhaul.routing.planning.outlook import Outlook
+from keelhaul.routing.planning.opinions import Opinions
+from keelhaul.routing.planning.outlook import LEAST_GAIN, Outlook
 from keelhaul.routing.planning.pacing import Pacing
-from keelhaul.routing.pool.work import Choice, Step
+from keelhaul.routing.pool.work import Choice, Draft, Step
 
 MAX_DRAFTS = 5
 LEAST_DOUBT = 0.04
-# What any further request must gain, for the work that it causes outside the model server.
-LEAST_GAIN = 0.004
+# An output with no score is looked at again only if what it shows by itself is this bad.
+TELLING_EVIDENCE = 0.6
 # A second output also tells more about the first, which the arithmetic leaves out.
 SECOND_OPINION = 1.2
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
 MOST_MENDED = 0.55
-EXPLORATION = 0.003
-EARLY_EXPLORATION = 0.1
-EARLY_SAMPLES = 25
-TELLING_SCORES = 200
-USUAL_DOUBT = 0.15
 # Second attempts are ranked as if about this part of the needless ones were made.
 FALSE_ALARMS = 0.3
 # The part of a job's spare time that one step may lose on a slow server.
@@ -31,18 +27,13 @@ SLOW_SERVER_SHARE = 0.3
 class Planner(Pacing):
     def __init__(self, cell: Cell) -> None:
         super().__init__(cell)
-        # The running mean of the likeliest model's chance of being wrong.
-        self._best_doubt = 0.0
+        self._opinions = Opinions(cell)
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         self.note_step(step)
-        self._best_doubt += 0.02 * (
-            1 - max([c.prospect.chance for c in choices]) - self._best_doubt
-        )
-        outlook = self._look(now, step, choices)
-        if explored := self._explore(choices):
-            step.reason = "explore" if step.reason == "first" else step.reason
-            return explored
+        if not step.options:
+            step.ballot = self.cell.predictor.agreement.ballot(step.job.forecast, step.index)
+        outlook, ballot = self._look(now, step, choices), step.ballot
         hopes = []
         for choice in choices:
             chance = choice.prospect.chance
@@ -50,15 +41,21 @@ class Planner(Pacing):
             worth = outlook.right(chance) * if_right - choice.cost
             hope = worth + MOST_MENDED * outlook.stake * if_right * (1 - chance)
             hopes.append((hope, choice.tier.rank, worth, if_right, choice))
-        best, most = choices[0], -math.inf
+        best, most, partner = choices[0], -math.inf, None
         for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
             if hope <= most:
                 break
             gain = harmless_doubt = 0.0
             if choice.tier.scale.separation:
                 gain, harmless_doubt = _second_chance(choice, choices, outlook, if_right)
+            second = None
+            if ballot is not None and ballot.is_trusted and not step.attempts:
+                by_opinion, second = self._opinions.second_opinion(ballot, choice, choices, outlook)
+                gain, second = (by_opinion, second) if by_opinion > gain else (gain, None)
             if worth + gain > most:
-                best, most, step.harmless_doubt = choice, worth + gain, harmless_doubt
+                best, most, partner = choice, worth + gain, second
+                step.harmless_doubt = harmless_doubt
+        step.companions = self._opinions.companions(step, best, partner, choices)
         seconds = best.seconds + best.wait_s
         step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - outlook.later_s)
         if not step.options:
@@ -72,15 +69,17 @@ class Planner(Pacing):
         return (
             1 - draft.confidence < max(step.harmless_doubt * shortness, LEAST_DOUBT)
             or len(step.drafts) >= MAX_DRAFTS
-            or draft.completion.quality_score is None
-            or not draft.run.choice.tier.scale.separation
+            or not (step.is_polled or draft.evidence < TELLING_EVIDENCE or _has_score(draft))
         )
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         draft, outlook = self.best_draft(step), self._look(now, step, choices)
         confidence, tier = draft.confidence, draft.run.choice.tier
         best, most = None, outlook.right(confidence) * outlook.if_right(0.0) + LEAST_GAIN
-        for choice in choices:
+        by_votes = [0.0] * len(choices)
+        if draft.vote is not None and step.ballot is not None and step.ballot.is_trusted:
+            by_votes = self.cell.predictor.voting.worths(step, choices)
+        for choice, by_vote in zip(choices, by_votes, strict=True):
             if choice.cost + LEAST_GAIN > outlook.stake * (1 - confidence):
                 continue
             if_wrong, if_right = odds.second_chances(
@@ -91,22 +90,11 @@ class Planner(Pacing):
                 confidence * (1 - if_right),
                 choice.tier.scale.separation,
             )
-            worth = outlook.right(confidence + gain)
+            worth = outlook.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))
             worth = worth * outlook.if_right(choice.seconds + choice.wait_s) - choice.cost
             if worth > most:
                 best, most = choice, worth
         return best
-
-    def _explore(self, choices: Sequence[Choice]) -> Choice | None:
-        draw = self.cell.rng.random() * len(choices)
-        choice = choices[int(draw)]
-        tier, rate = choice.tier, EXPLORATION
-        if tier.speed.samples < EARLY_SAMPLES:
-            rate = EARLY_EXPLORATION
-        elif tier.scored and (tier.scale.total < TELLING_SCORES or not tier.running):
-            # If even the favourite does badly, that may be the model's fault and not the jobs'.
-            rate += 3 * max(self._best_doubt - USUAL_DOUBT, 0.0)
-        return choice if draw % 1 < rate and choice.tier.open else None
 
     def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> Outlook:
         """Fill in each choice's price and wait, and plan the rest of the job on those terms."""
@@ -121,6 +109,10 @@ class Planner(Pacing):
             choice.cost = choice.price * choice.seconds
             choice.cost += outlook.time_cost * (choice.seconds + choice.wait_s)
         return outlook
+
+
+def _has_score(draft: Draft) -> bool:
+    return draft.completion.quality_score is not None and draft.run.choice.tier.scale.separation > 0
 
 
 def _second_chance(

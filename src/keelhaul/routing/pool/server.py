@@ -52,6 +52,9 @@ class Server:
     breaker: Breaker = field(default_factory=Breaker)
     # Set while it is left alone because it sent a Retry-After.
     throttled_until: float | None = None
+    # The evidence that its answers are worse than its model's, and until when that keeps it out.
+    decline: float = 0.0
+    degraded_until: float | None = None
     # The steps whose requests it has just broken off, until it is known whether it crashed.
     lost: dict[Step, Loss] = field(default_factory=dict)
     # What its tier last counted for it.
@@ -67,7 +70,8 @@ class Server:
 
     @property
     def healthy(self) -> bool:
-        return self.down_at is None and not self.breaker.tripped and self.throttled_until is None
+        is_rested = self.throttled_until is None and self.degraded_until is None
+        return self.down_at is None and not self.breaker.tripped and is_rested
 
     @property
     def state(self) -> str:
@@ -77,6 +81,8 @@ class Server:
             return "failing"
         if self.throttled_until is not None:
             return "throttled"
+        if self.degraded_until is not None:
+            return "degraded"
         return "draining" if self.draining else "up"
 
     @property
@@ -84,6 +90,8 @@ class Server:
         """Why it is out of service, for the operator."""
         if self.down_at is not None:
             return "it does not answer"
+        if self.state == "degraded":
+            return "its answers are worse than those of the model's other servers"
         failure = self.breaker.failure
         return "" if self.healthy or failure is None else failure.message
 
@@ -144,6 +152,10 @@ class Server:
         if self.throttled_until is not None and now >= self.throttled_until:
             self.throttled_until = None
             self._restore()
+
+    def degrade(self, until: float | None) -> None:
+        self.degraded_until = until
+        self.tier.recount(self)
 
     def hear(self, at: float) -> None:
         """Output arrived."""

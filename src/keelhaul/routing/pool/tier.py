@@ -8,10 +8,12 @@ from keelhaul.config.schema import Model
 from keelhaul.routing.estimates.sampler import Sampler
 from keelhaul.routing.estimates.scores import Scale
 from keelhaul.routing.estimates.speed import Speed
+from keelhaul.routing.pool.allowance import Allowance
 from keelhaul.routing.pool.limits import Profile
 from keelhaul.routing.pool.line import Line
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import SILENCE_S, Choice, Step
+from keelhaul.routing.pool.standing import Standing
+from keelhaul.routing.pool.work import SILENCE_S, Choice, Run, Step
 
 SERVERS_COMPARED = 4
 # A server this close to its model's usual speed counts as equal, so that equals share the work.
@@ -20,6 +22,8 @@ TOO_SLOW_FOR_HASTE = 1.6
 # For a server that has gone silent, or that keeps failing the step's tenant.
 SUSPICION_PENALTY = 4.0
 WARM_CACHE_SAVING = 0.15
+# Side requests start only below this load, so that few have to be closed for real steps.
+SPARE_BELOW = 0.9
 
 
 class Tier:
@@ -33,6 +37,13 @@ class Tier:
         self.margin = 0.0
         self.scale = Scale()
         self.scored = False
+        self.compared = False
+        # The log-odds that an unscored output loses for each unit of overrun.
+        self.length_slope = 0.0
+        self.standing = Standing()
+        self.allowance = Allowance()
+        # Its side requests, oldest first.
+        self.sides: dict[Run, None] = {}
         self.speed = Speed()
         self.sampler = Sampler()
         self.servers: list[Server] = []
@@ -51,6 +62,12 @@ class Tier:
     def tokens_in_flight(self) -> float:
         """Predicted tokens still to come from the running and the waiting steps."""
         return max(self.running_tokens + self.waiting_tokens, 0.0)
+
+    @property
+    def has_spare_slot(self) -> bool:
+        """Whether it would take a side request."""
+        is_quiet = self.running < SPARE_BELOW * self.slots and not self.waiting
+        return is_quiet and self.model.side_requests and bool(self.open)
 
     def recount(self, server: Server) -> None:
         """Call after any change to a server's health, slots or runs."""

@@ -10,6 +10,7 @@ import msgspec
 
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
 from keelhaul.jobs.result import Decision, Option
+from keelhaul.routing.estimates.ballot import Ballot, Vote
 from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect, judged
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
@@ -30,6 +31,8 @@ SILENCE_S = 3.0
 REVISION_CHARS = 2.0
 # After failing this often on one model, a step prefers another.
 TRIES_PER_MODEL = 2
+# The reason for a side request whose answer the step waits for.
+AGREEMENT = "agreement"
 
 
 @dataclass(slots=True, eq=False)
@@ -123,6 +126,23 @@ class Step(msgspec.Struct, eq=False):
     problem: tuple[str, str] | None = None
     ended: list[Decision] = []
     options: tuple[Option, ...] = ()
+    # Set if its outputs may have final answers, and the outputs that had one, in order.
+    ballot: Ballot | None = None
+    voters: list[Draft] = []
+    # The side requests to send with its first attempt, each with a reason, and those now running.
+    companions: tuple[tuple[Choice, str], ...] = ()
+    sides: list[Run] = []
+    # If this is a side request's stand-in, the step that it stands in for.
+    original: Step | None = None
+
+    @property
+    def votes(self) -> list[Vote]:
+        return [draft.vote for draft in self.voters if draft.vote is not None]
+
+    @property
+    def is_polled(self) -> bool:
+        """Whether its outputs are judged by their agreement."""
+        return len(self.voters) > 1 and self.ballot is not None and self.ballot.is_trusted
 
     @property
     def wanted_tokens(self) -> int:
@@ -209,6 +229,14 @@ class Run(Attempt):
         return max(min(rest, self.max_tokens - done), 1.0)
 
 
+class Signals(msgspec.Struct, frozen=True, gc=False):
+    """What an output shows by itself, kept so that a later verdict can say what that was worth."""
+
+    # Its score's place among its model's, and, if no score was read, how unusually long it is.
+    rank: float | None = None
+    overrun: float = 0.0
+
+
 class Draft(msgspec.Struct, eq=False):
     run: Run
     completion: Completion
@@ -218,6 +246,10 @@ class Draft(msgspec.Struct, eq=False):
     evidence: float = 1.0
     # Its chances if the best of the earlier outputs is wrong, and if that is right.
     beside_best: tuple[float, float] = (0.0, 0.0)
+    signals: Signals = Signals()
+    # Its final answer, if any, and from 1 up which of the step's distinct answers that is.
+    vote: Vote | None = None
+    group: int = 0
 
     @property
     def confidence(self) -> float:

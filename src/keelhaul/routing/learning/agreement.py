@@ -1,0 +1,135 @@
+"""Learns where outputs have final answers that can be compared, and reads their agreement."""
+
+from functools import lru_cache
+
+from keelhaul.routing.estimates.ballot import Ballot, Rates, Vote
+from keelhaul.routing.estimates.features import CACHED
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.poll import Habit, Poll
+from keelhaul.routing.estimates.regression import Regression
+from keelhaul.routing.estimates.table import RATES, Table
+
+# Answers are compared where this share of outputs have one, unless nearly all give the same.
+LEAST_ANSWERED = 0.55
+MOST_COINCIDENCE = 0.9
+# They are believed where attempts at one step agree this much more often than unrelated ones do,
+# as a part of the most that they could (Cohen's kappa).
+LEAST_KAPPA = 0.25
+# A kind of step is new until this many of its steps have been compared.
+FIRST_COMPARISONS = 12
+# The chance that two wrong answers are the same, even where answers seldom coincide.
+COLLISION = 0.3
+# Of the outputs that lack an answer where most have one, a right one is about this many times as
+# likely to as the usual output.
+RIGHT_WITHOUT_ANSWER = 3.0
+LEAST_EVIDENCE = 0.15
+_COIN_VARIANCE = 0.25
+
+
+class Agreement:
+    def __init__(self, table: Table, regression: Regression) -> None:
+        self._table = table
+        self._regression = regression
+        self._rates = lru_cache(CACHED)(self._locate_rates)
+        self._habits = lru_cache(CACHED)(self._locate_habits)
+        # The last answer seen for each kind of step.
+        self._latest: dict[int, int] = {}
+        table.on_eviction += [self._rates.cache_clear, self._habits.cache_clear, self._latest.clear]
+
+    def ballot(self, forecast: Forecast, index: int) -> Ballot | None:
+        """None if this step's outputs are not expected to have answers."""
+        kind, weights = forecast.features.steps[index][1], self._regression.weights
+        rates = self._rates(kind, forecast.features.workflow, index)
+        answered = weights[rates.answered[0]] + weights[rates.answered[1]]
+        if answered < LEAST_ANSWERED:
+            return None
+        answered = min(answered, 1.0)
+        coinciding, agreeing = self._rate(rates.coinciding), self._rate(rates.agreeing)
+        if coinciding > MOST_COINCIDENCE * answered:
+            return None
+        collision = round(COLLISION + (1 - COLLISION) * coinciding, 1)
+        is_trusted = agreeing - coinciding > LEAST_KAPPA * (1 - coinciding)
+        is_new = self._is_new(rates.agreeing[0])
+        return Ballot(kind, rates, answered, collision, is_trusted, is_new)
+
+    def note_output(self, forecast: Forecast, index: int, model: int, answer: int | None) -> None:
+        """From the first output of a step on this model."""
+        kind = forecast.features.steps[index][1]
+        rates = self._rates(kind, forecast.features.workflow, index)
+        self._observe((*rates.answered, self._habits(kind, model)[0]), answer is not None)
+        if answer is not None:
+            self._observe(rates.coinciding, answer == self._latest.get(kind))
+            self._latest[kind] = answer
+
+    def evidence_of_no_answer(self, ballot: Ballot, model: int) -> float:
+        answered = self._rate((*ballot.rates.answered, self._habits(ballot.kind, model)[0]))
+        return min(max(RIGHT_WITHOUT_ANSWER * (1 - answered), LEAST_EVIDENCE), 1.0)
+
+    def repetition(self, ballot: Ballot, model: int) -> float:
+        """The chance that a model merely repeats its answer, as it does at a temperature of 0."""
+        return min(1 - self._rate(self._habits(ballot.kind, model)[1:]), 0.98)
+
+    def is_unmeasured(self, ballot: Ballot, model: int) -> bool:
+        """Whether it is too soon to say how often the model repeats itself."""
+        return self._is_new(self._habits(ballot.kind, model)[1])
+
+    def habit(self, ballot: Ballot, votes: list[Vote], model: int) -> Habit | None:
+        for vote in reversed(votes):
+            if vote.model == model:
+                return ballot.groups[vote.answer], self.repetition(ballot, model)
+        return None
+
+    def poll(self, ballot: Ballot, votes: list[Vote]) -> Poll:
+        poll, ballot.groups = Poll(ballot.collision), {}
+        for n, vote in enumerate(votes):
+            group = ballot.groups.setdefault(vote.answer, len(ballot.groups))
+            habit = self.habit(ballot, votes[:n], vote.model)
+            poll = poll.after(vote.margin, group, habit, vote.evidence)
+        return poll
+
+    def learn(self, ballot: Ballot, votes: list[Vote]) -> None:
+        """From all of a step's answers, of which there are two or more."""
+        first, second, *_ = votes
+        if first.model == second.model:
+            # The part of the expected disagreement that occurs is the part that is not repetition.
+            apart = Poll(ballot.collision).after(first.margin, 0).after(second.margin, 1).likelihood
+            positions = self._habits(ballot.kind, first.model)[1:]
+            self._observe(
+                positions, (first.answer != second.answer) / apart, _COIN_VARIANCE / apart
+            )
+        if len({vote.model for vote in votes}) > 1 or first.answer != second.answer:
+            self._observe(ballot.rates.agreeing, len({vote.answer for vote in votes}) < len(votes))
+        elif self.repetition(ballot, first.model) < 0.8:
+            self._observe(ballot.rates.agreeing, True)
+
+    def _is_new(self, position: int) -> bool:
+        known = float(self._regression.precisions[position]) - 1 / RATES.margin_variance
+        return known * _COIN_VARIANCE < FIRST_COMPARISONS
+
+    def _rate(self, positions: tuple[int, ...]) -> float:
+        rate: float = sum([self._regression.weights[at] for at in positions])
+        return 0.0 if rate < 0 else 1.0 if rate > 1 else rate
+
+    def _observe(
+        self, positions: tuple[int, ...], value: float, noise: float = _COIN_VARIANCE
+    ) -> None:
+        residual = value - sum([self._regression.weights[at] for at in positions])
+        self._regression.observe(positions, residual, noise)
+
+    def _locate_rates(self, kind: int, workflow: int, index: int) -> Rates:
+        derived = self._table.derived
+        return Rates(
+            *[
+                (derived(RATES, name, kind), derived(RATES, (name, index), kind, workflow))
+                for name in Rates._fields
+            ]
+        )
+
+    def _locate_habits(self, kind: int, model: int) -> tuple[int, int, int]:
+        """How much more often it gives an answer, and two parts of how seldom it repeats one."""
+        derived = self._table.derived
+        return (
+            derived(RATES, "answered by", kind, model),
+            derived(RATES, "fresh", model),
+            derived(RATES, "fresh", kind, model),
+        )

@@ -1,0 +1,103 @@
+"""Plans side requests: a second opinion on an answer, an audit, or a look at a model."""
+
+from collections.abc import Sequence
+
+from keelhaul.routing.cell import Cell
+from keelhaul.routing.estimates import poll
+from keelhaul.routing.estimates.ballot import Ballot
+from keelhaul.routing.planning.outlook import LEAST_GAIN, Outlook
+from keelhaul.routing.pool.work import AGREEMENT, Choice, Step
+
+# The slower of two requests takes about this much longer than the slower prediction.
+SLOWER_OF_TWO = 1.05
+# While something has yet to be measured: the share of steps at which one model is drawn for that.
+AUDIT_RATE = 0.3
+EXPLORATION_RATE = 0.1
+EARLY_SAMPLES = 25
+TELLING_SCORES = 200
+USUAL_DOUBT = 0.15
+DOUBT_RATE = 0.02
+
+
+class Opinions:
+    def __init__(self, cell: Cell) -> None:
+        self._cell = cell
+        # The running mean of the likeliest model's chance of being wrong.
+        self._best_doubt = 0.0
+
+    def second_opinion(
+        self, ballot: Ballot, first: Choice, choices: Sequence[Choice], outlook: Outlook
+    ) -> tuple[float, Choice | None]:
+        """The worth and the model of a second draft, with a third if the two disagree."""
+        repetition = self._cell.predictor.agreement.repetition
+        seconds, margin = first.seconds + first.wait_s, poll.rounded(first.prospect.margin)
+        right, alone = outlook.right(first.prospect.chance), outlook.if_right(seconds)
+        repeats_first = round(repetition(ballot, first.tier.position), 1)
+        best, most = None, 0.0
+        for second in choices:
+            if second.prospect.chance > first.prospect.chance or not second.tier.has_spare_slot:
+                continue
+            if second is first and repeats_first == 1:
+                continue
+            both_s = first.wait_s + SLOWER_OF_TWO * max(first.seconds, second.seconds)
+            if_right = outlook.if_right(both_s)
+            cost = second.price * second.seconds + LEAST_GAIN + right * (alone - if_right)
+            cost += outlook.time_cost * (both_s - seconds)
+            repeats_second = round(repetition(ballot, second.tier.position), 1)
+            for third in choices:
+                disagreement, gain = poll.tie_break(
+                    (
+                        margin,
+                        poll.rounded(second.prospect.margin),
+                        poll.rounded(third.prospect.margin),
+                    ),
+                    ballot.collision,
+                    (
+                        repeats_first * (second is first),
+                        repeats_first * (third is first),
+                        repeats_second * (third is second),
+                    ),
+                )
+                if outlook.stake * gain * if_right <= cost + most:
+                    continue
+                delayed = outlook.if_right(both_s + third.seconds + third.wait_s)
+                third_cost = third.cost + LEAST_GAIN + right * (if_right - delayed)
+                worth = outlook.stake * gain * delayed - disagreement * third_cost
+                if (worth := ballot.answered * worth - cost) > most:
+                    best, most = second, worth
+        return most, best
+
+    def companions(
+        self, step: Step, first: Choice, second: Choice | None, choices: Sequence[Choice]
+    ) -> tuple[tuple[Choice, str], ...]:
+        """The side requests to send with `first`. `second` is the planned second opinion."""
+        audit = self._audit(step, first, choices)
+        audits = (audit,) if audit and audit[0] is not second else ()
+        return ((second, AGREEMENT), *audits) if second else audits
+
+    def _audit(
+        self, step: Step, first: Choice, choices: Sequence[Choice]
+    ) -> tuple[Choice, str] | None:
+        """A request that is made only for what it teaches, and the reason to record for it."""
+        draw = self._cell.rng.random() * len(choices)
+        choice, ballot = choices[int(draw)], step.ballot
+        tier = choice.tier
+        doubt = 1 - max([c.prospect.chance for c in choices])
+        self._best_doubt += DOUBT_RATE * (doubt - self._best_doubt)
+        if ballot is not None:
+            is_needed = ballot.is_new
+            if choice is first:
+                agreement = self._cell.predictor.agreement
+                is_needed = ballot.is_trusted and agreement.is_unmeasured(ballot, tier.position)
+            is_needed = is_needed and tier.allowance.grant > 0 and draw % 1 < AUDIT_RATE
+            if is_needed or tier.allowance.has_earned:
+                return choice, "audit"
+        if choice is first or not tier.allowance.grant:
+            return None
+        rate = 0.0
+        if tier.speed.samples + len(tier.sides) < EARLY_SAMPLES:
+            rate = EXPLORATION_RATE
+        elif tier.scored and (tier.scale.total < TELLING_SCORES or not tier.running):
+            # If even the favourite does badly, that may be the model's fault and not the jobs'.
+            rate = 3 * (self._best_doubt - USUAL_DOUBT)
+        return (choice, "explore") if draw % 1 < rate else None
