@@ -43,7 +43,7 @@ That leaves about 330 GSM8K questions for a run, so each recurs many times, and 
 words could memorise some. A job's input lists all its questions, which blurs that but does not end it.
 
 We first gave these jobs the usual 600 servers. They are so short that capacity came to 99,000 and
-248,000 jobs a minute, and finding it took most of 12 core-minutes. The pool now has about a third of the slots, and its
+248,000 jobs a minute, and one run measured up to 29,000 jobs. The pool now has about a third of the slots, and its
 capacity was scaled from those figures, not searched for again.
 
 ## Caches
