@@ -63,7 +63,8 @@ async def start_keelhaul(source, port):
         async def read(self, *arguments):
             return canned
 
-    await start_api(CannedService(), reuse_port=False, tls=None)
+    service = CannedService()
+    await start_api(service, service.config.nodes[0].api, reuse_port=False, tls=None)
 
 
 async def echo(request):

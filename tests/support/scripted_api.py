@@ -164,6 +164,9 @@ class ScriptedService:
     async def nodes(self):
         return [NodeState("a", "up"), NodeState("b", "down"), NodeState("c", "up")]
 
+    async def runners(self):
+        return []
+
     async def unready(self):
         return self.not_ready
 
@@ -205,7 +208,7 @@ async def scripted_api(**settings):
         holder.bind(("127.0.0.1", 0))
         port = holder.getsockname()[1]
         service = ScriptedService(port, **settings)
-        server = await start_api(service, reuse_port=True, tls=None)
+        server = await start_api(service, service.config.nodes[0].api, reuse_port=True, tls=None)
         try:
             async with aiohttp.ClientSession() as http:
                 yield Api(service, server, http, port)

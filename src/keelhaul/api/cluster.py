@@ -7,8 +7,8 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.alerts import find_alerts
 from keelhaul.api.call import Call
-from keelhaul.api.service import Service, WorkerReport
-from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool
+from keelhaul.api.service import NodeState, Service, WorkerReport
+from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, Runner
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.tally import BUCKETS_S, Tally, combine
@@ -27,7 +27,8 @@ async def ready(call: Call) -> web.Response:
 
 
 async def members(call: Call) -> web.Response:
-    return replies.json(Members(await call.service.nodes()))
+    nodes, runners = await asyncio.gather(call.service.nodes(), call.service.runners())
+    return replies.json(Members(nodes, [Runner(api) for api in runners]))
 
 
 async def pool(call: Call) -> web.Response:
@@ -44,15 +45,17 @@ async def status(call: Call) -> web.Response:
 async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     """The cluster as this node sees it, and the reports that this rests on."""
     states, (reports, majority) = await asyncio.gather(service.nodes(), _best_reports(service))
-    nodes = []
-    for state in states:
+    runners = {report.node for report in reports if report.is_runner}
+    machines = []
+    for state in [*states, *(NodeState(name, "up") for name in sorted(runners))]:
         workers = [report for report in reports if report.node == state.name]
         load = node_total(service.config, workers) if workers else None
-        nodes.append(NodeStatus(state.name, state.state, state.detail, load))
+        machines.append(NodeStatus(state.name, state.state, state.detail, load))
     summary = ClusterStatus(
         node=service.name,
         majority=majority,
-        nodes=nodes,
+        nodes=machines[: len(states)],
+        runners=machines[len(states) :],
         models=model_totals(service.config, reports),
         servers=server_totals(service.config, reports),
         buckets_s=BUCKETS_S,
@@ -67,7 +70,7 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
 async def _majority_reports(service: Service) -> list[WorkerReport]:
     reports = await service.reports(whole_cluster=True)
     # Just after a cut, the node itself does not yet know that it is in a minority.
-    if 2 * len({report.node for report in reports}) <= len(service.config.nodes):
+    if 2 * len({r.node for r in reports if not r.is_runner}) <= len(service.config.nodes):
         raise unavailable("No majority of the nodes answered.")
     return reports
 

@@ -26,11 +26,10 @@ _GRACE_S = 3.0
 
 
 async def start_api(
-    service: Service, *, reuse_port: bool, tls: ssl.SSLContext | None
+    service: Service, address: str, *, reuse_port: bool, tls: ssl.SSLContext | None
 ) -> "ApiServer":
-    """Listen on this node's `api` address."""
     server = ApiServer(service, _connection_limit())
-    await server.listen(reuse_port=reuse_port, tls=tls)
+    await server.listen(address, reuse_port=reuse_port, tls=tls)
     return server
 
 
@@ -50,9 +49,7 @@ class ApiServer:
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
         self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
 
-    async def listen(self, *, reuse_port: bool, tls: ssl.SSLContext | None) -> None:
-        service = self._service
-        address = next(node.api for node in service.config.nodes if node.name == service.name)
+    async def listen(self, address: str, *, reuse_port: bool, tls: ssl.SSLContext | None) -> None:
         host, port = split_address(address)
         sockets = bind(host, port, reuse_port=reuse_port)
         if sys.platform == "linux":

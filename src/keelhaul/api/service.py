@@ -42,6 +42,7 @@ class WorkerReport(msgspec.Struct):
     # Ended jobs copied from peers since this process began, and an estimate of those still to be.
     backfill_jobs_copied: int = 0
     backfill_jobs_left: int = 0
+    is_runner: bool = False
 
 
 class Service(Protocol):
@@ -83,6 +84,9 @@ class Service(Protocol):
         """From this node's workers, or from all that answer in a second (503 in a minority)."""
 
     async def nodes(self) -> list[NodeState]: ...
+
+    async def runners(self) -> list[str]:
+        """The API address of each live runner, which is also its name in reports."""
 
     async def unready(self) -> str | None:
         """Why this node cannot accept jobs, or None if it can."""

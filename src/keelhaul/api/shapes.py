@@ -60,8 +60,13 @@ class Pool(msgspec.Struct):
     missing_nodes: list[str]
 
 
+class Runner(msgspec.Struct):
+    api: str
+
+
 class Members(msgspec.Struct):
     nodes: list[NodeState]
+    runners: list[Runner]
 
 
 class Health(msgspec.Struct):
@@ -98,6 +103,8 @@ class ClusterStatus(msgspec.Struct):
     # What the nodes that answered have counted in about the last minute, and over how long.
     recent: Tally
     recent_s: float
+    # Named by their API addresses.
+    runners: list[NodeStatus] = []
     alerts: list[Alert] = []
     # The alerts' messages, worst first.
     warnings: list[str] = []

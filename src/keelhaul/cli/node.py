@@ -1,13 +1,10 @@
 """`keelhaul node`."""
 
-import signal
-import sys
 from pathlib import Path
 
 import click
 
-from keelhaul.config.error import ConfigError
-from keelhaul.storage.errors import StorageError
+from keelhaul.cli._process import foreground, worker_option, workers_option
 
 
 @click.command("node")
@@ -24,8 +21,8 @@ from keelhaul.storage.errors import StorageError
     is_flag=True,
     help="Trust this disk as current, for this start. If it is not, jobs can be lost.",
 )
-@click.option("--worker", default=0, hidden=True)
-@click.option("--workers", type=int, hidden=True)
+@worker_option
+@workers_option
 def command(
     config: Path, name: str, data: Path, vouch: bool, worker: int, workers: int | None
 ) -> None:
@@ -34,13 +31,7 @@ def command(
     SIGHUP rereads the file. SIGTERM hands the node's work over, lets running steps finish, and
     exits within 30 s.
     """
-    # Signals may come during the slow imports, before the node has handlers of its own.
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    from keelhaul.node.identity import CannotStart
-    from keelhaul.node.process import Options, run_node
+    with foreground():
+        from keelhaul.node.node_process import NodeProcess
 
-    try:
-        run_node(Options(config, name, data, vouch, worker, workers))
-    except (ConfigError, CannotStart, StorageError, OSError) as error:
-        raise click.ClickException(str(error)) from error
+        NodeProcess(config, name, data, vouch=vouch, worker=worker, workers=workers).run()

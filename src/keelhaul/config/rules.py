@@ -18,6 +18,7 @@ MAX_WORKERS = 16
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
 _ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
+_WILDCARDS = ("0.0.0.0", "::")
 _CONTROL = re.compile(r"[\x00-\x1f\x7f]")
 _TAG = re.compile(r"[\w:.-]+")
 _VISIBLE_ASCII = re.compile(r"[!-~]+")
@@ -41,6 +42,18 @@ def check_rules(config: Config) -> None:
     for index, workflow in enumerate(config.workflows):
         _check_workflow(workflow, f"workflows[{index}]", config.models)
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
+
+
+def check_runner(config: Config, api: str, peer: str) -> str:
+    """Check a runner's addresses as a node's are. Returns its API's, as others would reach it."""
+    api_host, api_port = _address(api, "--api", 1)
+    _address(peer, "--peer", 1)
+    _check_exposure(config, "this runner", api, peer)
+    if api_host not in _WILDCARDS:
+        return api
+    cause = "must name this machine, since --api does not"
+    _require(split_address(peer)[0] not in _WILDCARDS, "--peer", cause)
+    return f"{peer.rpartition(':')[0]}:{api_port}"
 
 
 def is_loopback(host: str) -> bool:
@@ -91,11 +104,11 @@ def _check_nodes(config: Config) -> None:
         _require(bool(_NODE_NAME.fullmatch(node.name)), f"{key}.name", cause)
         api_host, api_port = _address(node.api, f"{key}.api", 1)
         peer_host, peer_port = _address(node.peer, f"{key}.peer", ports)
-        if api_host in ("0.0.0.0", "::"):
+        if api_host in _WILDCARDS:
             api_host = peer_host  # every interface of the machine that the peer address names
         if len(config.nodes) > 1:
             cause = "must be an address that the other nodes can connect to"
-            _require(peer_host not in ("0.0.0.0", "::"), f"{key}.peer", cause)
+            _require(peer_host not in _WILDCARDS, f"{key}.peer", cause)
         listeners.append((f"{key}.api", f"{api_host}:{api_port}"))
         for offset in range(ports):
             reach = f" (with cluster.partitions = {ports}, it takes {ports} ports)"
@@ -131,11 +144,15 @@ def _check_access(config: Config) -> None:
     tokens = ((f"keys[{i}].token", key.token) for i, key in enumerate(config.keys))
     _require_distinct(tokens, secret=True)
     for node in config.nodes:
-        for address in (node.api, node.peer):
-            if not is_loopback(split_address(address)[0]):
-                cause = f"is required, because {address} of node {node.name} is not loopback"
-                _require(config.cluster.secret is not None, "cluster.secret", cause)
-                _require(bool(config.keys), "keys", f"at least one {cause}")
+        _check_exposure(config, f"node {node.name}", node.api, node.peer)
+
+
+def _check_exposure(config: Config, whose: str, *addresses: str) -> None:
+    for address in addresses:
+        if not is_loopback(split_address(address)[0]):
+            cause = f"is required, because {address} of {whose} is not loopback"
+            _require(config.cluster.secret is not None, "cluster.secret", cause)
+            _require(bool(config.keys), "keys", f"at least one {cause}")
 
 
 def _check_model(model: Model, key: str) -> None:

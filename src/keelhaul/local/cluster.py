@@ -11,7 +11,7 @@ from typing import Self
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.local.fetch import fetch
-from keelhaul.local.ports import join_address
+from keelhaul.local.ports import free_ports, join_address
 from keelhaul.local.processes import KEELHAUL, STOP_S, Child, kill_all, stop_all
 
 _WILDCARDS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
@@ -73,6 +73,15 @@ class LocalCluster:
             argv: list[str | Path] = [*self.command, "node", "--config", self.config_path]
             argv += ["--name", name, "--data", self.folder(name), *["--vouch"] * vouch]
             self.children[name] = Child(argv, log=self.log(name), env=self.env)
+
+    def start_runner(self) -> str:
+        """On free ports. Returns its name, which is its API address."""
+        name, peer = (join_address("127.0.0.1", port) for port in free_ports(2))
+        argv: list[str | Path] = [*self.command, "runner", "--config", self.config_path]
+        argv += ["--api", name, "--peer", peer]
+        self._urls[name] = api_url(self.config, Node(name, name, peer))
+        self.children[name] = Child(argv, log=self.log(name), env=self.env)
+        return name
 
     def is_ready(self, name: str) -> bool:
         # This probe of our own child carries no key, so its certificate need not be checked.

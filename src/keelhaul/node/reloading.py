@@ -6,18 +6,19 @@ from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import is_loopback
-from keelhaul.config.schema import Config, split_address
+from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import renew_certificates
 
 _log = logging.getLogger(__name__)
 
 
-def take_reloadable(running: Config, read: Config, name: str) -> Config:
+def take_reloadable(running: Config, read: Config, own: Node) -> Config:
     """`read`, but with the settings that the node's sockets were opened with left as they are.
 
     Certificates are read again too. Raises ConfigError, and then changes nothing.
     """
-    own, wanted = (next(n for n in c.nodes if n.name == name) for c in (running, read))
+    # A runner is not in the file.
+    wanted = next((node for node in read.nodes if node.name == own.name), own)
     if not read.keys and not is_loopback(split_address(own.api)[0]):
         raise ConfigError(f"keys: at least one is required while this node listens on {own.api}")
     if read.cluster.secret is None and not is_loopback(split_address(own.peer)[0]):

@@ -27,10 +27,11 @@ _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
 class NodeService:
-    def __init__(self, name: str, config: Config) -> None:
+    def __init__(self, name: str, config: Config, *, is_runner: bool) -> None:
         self.name = name
         self.config = config
         self.tally = Tally()
+        self._is_runner = is_runner
         # Set in turn as the node starts.
         self.formation: Formation | None = None
         self.worker: Worker | None = None
@@ -108,12 +109,15 @@ class NodeService:
         order = [node.name for node in self.config.nodes]
         return sorted((await self._health())[1], key=lambda node: order.index(node.name))
 
+    async def runners(self) -> list[str]:
+        return sorted((await self._health())[2])
+
     async def unready(self) -> str | None:
         return (await self._health())[0]
 
-    async def _health(self) -> tuple[str | None, list[NodeState]]:
+    async def _health(self) -> tuple[str | None, list[NodeState], set[str]]:
         """A node is only as well as its worst worker."""
-        cause, views = None, []
+        cause, views, runners = None, [], set()
         if self.worker is not None:
             for lane in await self._ask_every_lane(
                 requests.Health(), tuple[str | None, list[NodeState], list[str]]
@@ -123,12 +127,15 @@ class NodeService:
                 else:
                     cause = cause or lane[0]
                     views.append(lane[1])
+                    runners.update(lane[2])
         if not views:
-            return self._starting(), [self._before_start(n.name) for n in self.config.nodes]
-        return cause, [
+            unheard = [self._before_start(node.name) for node in self.config.nodes]
+            return self._starting(), unheard, runners
+        nodes = [
             min(states, key=lambda node: (_STATES_WORST_FIRST.index(node.state), not node.detail))
             for states in zip(*views, strict=True)
         ]
+        return cause, nodes, runners
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:
@@ -137,6 +144,8 @@ class NodeService:
         return NodeState(name, "recovering" if heard else "down")
 
     def _starting(self) -> str:
+        if self._is_runner:
+            return "This runner reaches no node of its cluster."
         forming = self.formation is not None and self.worker is None
         waiting_for = self.formation.waiting_for if forming and self.formation else "its disk"
         return f"This node is starting, and waits for {waiting_for}."

@@ -1,4 +1,4 @@
-"""The node's other worker processes, which live and die with the first."""
+"""A machine's other worker processes, which live and die with the first."""
 
 import asyncio
 import os

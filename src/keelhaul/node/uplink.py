@@ -1,6 +1,5 @@
 """A process's connections to the nodes' copies of one partition, as their guest."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -96,13 +95,3 @@ class Uplink:
                 host, port = split_address(listed.get(name, peer))
                 addresses[self._names.index(name)] = host, port + self._guest.partition
         return addresses
-
-
-async def learn_charter(uplink: Uplink) -> Charter:
-    """Wait until a node of a formed cluster answers."""
-    async with asyncio.TaskGroup() as tasks:
-        dialling = tasks.create_task(uplink.mesh.dial())
-        while uplink.charter is None:
-            await asyncio.sleep(0.02)
-        dialling.cancel()
-    return uplink.charter
