@@ -1,10 +1,11 @@
 /*
- * One shard of the replication protocol: elections, commits, reads, crashes and lost disks.
+ * One shard of the replication protocol: elections, commits, reads, crashes, lost disks, a
+ * planned restart and a change of membership.
  * Run it with spec/check.py; docs/replication.md explains the protocol.
  *
  * Three abstractions keep it small enough to search whole:
  *
- * - A log is its position. Each term has one owner (asserted), who only appends, so the last
+ * - A log is its position. Each term has one leader (asserted), who only appends, so the last
  *   entry names the whole log, and `base` says on which log each term was founded.
  * - Requests are never lost or consumed. A node may at any time adopt any higher term or
  *   position that ever existed, which covers every delayed, repeated or reordered Append,
@@ -13,7 +14,9 @@
  *   its tally at any later time, after the sender has moved on, crashed or lost its disk.
  *
  * Timers, pre-vote and serials only ever hold a step back, so they are left out: every old
- * disk here is one that went undetected.
+ * disk here is one that went undetected. A node that joins starts as a learner that recovered
+ * when the log was empty, which is the least that one can know. A node that is removed is never
+ * told, and goes on as far as the protocol lets it.
  */
 
 #ifndef N
@@ -23,7 +26,7 @@
 #define TERMS 2
 #endif
 #ifndef ENTRIES
-#define ENTRIES 1   /* in each term, counting the owner's no-op */
+#define ENTRIES 1   /* in each term, counting the leader's no-op */
 #endif
 #ifndef CRASHES
 #define CRASHES 1   /* in all; each may leave the disk intact, empty or old */
@@ -32,22 +35,56 @@
 #define READS 1     /* 0 leaves reads out */
 #endif
 #ifndef UNSYNCED
-#define UNSYNCED 1  /* 0 syncs each write at once, except what an owner appends */
+#define UNSYNCED 1  /* 0 syncs each write at once, except what a leader appends */
 #endif
 
 #ifndef ELECTED
-#define ELECTED 0   /* 1 starts with node 0 as the owner of term 1 */
+#define ELECTED 0   /* 1 starts with node 0 as the leader of term 1, and 2 with its no-op committed */
 #endif
 #ifndef OLD_DISKS
 #define OLD_DISKS 1
 #endif
 
-#define QUORUM (N / 2 + 1)
-#ifdef FEWER_REPORTS
-#define REPORTS ((N + 1) / 2 - 1)
-#else
-#define REPORTS ((N + 1) / 2)
+#ifndef STOPS
+#define STOPS 0     /* 1 lets one of the crashes be a planned stop */
 #endif
+
+/* The voters before and after the change of membership, as sets of bits. */
+#define EVERYONE ((1 << N) - 1)
+#ifndef FROM
+#define FROM EVERYONE
+#define TO EVERYONE
+#endif
+#define CHANGES (FROM != TO)
+#ifndef VICTIMS
+#define VICTIMS EVERYONE    /* who may crash; fewer make a counterexample quicker to find */
+#endif
+
+/* The membership in force in a log is that of its last entry, committed or not. */
+#define BEFORE 0
+#define JOINT 1
+#define AFTER 2
+
+#define has(set, n) ((set) >> (n) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define majority_of(voters, set) (2 * size((set) & voters) > size(voters))
+#define is_quorum(set, stage) \
+    ((stage == AFTER || majority_of(FROM, set)) && (stage == BEFORE || majority_of(TO, set)))
+
+/*
+ * Whether the reporters of node n meet every majority of the voters, and the reporters of each of
+ * its other starts. A sole voter has only its disk.
+ */
+#ifdef FEWER_REPORTS
+#define half_of(voters, n, set) (2 * (size((set) & voters) + 1) >= size(voters))
+#elif defined(HALF_FOR_LEARNERS)
+#define half_of(voters, n, set) (2 * size((set) & voters) >= size(voters))
+#else
+#define half_of(voters, n, set) (2 * size((set) & voters) + has(voters, n) > size(voters))
+#endif
+#define meets(voters, n, set) (voters == 1 << n -> node[n].disk != EMPTY : half_of(voters, n, set))
+#define enough_reports(n, set, stage) \
+    ((stage == AFTER || meets(FROM, n, set)) && (stage == BEFORE || meets(TO, n, set)))
 
 /* Positions are numbered in their order: 0 is the empty log, then each term's entries. */
 #define term_of(p) (((p) + ENTRIES - 1) / ENTRIES)
@@ -62,7 +99,7 @@
 #define CATCHING_UP 2   /* recovering, with enough reports */
 #define FOLLOWER 3
 #define CANDIDATE 4
-#define OWNER 5
+#define LEADER 5
 
 #define INTACT 0
 #define EMPTY 1
@@ -73,10 +110,14 @@ typedef Node {
     byte term, position;
     byte disk_term, disk_position;
     byte disk;                  /* what the last crash did to it, until the node has recovered */
-    byte commit;                /* as owner */
+    byte commit;                /* as leader */
     byte incarnations[N];       /* the crash vector */
     byte tally[N];              /* 0, or 1 + the position in each node's vote, ack or report */
-    bool confirmed[N]           /* who lives on since its report */
+    bool confirmed[N];          /* who lives on since its report */
+    bool as_stopped;            /* its disk is, or is a copy of, the one of the planned stop */
+    byte successor;             /* as witness, in memory: 0, UNBOUND or the incarnation that followed */
+    byte attested;              /* the witnesses that named this incarnation */
+    byte stage_at_start         /* only for the switch OWN_MEMBERSHIP */
 }
 Node node[N];
 
@@ -85,19 +126,28 @@ byte candidate[TERMS + 1];      /* the only node that may stand in each term */
 bool announced[TERMS + 1];
 byte base[TERMS + 1];           /* the winner's position when it won */
 byte newest[TERMS + 1];         /* the last position written in each term; 0 if nobody won it */
-byte committed;                 /* the highest position that any owner has committed */
+byte committed;                 /* the highest position that any leader has committed */
 byte crashes;
+byte stage_of[TERMS * ENTRIES + 1];     /* the membership in force at each position */
+byte used[N];                   /* each node's incarnations so far, which random bits keep apart */
+
+/* The planned stop: who made it, what its disk then held, and the witnesses that it named. */
+#define UNBOUND 255
+byte stopper = N, stop_term, stop_position, stop_witnesses;
+#define stage(n) stage_of[node[n].position]
 
 /* One read, at any node: the term that it trusts, `committed` at its start, and who has echoed it. */
-byte read_term, read_floor, witnesses;
-bool owner_echoed, read_is_stale;
+byte read_term, read_floor, read_stage, echoes;
+bool leader_echoed, read_is_stale;
 
 byte a, b;                      /* the choices of one step; 0 between steps */
-hidden byte i, j, count, walk, highest, copies, committed_entry_is_in_every_later_log;
+hidden byte i, j, set, walk, highest;
+hidden byte committed_entry_is_in_every_later_log, committed_entry_is_on_a_quorum;
 
 inline forget_replies(n) {
     for (i : 0 .. N - 1) { node[n].tally[i] = 0; node[n].confirmed[i] = false }
-    node[n].commit = 0
+    node[n].commit = 0;
+    node[n].attested = 0
 }
 
 inline sync(n) {
@@ -126,7 +176,16 @@ inline merge_vector(n, m) {
         :: i != n && known(m, i) > known(n, i) ->
             known(n, i) = known(m, i);
             node[n].tally[i] = 0;
-            node[n].confirmed[i] = false
+            node[n].confirmed[i] = false;
+            if
+            :: i == stopper && node[n].successor == UNBOUND -> node[n].successor = known(n, i)
+#ifdef WITNESS_TELLS_EVERY_START
+            :: i == stopper && node[n].successor % UNBOUND -> node[n].successor = known(n, i)
+#else
+            :: i == stopper && node[n].successor != UNBOUND -> node[n].successor = 0
+#endif
+            :: else
+            fi
         :: else
         fi
     }
@@ -135,9 +194,9 @@ inline merge_vector(n, m) {
 #endif
 }
 
-inline count_tally(n, least) {
-    count = 0;
-    for (i : 0 .. N - 1) { count = count + (node[n].tally[i] > least) }
+inline tally_above(n, least) {
+    set = 0;
+    for (i : 0 .. N - 1) { set = set | (node[n].tally[i] > least) << i }
 }
 
 inline assert_log_holds(log, entry) {
@@ -150,11 +209,13 @@ inline assert_log_holds(log, entry) {
 /* A committed entry stays on a quorum of disks, counting those that are yet to be refilled. */
 inline assert_durable() {
 #ifndef ONLY_VISIBLE_HARM
-    copies = 0;
+    set = 0;
     for (i : 0 .. N - 1) {
-        copies = copies + (node[i].disk_position >= committed || node[i].disk != INTACT)
+        set = set | (node[i].disk_position >= committed || node[i].disk != INTACT) << i
     }
-    assert(copies >= QUORUM)
+    committed_entry_is_on_a_quorum =
+        (stage_of[committed] == BEFORE -> majority_of(FROM, set) : majority_of(TO, set));
+    assert(committed_entry_is_on_a_quorum)
 #else
     skip
 #endif
@@ -177,7 +238,7 @@ inline campaign(n, t) {
 #endif
 
 inline take_office(n) {
-    assert(newest[node[n].term] == 0);      /* one owner a term */
+    assert(newest[node[n].term] == 0);      /* one leader a term */
     if
     :: term_of(committed) < node[n].term ->
         highest = node[n].position;
@@ -185,10 +246,33 @@ inline take_office(n) {
     :: else
     fi;
     forget_replies(n);
-    node[n].role = OWNER;
+    node[n].role = LEADER;
     base[node[n].term] = node[n].position;
+    stage_of[no_op(node[n].term)] = stage(n);
     node[n].position = no_op(node[n].term);
     newest[node[n].term] = node[n].position
+}
+
+/* ---- Appends and changes of membership ---- */
+
+#define may_append(n) (node[n].role == LEADER && node[n].position < node[n].term * ENTRIES)
+
+/* An entry of the leader's own term, and the last change, must be committed first. */
+#ifdef CHANGE_BEFORE_COMMIT
+#define may_change(n) (stage(n) != AFTER)
+#else
+#define may_change(n) (stage(n) != AFTER && node[n].commit && stage_of[node[n].commit] == stage(n))
+#endif
+#ifdef NO_JOINT_STAGE
+#define next_stage(n) AFTER
+#else
+#define next_stage(n) (stage(n) + 1)
+#endif
+
+inline append(n, new_stage) {
+    stage_of[node[n].position + 1] = new_stage;
+    node[n].position++;
+    newest[node[n].term]++
 }
 
 /* ---- Commits and reads ---- */
@@ -223,19 +307,18 @@ inline commit_through(n, p) {
 #endif
 
 inline echo_read(n) {
-    witnesses = witnesses | 1 << n;
+    echoes = echoes | 1 << n;
     if
-    :: node[n].role == OWNER && may_read(n) ->
-        owner_echoed = true;
+    :: node[n].role == LEADER && may_read(n) ->
+        leader_echoed = true;
+        read_stage = stage(n);
         read_is_stale = node[n].commit < read_floor
     :: else
     fi;
-    count = 0;
-    for (i : 0 .. N - 1) { count = count + (witnesses >> i & 1) }
 #ifdef NO_READ_ROUND
-    count = N;
+    echoes = EVERYONE;
 #endif
-    if :: owner_echoed && count >= QUORUM -> assert(!read_is_stale) :: else fi
+    if :: leader_echoed && is_quorum(echoes, read_stage) -> assert(!read_is_stale) :: else fi
 }
 
 /* ---- Crashes and recovery ---- */
@@ -250,6 +333,12 @@ inline restart(n) {
     forget_replies(n);
     node[n].term = node[n].disk_term;
     node[n].position = node[n].disk_position;
+#ifndef WITNESS_ON_DISK
+    node[n].successor = 0;
+#endif
+#ifdef OWN_MEMBERSHIP
+    node[n].stage_at_start = stage(n);
+#endif
 #ifdef NO_RECOVERY
     node[n].role = FOLLOWER;
     node[n].disk = INTACT
@@ -262,10 +351,30 @@ inline roll_back(n, kind, t, p) {
     node[n].disk = kind;
     node[n].disk_term = t;
     node[n].disk_position = p;
+    node[n].as_stopped = false;
+#ifdef WITNESS_ON_DISK
+    node[n].successor = (kind == OLD && has(stop_witnesses, n)) * UNBOUND;
+#endif
     for (i : 0 .. N - 1) { known(n, i) = 0 }
 }
 
-/* The stated limit: an undetected old disk never overlaps another node's lost disk. */
+/* Node n writes nothing more, and names some nodes as its witnesses. */
+inline stop(n, named) {
+    stopper = n;
+    stop_term = node[n].term;
+    stop_position = node[n].position;
+    stop_witnesses = named;
+    node[n].as_stopped = true;
+    for (i : 0 .. N - 1) {
+        if
+        :: has(named, i) && known(i, n) == known(n, n) -> node[i].successor = UNBOUND
+        :: else
+        fi
+    }
+    restart(n)
+}
+
+/* The stated limits: an undetected old disk overlaps no other lost disk, and is no sole voter's. */
 #define other_is(n, m, kind) (m < N && m != n && node[m % N].disk == kind)
 #define another_is(n, kind) (other_is(n, 0, kind) || other_is(n, 1, kind) || \
     other_is(n, 2, kind) || other_is(n, 3, kind) || other_is(n, 4, kind))
@@ -274,7 +383,7 @@ inline roll_back(n, kind, t, p) {
 #define may_age(n) true
 #else
 #define may_empty(n) (!another_is(n, OLD))
-#define may_age(n) (!another_is(n, OLD) && !another_is(n, EMPTY))
+#define may_age(n) (!another_is(n, OLD) && !another_is(n, EMPTY) && FROM != 1 << n && TO != 1 << n)
 #endif
 
 #ifdef TRUST_EMPTY_DISKS
@@ -282,24 +391,6 @@ inline roll_back(n, kind, t, p) {
 #else
 #define trusted(m) (node[m].disk != EMPTY)
 #endif
-
-/* The first poll, answered by trusted nodes that know of no incarnation of n above h. */
-inline pick_incarnation(n, h) {
-    count = 0;
-    highest = known(n, n);
-    for (i : 0 .. N - 1) {
-        if
-        :: i != n && trusted(i) && known(i, n) <= h ->
-            count++;
-            if :: known(i, n) > highest -> highest = known(i, n) :: else fi
-        :: else
-        fi
-    }
-    if
-    :: count >= REPORTS -> known(n, n) = highest + 1; node[n].role = POLLING
-    :: else
-    fi
-}
 
 inline report(n, m) {
     merge_vector(m, n);
@@ -310,15 +401,51 @@ inline report(n, m) {
 #endif
     written(n);
     node[n].tally[m] = 1 + node[m].position;
-    node[n].confirmed[m] = true
+    node[n].confirmed[m] = true;
+    if
+    :: n == stopper && node[m].successor == known(n, n) ->
+        node[n].attested = node[n].attested | 1 << m
+    :: else
+    fi
 }
+
+/* A disk that every witness attests is current, so its node completes a quorum of reporters. */
+#ifdef NO_WITNESSES
+#define is_attested(n, set) true
+#elif defined(ANY_WITNESS)
+#define is_attested(n, set) (node[n].attested & set)
+#else
+#define is_attested(n, set) ((node[n].attested & set) == stop_witnesses && set == stop_witnesses)
+#endif
+#ifdef WITNESS_OUTLIVES_CHANGE
+#define may_resume(n, set) (node[n].as_stopped && is_attested(n, set) && \
+    is_quorum(set | 1 << n, stage_of[stop_position]))
+#else
+#define may_resume(n, set) (node[n].as_stopped && is_attested(n, set) && \
+    stage(n) == stage_of[stop_position] && is_quorum(set | 1 << n, stage(n)))
+#endif
+
+/* The new voters may never have heard of a start under the old ones, so numbers name their era. */
+#ifdef NO_ERAS
+#define ERAS 0
+#else
+#define ERAS CHANGES
+#endif
+#define outranks_earlier_memberships(n) (!ERAS || stage(n) != AFTER || known(n, n) > CRASHES)
+
+#ifdef OWN_MEMBERSHIP
+#define may_finish(n, set) (enough_reports(n, set, node[n].stage_at_start) || may_resume(n, set))
+#else
+#define may_finish(n, set) (enough_reports(n, set, stage(n)) || may_resume(n, set))
+#endif
 
 /* The second round. A reporter that has restarted since its report cannot answer it. */
 inline close_poll(n) {
-    count = 0;
-    for (i : 0 .. N - 1) { count = count + node[n].confirmed[i] }
+    set = 0;
+    for (i : 0 .. N - 1) { set = set | node[n].confirmed[i] << i }
     if
-    :: count >= REPORTS ->
+    :: enough_reports(n, set, BEFORE) || enough_reports(n, set, AFTER) ||
+       node[n].as_stopped && is_attested(n, set) ->
         node[n].role = CATCHING_UP;
         for (i : 0 .. N - 1) {
             node[n].tally[i] = node[n].tally[i] * node[n].confirmed[i];
@@ -329,13 +456,15 @@ inline close_poll(n) {
 }
 
 inline finish_recovery(n) {
-    count = 0;
+    set = 0;
     for (i : 0 .. N - 1) {
-        count = count + (node[n].tally[i] > 0 && node[n].tally[i] <= 1 + node[n].position)
+        set = set | (node[n].tally[i] > 0 && node[n].tally[i] <= 1 + node[n].position) << i
     }
     if
-    :: count >= REPORTS ->
+    :: may_finish(n, set) && outranks_earlier_memberships(n) ->
         forget_replies(n);
+        node[n].as_stopped = false;
+        node[n].stage_at_start = 0;
         node[n].role = FOLLOWER;
         node[n].disk = INTACT;
         assert_durable()
@@ -361,25 +490,36 @@ inline finish_recovery(n) {
     node[x].term == node[me].term && vote_counts(me, x) -> \
     merge_vector(me, x); node[me].tally[x] = 1
 
-#define GET_ACK(x) node[me].role == OWNER && x < N && hears(me, x) && may_ack(x) && \
+#define GET_ACK(x) node[me].role == LEADER && x < N && hears(me, x) && may_ack(x) && \
     ack_counts(me, x) -> \
     merge_vector(me, x); node[me].tally[x] = 1 + node[x].position
 
 #define BEGIN_READ(x) READS && me == 0 && !read_term && 0 < x && x <= TERMS && may_be_stale(x) -> \
     read_term = x; read_floor = committed
 
-#define COMMIT(x) node[me].role == OWNER && term_of(x) == node[me].term && x > node[me].commit -> \
-    count_tally(me, x); if :: count >= QUORUM -> commit_through(me, x) :: else fi
+#define COMMIT(x) node[me].role == LEADER && x <= node[me].position && term_of(x) == node[me].term && \
+    x > node[me].commit -> \
+    tally_above(me, x); if :: is_quorum(set, stage(me)) -> commit_through(me, x) :: else fi
 
-#define PICK_INCARNATION(x) node[me].role == STARTING && x < CRASHES -> pick_incarnation(me, x)
+/* Only their order matters, so a number leaves room below it only for starts that can still come. */
+#define is_near(x, taken) (x <= 1 + CRASHES - crashes || (taken) >> (x - 1 - CRASHES + crashes))
+#define is_worth_picking(x) (x <= CRASHES -> is_near(x, used[me] & (2 << CRASHES) - 1) : \
+    ERAS && (stage(me) == AFTER || used[me] >> CRASHES + 1) && \
+    is_near((x - CRASHES), used[me] >> CRASHES & ~1))
+
+/* Any number that is new and above the one on its disk. Nodes that know a higher one ignore it. */
+#define PICK_INCARNATION(x) node[me].role == STARTING && x <= 2 * CRASHES && x > known(me, me) && \
+    !has(used[me], x) && is_worth_picking(x) -> \
+    known(me, me) = x; used[me] = used[me] | 1 << x; node[me].role = POLLING
 
 #define GET_REPORT(x) node[me].role == POLLING && x < N && x != me && hears(me, x) && \
     hears(x, me) && trusted(x) && synced(x) -> report(me, x)
 
 #define each(STEP) d_step { STEP(0) } :: d_step { STEP(1) } :: d_step { STEP(2) } \
     :: d_step { STEP(3) } :: d_step { STEP(4) }
-#if N > 5 || TERMS * ENTRIES > 4 || CRASHES > 5
-#error each() counts only to 4
+#define each_position(STEP) each(STEP) :: d_step { STEP(5) } :: d_step { STEP(6) }
+#if N > 5 || TERMS > 4 || TERMS * ENTRIES > 6 || CRASHES > 3
+#error each() counts only to 4, and each_position() to 6
 #endif
 
 #define choose(x, last) do :: x < (last) -> x++ :: break od; skip
@@ -389,33 +529,42 @@ end:
     do
     :: d_step { !synced(me) -> sync(me) }
     :: each(LEARN_TERM)
-    :: each(ADOPT_LOG)
+    :: each_position(ADOPT_LOG)
 
     :: each(CAMPAIGN)
     :: each(GET_VOTE)
     :: d_step {
         node[me].role == CANDIDATE && node[me].tally[me] ->
-        count_tally(me, 0);
-        if :: count >= QUORUM -> take_office(me) :: else fi
+        tally_above(me, 0);
+        if :: is_quorum(set, stage(me)) -> take_office(me) :: else fi
     }
 
-    :: d_step {
-        node[me].role == OWNER && node[me].position < node[me].term * ENTRIES ->
-        node[me].position++;
-        newest[node[me].term]++
-    }
+    :: d_step { may_append(me) -> append(me, stage(me)) }
+    :: d_step { CHANGES && may_append(me) && may_change(me) -> append(me, next_stage(me)) }
     :: each(GET_ACK)
-    :: each(COMMIT)
+    :: each_position(COMMIT)
 
     :: each(BEGIN_READ)
     :: d_step { read_term && is_up(me) && node[me].term == read_term -> echo_read(me) }
 
-    /* Nodes that never stand are alike, so it is enough to crash the first few of them. */
+    /* Voters that never stand are alike, so it is enough to crash the first few of them. */
     :: atomic {
-        crashes < CRASHES && me <= TERMS + crashes ->
+        crashes < CRASHES && has(VICTIMS, me) && (CHANGES || STOPS || me <= TERMS + crashes) ->
         if
         :: d_step { restart(me) }
         :: d_step { may_empty(me) -> roll_back(me, EMPTY, 0, 0); restart(me) }
+        :: STOPS && stopper == N && is_up(me) && synced(me) ->
+            choose(a, EVERYONE);
+            d_step {
+                if :: !has(a, me) && is_quorum(a | 1 << me, stage(me)) -> stop(me, a) :: else fi;
+                a = 0
+            }
+        :: d_step {
+            me == stopper && may_age(me) ->
+            roll_back(me, OLD, stop_term, stop_position);
+            node[me].as_stopped = true;
+            restart(me)
+        }
         :: OLD_DISKS && may_age(me) ->
             choose(a, node[me].disk_term);
             choose(b, node[me].disk_position);
@@ -431,7 +580,7 @@ end:
             }
         fi
     }
-    :: each(PICK_INCARNATION)
+    :: each_position(PICK_INCARNATION)
     :: each(GET_REPORT)
     :: d_step { node[me].role == POLLING -> close_poll(me) }
     :: d_step { node[me].role == CATCHING_UP && synced(me) -> finish_recovery(me) }
@@ -440,16 +589,22 @@ end:
 
 init {
     atomic {
-        /* Every way to deal the terms to nodes, up to renaming the nodes. */
-        for (b : 1 .. TERMS) {
-            choose(candidate[b], (b <= N -> b - 1 : N - 1))
+        /* Every way to deal the terms to nodes, up to renaming the nodes that are alike. */
+        for (b : 1 + (ELECTED > 0) .. TERMS) {
+            choose(candidate[b], (b <= N && !CHANGES -> b - 1 : N - 1))
         }
         for (b : 0 .. N - 1) {
-            node[b].term = ELECTED;
+            node[b].term = ELECTED > 0;
             sync(b);
             run Replica(b)
         }
         if :: ELECTED -> announced[1] = true; take_office(0) :: else fi;
+        if
+        :: ELECTED == 2 ->
+            for (b : 0 .. N - 1) { node[b].position = 1; sync(b) }
+            commit_through(0, 1)
+        :: else
+        fi;
         b = 0
     }
 }

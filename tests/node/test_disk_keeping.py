@@ -60,7 +60,9 @@ def test_a_refill_is_not_taken_for_growth(monkeypatch, is_own, ends_at):
 async def test_expired_rows_are_purged_without_a_pause(monkeypatch):
     monkeypatch.setattr(archiver, "_ROUND_S", 1000)
     archive = Mock(renew_filter=bool, **{"purge.side_effect": [True] * 50 + [False]})
-    keeper = archiver.Archiver(archive, Mock(shards=[], unarchived=list), list, None)
+    keeper = archiver.Archiver(
+        archive, Mock(electing=False, shards=[], unarchived=list), list, None
+    )
     keeper.store_page(Page(0, 0, 1, []))
     running = asyncio.create_task(keeper.run())
     await until(lambda: archive.purge.call_count == 51)
@@ -79,7 +81,7 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     shard = SimpleNamespace(
         number=0, has_skipped=False, ledger=SimpleNamespace(expired_through_s=5.0)
     )
-    replica = SimpleNamespace(shards=[shard], unarchived=list)
+    replica = SimpleNamespace(electing=False, shards=[shard], unarchived=list)
     archive = SimpleNamespace(expire=expire, store=id, purge=bool, renew_filter=bool, close=list)
     keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
     running = asyncio.create_task(keeper.run())
@@ -94,6 +96,7 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
     monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
     monkeypatch.setattr(archiver, "_STORE_EVERY_S", 1000)
     rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool, purge=bool), Mock(shards=[])
+    replica.electing = False
     replica.unarchived.side_effect = lambda: [Run(0, list(rows), len(rows))]
     keeper = archiver.Archiver(archive, replica, pump=list, ask_lane=None)
     running = asyncio.create_task(keeper.run())
@@ -107,7 +110,7 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
 
 @pytest.mark.parametrize("turns", range(4))
 async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
-    replica = Mock(shards=[], unarchived=list)
+    replica = Mock(electing=False, shards=[], unarchived=list)
     keeper = archiver.Archiver(
         Mock(renew_filter=bool, purge=bool), replica, pump=list, ask_lane=None
     )

@@ -19,7 +19,7 @@ def test_neither_a_congested_node_nor_the_leader_that_needs_it_is_ready():
     cluster = Script(3)
     cluster.kill(cluster.nodes[1])
     cluster.wait(3)
-    conditions = [Condition(cluster.replica(n), ("a", "b", "c"), {}) for n in (0, 2)]
+    conditions = [Condition(cluster.replica(n), {}) for n in (0, 2)]
     assert causes_over(cluster, 6, conditions) == [None, None]
     cluster.replica(2).limits = replace(cluster.setup.limits, backlog_bytes=-1)
     cluster.wait(0.1)

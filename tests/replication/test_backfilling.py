@@ -1,6 +1,5 @@
 """A node takes the log first and the ended jobs afterwards, if enough others have those."""
 
-from collections import Counter
 from copy import copy
 from random import Random
 from unittest.mock import Mock
@@ -57,25 +56,14 @@ def test_a_backfilling_node_completes_a_bare_majority_for_as_long_as_it_takes():
     assert 11 not in cluster.owner_numbers()
 
 
-def test_backfilling_nodes_take_shards_rather_than_leave_all_to_the_few_that_are_whole():
-    cluster = with_an_archive(12)
-    assert all(refill_slowly(cluster, number) for number in range(7, 12))
+def test_a_backfilling_node_leads_only_while_no_whole_one_is_fit():
+    cluster = with_an_archive(3)
+    assert refill_slowly(cluster, 0)
     cluster.wait(5)
-    assert max(cluster.owner_numbers()) == 6
-    for node in cluster.nodes[1:6]:
-        cluster.kill(node)
-    cluster.wait(1)
-    owners = cluster.owner_numbers()
-    assert None not in owners
-    assert max(Counter(owners).values()) <= 3
-    cluster.wait(8)
-    assert max(Counter(cluster.owner_numbers()).values()) == 2
-    for node in cluster.nodes[1:6]:
-        cluster.start(node)
-    cluster.wait(15)
-    owners = cluster.owner_numbers()
-    assert owners[:7] == list(range(7))
-    assert not any(cluster.replica(node).shards[n].lacks_rows for n, node in enumerate(owners))
+    assert cluster.leader() in (1, 2)
+    for number in 1, 2:
+        cluster.replica(number).able = False
+    assert cluster.within(5, lambda: cluster.leader() == 0)
 
 
 @pytest.mark.parametrize(("size", "early"), [(2, 0), (3, 1), (4, 2), (5, 2), (12, 6)])
@@ -161,20 +149,8 @@ def test_a_backfill_ends_and_the_node_takes_its_shard_back():
     cluster.backfill_s = 0.2
     cluster.wipe(0)
     assert cluster.within(2, lambda: cluster.nodes[0].up and cluster.replica(0).backfilling)
-    assert cluster.within(10, lambda: cluster.owner_numbers() == [0, 1, 2])
+    assert cluster.within(10, lambda: cluster.leader() == 0)
     assert cluster.nodes[0].disk.archive.rows == cluster.nodes[1].disk.archive.rows
-
-
-def test_a_node_that_falls_far_behind_on_another_shard_keeps_its_own():
-    cluster = with_an_archive(5)
-    cluster.backfill_s = FOR_EVER_S
-    mend = cluster.cut([0], [1, 2])
-    end_jobs(cluster, 20)
-    cluster.wait(1.8)
-    mend()
-    cluster.wait(8)
-    assert cluster.replica(1).backfilling
-    assert cluster.owner_numbers()[1:] == [1, 2, 3, 4]
 
 
 def test_a_node_far_behind_pulls_from_a_whole_peer_before_one_that_is_backfilling():
@@ -185,10 +161,10 @@ def test_a_node_far_behind_pulls_from_a_whole_peer_before_one_that_is_backfillin
 
     def asked_for(shard):
         outbox = Outbox()
-        CatchUp(replica.roster, outbox, replica.limits).pull(shard, 2)
+        CatchUp(3, replica.roster, outbox, replica.limits).pull(shard, 2)
         return [event.node for event in outbox.events]
 
-    assert asked_for(Shard(0, Coverage(), Outbox())) == [0]
+    assert asked_for(Shard(0, cluster.founding, Coverage(), Outbox())) == [0]
     assert asked_for(replica.shards[0]) == [2]
 
 

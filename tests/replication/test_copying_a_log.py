@@ -9,10 +9,13 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry, Failed
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import NO_SERIAL, Append, Batch, Standing, Transfer
+from keelhaul.replication.membership import Membership
+from keelhaul.replication.messages import Append, Batch, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.replica import Replica
 from keelhaul.replication.shard import Shard
+
+FIVE = Membership.founding("abcde")
 
 
 def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
@@ -29,7 +32,7 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
 
 
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
-    shard = Shard(0, Coverage(), Outbox())
+    shard = Shard(0, FIVE, Coverage(), Outbox())
     shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, 0.1), sent_after=99.9)
     # The new owner's clock resumed from the last entry, 30 s behind the old one's.
     shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, math.inf), sent_after=100.9)
@@ -37,7 +40,7 @@ def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
 
 
 def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own():
-    shard = Shard(0, Coverage(), Outbox())
+    shard = Shard(0, FIVE, Coverage(), Outbox())
     shard.extend(0, [Entry(3, 0.0), Entry(3, 1.0)])
     shard.commit_through(2)
     with pytest.raises(RuntimeError, match="gone on without entry 2 of shard 0"):
@@ -49,13 +52,11 @@ def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_rep
     abandoned, winning = Entry(3, 2.0), [Entry(3, 1.0), Entry(4, 3.0), Entry(4, 4.0)]
     checkpoint = Transfer(0, 1, 3, 1.0, [abandoned], LedgerImage({}, [], 1, -1.0, -1.0))
     rest = [0] * 4
-    standing = Standing(
-        False, False, (1, 9), [0, *rest], [NO_SERIAL] * 5, [3, *rest], [3, *rest], [2, *rest]
-    )
+    standing = Standing(False, False, (1, 9), {}, {}, [3, *rest], [3, *rest], [2, *rest])
     payloads = [msgspec.msgpack.encode(Batch([checkpoint], standing, [1, *rest], [0.0] * 5, ""))]
 
     def start_without_archive():
-        replica = Replica(5, 0, archived={}, random=Random(0))
+        replica = Replica(FIVE, 0, 5, archived={}, random=Random(0))
         replica.load(0.0, payloads, "boot")
         replica.start()
         return replica

@@ -4,7 +4,16 @@ import math
 
 import msgspec
 
-from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import (
+    Accepted,
+    Deleted,
+    Entry,
+    Failed,
+    Reconfigured,
+    RetrySpent,
+    StepDone,
+)
+from keelhaul.replication.membership import Membership, Stage, is_majority
 from keelhaul.replication.outbox import Applied, Gained, Replaced
 
 _decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
@@ -25,10 +34,13 @@ def require(holds, rule, *details):
 class Checks:
     def __init__(self, cluster):
         self._cluster = cluster
-        shards = range(cluster.size)
+        shards = range(cluster.shards)
         # By shard: every entry that any node ever took for committed.
         self.committed = [[] for _ in shards]
         self._committed_at = [[] for _ in shards]
+        # By shard: its newest committed membership, and where that stands in its log.
+        self.memberships = [cluster.founding for _ in shards]
+        self._changed_at = [0 for _ in shards]
         # By shard and term: the one life that owned it, and its shard clock less real time.
         self._owners = [{} for _ in shards]
         self._leads_s = [{} for _ in shards]
@@ -56,7 +68,8 @@ class Checks:
                 claimed = self._cluster.timeline.now - (now - shard.current_at)
                 holds = claimed <= times[shard.commit] + _ROUNDING_S
                 require(holds, "a replica knows how stale it is", process.me, shard.number)
-            if shard.lacks_rows and process.node.loss is None:
+            is_voter = process.me in self._cluster.membership.voters
+            if shard.lacks_rows and process.node.loss is None and is_voter:
                 self._cluster.tally["ticks spent backfilling"] += 1
                 self._check_kept(shard)
 
@@ -65,7 +78,7 @@ class Checks:
         if not standing.recovering and node.loss is not None:
             self._cluster.note("lost disk refilled", node.number)
             node.loss = None
-            for shard in range(self._cluster.size):
+            for shard in range(self._cluster.shards):
                 self._check_durable(shard)
 
     def observe(self, process, events):
@@ -128,7 +141,12 @@ class Checks:
                 self._check_clock(shard, committed[-1].term, entry.term)
             committed.append(entry)
             self._committed_at[shard].append(self._cluster.timeline.now)
-            self._cluster.workload.committed(shard, entry)
+            if type(entry.record) is Reconfigured:
+                self._check_change(
+                    shard, msgspec.msgpack.decode(entry.record.body, type=Membership)
+                )
+            else:
+                self._cluster.workload.committed(shard, entry)
         self._cluster.tally["commits"] += len(entries) - len(known)
         self._check_durable(shard)
 
@@ -136,23 +154,61 @@ class Checks:
         """A majority of disks hold the last commit, counting those that are yet to be refilled."""
         if committed := self.committed[shard]:
             position = committed[-1].term, len(committed)
-            copies = sum(
-                node.loss is not None
-                or (
-                    node.disk.standing is not None
-                    and node.disk.standing.position(shard) >= position
-                )
+            holders = [
+                node.number
                 for node in self._cluster.nodes
-            )
-            require(copies >= self._cluster.quorum, "commits are on a majority", shard, position)
+                if node.loss is not None
+                or (node.disk.standing and node.disk.standing.position(shard) >= position)
+            ]
+            holds = is_majority(holders, self.memberships[shard].eligible)
+            require(holds, "commits are on a majority", shard, position)
+
+    def _check_change(self, shard, membership):
+        cluster, last = self._cluster, self.memberships[shard]
+        require(membership.version == last.version + 1, "every shard passes each stage", shard)
+        if shard != 0:
+            require(membership == cluster.membership, "one shard orders the stages", shard)
+        else:
+            versions = {other.version for other in self.memberships}
+            require(versions == {last.version}, "shards are at most one stage apart", versions)
+            ids = membership.members.keys() - last.members.keys()
+            require(all(node >= len(cluster.machines) for node in ids), "no id is used again", ids)
+            if last.stage is Stage.RETIRING:
+                self._check_copied(membership.voters)
+            cluster.admit(membership)
+        self.memberships[shard], self._changed_at[shard] = membership, len(self.committed[shard])
+
+    def _check_copied(self, voters):
+        """The machines that were removed may now be destroyed."""
+        for shard, through in enumerate(self._changed_at):
+            for index in range(1, through + 1):
+                holders = [
+                    node.number
+                    for node in self._cluster.nodes
+                    if node.loss is not None or node.disk.keeps(shard, index)
+                ]
+                holds = is_majority(holders, voters) or self._has_spare_copies(holders)
+                require(holds, "ended jobs are copied before a node is removed", shard, index)
+
+    def _has_spare_copies(self, holders):
+        """Whether more than any minority of the voters, and more than one, are among these."""
+        voters = self._cluster.membership.eligible
+        return len(voters.intersection(holders)) >= max(2, math.ceil(len(voters) / 2))
 
     def _check_kept(self, shard):
         """Each ended job that a node does without would survive the loss of any minority."""
-        nodes = self._cluster.nodes
+        nodes, membership = self._cluster.nodes, self._cluster.membership
         for index in _missing(shard):
-            copies = sum(n.loss is not None or n.disk.keeps(shard.number, index) for n in nodes)
-            enough = max(2, len(nodes) - self._cluster.quorum + 1)
-            require(copies >= enough, "ended jobs are on enough disks", shard.number, index)
+            holders = [n.number for n in nodes if n.loss or n.disk.keeps(shard.number, index)]
+            # In a change, the old voters' copies serve until the new ones have theirs.
+            old = membership.before.intersection(holders)
+            kept_by_old = len(old) >= max(2, math.ceil(len(membership.before) / 2))
+            require(
+                kept_by_old or self._has_spare_copies(holders),
+                "ended jobs are on enough disks",
+                shard.number,
+                index,
+            )
 
     def _check_gained(self, shard):
         committed = self.committed[shard.number]

@@ -4,6 +4,7 @@ from collections import Counter
 from copy import copy
 from random import Random
 
+from keelhaul.replication.membership import Membership
 from keelhaul.replication.replay import founding_batch
 from simulation.checks import Checks
 from simulation.disk import Archive, Disk, Loss
@@ -14,11 +15,14 @@ from simulation.timeline import Timeline
 
 
 class Node:
-    def __init__(self, number, size):
+    def __init__(self, number, shards, membership):
+        """`membership` is the one that it founds or joins, and all that it is told when empty."""
         self.number = number
         self.process = None
-        self.disk = Disk(size)
-        self.disk.segments[0].append(founding_batch(size))
+        self.joined = membership
+        self.disk = Disk(shards, membership)
+        if membership.version == 0:
+            self.disk.segments[0].append(founding_batch(shards))
         # Set from the loss of its disk until it has recovered.
         self.loss = None
         self.disk_delay_s = 0.0
@@ -39,8 +43,11 @@ class Node:
 
 class Cluster:
     def __init__(self, setup, random=None, workload=RecordWorkload, trace=None):
-        self.setup, self.size = setup, setup.size
-        self.quorum = self.size // 2 + 1
+        self.setup, self.shards = setup, setup.shards
+        self.founding = Membership.founding(map(chr, range(ord("a"), ord("a") + setup.size)))
+        # The newest that has been committed.
+        self.membership = self.founding
+        self.history = [self.founding]
         self.random = random or Random(0)
         self.timeline = Timeline()
         self.tally = Counter()
@@ -49,13 +56,40 @@ class Cluster:
         # Added to each page of a backfill, which would otherwise be over before a fault came.
         self.backfill_s = 0.0
         self._trace = trace
-        self.nodes = [Node(number, self.size) for number in range(self.size)]
+        # By id: every node that there has ever been. `nodes` has those that are not destroyed.
+        self.machines = [Node(n, self.shards, self.founding) for n in range(setup.size)]
+        self.nodes = list(self.machines)
         self.network = Network(self, setup.latency_s, encodes=setup.encodes)
         self.checks = Checks(self)
         self.workload = workload(self)
         for node in self.nodes:
             self._reboot(node)
             self.start(node)
+
+    @property
+    def size(self):
+        return len(self.membership.members)
+
+    @property
+    def quorum(self):
+        return self.size // 2 + 1
+
+    def admit(self, membership):
+        """Take note of a newly committed membership, and set up a machine for each new member."""
+        self.note("membership", membership.stage.name, *map(sorted, membership.voter_sets))
+        self.tally[f"stages: {membership.stage.name.lower()}"] += 1
+        self.membership = membership
+        self.history.append(membership)
+        for number in range(len(self.machines), membership.next_id):
+            node = Node(number, self.shards, membership)
+            self.machines.append(node)
+            self.nodes.append(node)
+            self.network.extend()
+            self._reboot(node)
+
+    def destroy(self, node):
+        self.cut_power(node)
+        self.nodes.remove(node)
 
     def note(self, what, *details):
         self.tally[what] += 1
@@ -82,7 +116,7 @@ class Cluster:
         return self.links_from(some, others) + self.links_from(others, some)
 
     def start(self, node, *, vouched=False):
-        if node.process is None:
+        if node.process is None and node in self.nodes:
             self.note("start", node.number, "vouched" if vouched else "")
             node.process = Process(self, node, vouched=vouched)
             node.process.settle()
@@ -91,7 +125,7 @@ class Cluster:
         """Peers see its connections close, and a write under way may or may not have landed."""
         if self._stop(node, "kill"):
             for link in self.links_from([node], self.nodes):
-                if (peer := self.nodes[link.target].process) is not None:
+                if (peer := self.machines[link.target].process) is not None:
                     self.network.carry(link.sender, link.target, peer.disconnect, (link.sender,))
 
     def cut_power(self, node):
@@ -101,7 +135,7 @@ class Cluster:
 
     def empty_disk(self, node):
         self._lose(node, Loss.EVIDENT, "empty disk")
-        node.disk = Disk(self.size)
+        node.disk = Disk(self.shards, node.joined)
 
     def damage_log(self, node):
         self._lose(node, Loss.EVIDENT, "damaged log")
@@ -109,7 +143,7 @@ class Cluster:
 
     def empty_archive(self, node):
         self._lose(node, node.loss or Loss.EVIDENT, "empty archive")
-        node.disk.archive = Archive(self.size)
+        node.disk.archive = Archive(self.shards)
 
     def restore_disk(self, node, backup, *, log=True, archive=True):
         self._lose(node, Loss.HIDDEN, "old disk")

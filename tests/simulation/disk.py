@@ -39,7 +39,9 @@ class Archive:
 
 
 class Disk:
-    def __init__(self, size):
+    def __init__(self, size, membership):
+        # As the identity file has it.
+        self.membership = membership
         self.segments = [[]]
         self.archive = Archive(size)
         self.damaged = False
@@ -83,7 +85,7 @@ class Disk:
         self.damaged = True
 
     def __copy__(self):
-        twin = Disk(0)
+        twin = Disk(0, self.membership)
         twin.segments = [list(segment) for segment in self.segments]
         twin.archive, twin.damaged, twin.standing = copy(self.archive), self.damaged, self.standing
         twin._rows_after = list(self._rows_after)

@@ -4,6 +4,7 @@ import math
 from dataclasses import replace
 
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.membership import Stage
 from simulation.checks import require
 
 # Every wait for progress fails after this long. It allows for elections that have backed off.
@@ -52,7 +53,7 @@ def nobody_is_unseated(cluster):
     ends = {end for link in links for end in (link.sender, link.target)}
     # When one pair of nodes is apart, neither is more at fault than the other.
     faulty = ends if len(ends) == 2 else {node.number}
-    shards = [n for n in range(cluster.size) if n % cluster.setup.cells not in faulty]
+    shards = [n for n in range(cluster.shards) if cluster.owners(n)[0].me not in faulty]
     before = [cluster.owners(shard)[0].replica.shards[shard].term for shard in shards]
     cluster.timeline.run(3 * cluster.setup.limits.silence_s)
     healthy = [process for process in cluster.running() if process.me not in faulty]
@@ -100,6 +101,57 @@ def a_copy_outlasts_the_fault(cluster):
     )
 
 
+def a_bare_majority_restarts_in_turn(cluster):
+    """Planned restarts need no operator, though every node that can be spared is gone."""
+    _await(cluster, "every archive fills", lambda: _all_whole(cluster))
+    nodes = cluster.random.sample(cluster.nodes, cluster.size)
+    for node in nodes[cluster.quorum :]:
+        _die(cluster, node)
+    for node in nodes[: min(2, cluster.quorum)]:
+        _await_commits(cluster, "a bare majority commits")
+        witnesses = {other.number for other in nodes[: cluster.quorum]}
+        replica = node.process.replica
+        _await(
+            cluster,
+            "peers are seen to be up",
+            lambda r=replica, w=witnesses: r.roster.up_nodes() >= w,
+        )
+        replica.stop()
+        _await(cluster, "a planned stop ends", lambda r=replica: r.has_stopped)
+        cluster.random.choice([cluster.kill, cluster.cut_power])(node)
+        cluster.timeline.run(cluster.random.uniform(0, 1))
+        cluster.start(node)
+        _await(cluster, "a planned restart needs no operator", lambda n=node: n.up)
+    _await_commits(cluster, "a bare majority commits")
+
+
+def finish_change(cluster):
+    """With no fault left, a change of membership ends, and what it removed can be destroyed."""
+
+    def is_over():
+        for node in cluster.nodes:
+            if node.number in cluster.membership.members:
+                cluster.start(node)
+        logged = [shard.membership for p in cluster.running() for shard in p.replica.shards]
+        return cluster.membership.stage is Stage.STABLE and all(
+            membership == cluster.membership
+            for membership in cluster.checks.memberships
+            + [m for m in logged if m.version > cluster.membership.version]
+        )
+
+    for _ in range(len(Stage)):
+        version = cluster.membership.version
+        _await(
+            cluster,
+            "a change of membership ends",
+            lambda v=version: is_over() or cluster.membership.version > v,
+        )
+    _await(cluster, "a change of membership ends", is_over)
+    for node in list(cluster.nodes):
+        if cluster.membership.has_removed(node.number):
+            cluster.destroy(node)
+
+
 def waits_rather_than_loses(cluster):
     """Too many disks may be gone to carry on, so only safety is asked."""
     cluster.timeline.run(2 * cluster.setup.limits.recovery_grace_s + 1)
@@ -135,7 +187,7 @@ def _await_commits(cluster, rule):
                 process.settle()
         return False
 
-    _await(cluster, rule, lambda: sum(map(has_committed, range(cluster.size))) == cluster.size)
+    _await(cluster, rule, lambda: sum(map(has_committed, range(cluster.shards))) == cluster.shards)
 
 
 def _await_agreement(cluster):
@@ -156,12 +208,11 @@ def _all_whole(cluster):
 
 
 def _all_home(cluster):
-    return all(
-        node.process.replica.owner_of(shard) == shard % cluster.setup.cells
-        and cluster.owners(shard)
-        for node in cluster.nodes
-        for shard in range(cluster.size)
-    )
+    """One node leads every shard, and it is the home node if the partition has one."""
+    shards = range(cluster.shards)
+    leaders = {node.process.replica.owner_of(shard) for node in cluster.nodes for shard in shards}
+    is_home = cluster.setup.partitions == 1 or leaders == {cluster.nodes[0].number}
+    return len(leaders) == 1 and is_home and all(map(cluster.owners, shards))
 
 
 def _all_follow(processes):

@@ -30,13 +30,21 @@ class Network:
         self._latency_s = latency_s
         # Encoding is slow, so most schedules pass the (immutable) messages as they are.
         self._encodes = encodes
-        nodes = range(cluster.size)
-        self.links = [[Link(sender, target) for target in nodes] for sender in nodes]
+        self.links = []
+        for _ in cluster.machines:
+            self.extend()
+
+    def extend(self):
+        """Connect one more machine."""
+        new = len(self.links)
+        for sender, links in enumerate(self.links):
+            links.append(Link(sender, new))
+        self.links.append([Link(new, target) for target in range(new + 1)])
 
     def send(self, sender, targets, message):
         if self._encodes:
             message = _decode(_encode(message))
-        nodes, arguments = self._cluster.nodes, (sender, message)
+        nodes, arguments = self._cluster.machines, (sender, message)
         for target in targets:
             if (process := nodes[target].process) is not None:
                 self.carry(sender, target, process.receive, arguments)
@@ -84,5 +92,5 @@ class Network:
     def notify(self, link):
         """Both ends learn, after a moment, that the connection broke."""
         for node, peer in ((link.sender, link.target), (link.target, link.sender)):
-            if (process := self._cluster.nodes[node].process) is not None:
+            if (process := self._cluster.machines[node].process) is not None:
                 self._timeline.after(self._latency_s * self._random(), process.disconnect, peer)

@@ -21,29 +21,37 @@ def _job_bug(module, right, wrong):
     return Bug(module, right, wrong, workload="jobs")
 
 
+def _change_bug(module, right, wrong):
+    return Bug(f"replication.{module}", right, wrong, workload="changes")
+
+
 BUGS = {
     "no recovery": Bug(
         "replication.recovery", "reachable = self._gather()", "return True; reachable = 0"
     ),
-    "one report too few": Bug("replication.recovery", "math.ceil(size / 2)", "(size - 1) // 2"),
+    "one report too few": Bug("replication.membership", "(me in voters)) // 2 + 1", "1) // 2"),
     "recovery skips the catch-up": Bug("replication.recovery", "behind += 1", "pass"),
     "empty disks report": Bug(
-        "replication.recovery", "return intact or", "return True or intact or"
+        "replication.recovery", "return is_intact(node,", "return True or is_intact(node,"
     ),
     "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
     "no crash vector": Bug("replication.replica", "ownership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
         "replication.replica",
-        "return self._writes.take(self.recovery) if",
-        "w = self._writes.take(self.recovery); self.saved = w.standing; return w if 1 or",
+        "write = self._writes.take(self.recovery)",
+        "write = self._writes.take(self.recovery); self.saved = write.standing",
     ),
-    "a quorum of half": Bug("replication.ownership", "size // 2 + 1", "size // 2", size=4),
+    "a quorum of half": Bug(
+        "replication.membership", "[(len(voters) - 1) // 2]", "[len(voters) // 2]", size=4
+    ),
     "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number, ", "("),
     "acks of another term's log count": Bug(
         "replication.ownership", " == standing.last_terms[number] == ", " == "
     ),
     "no read round": Bug("replication.replica", "return self.roster.stamp", "return -math.inf"),
-    "reads need no majority": Bug("replication.reading", "< roster.quorum", "< 2", size=5),
+    "reads need no majority": Bug(
+        "replication.reading", "shard.membership.is_quorum({me, *witnesses})", "witnesses", size=5
+    ),
     "a read does not wait for the commit": Bug(
         "replication.reading", "a.commit <= shard.commit", "True"
     ),
@@ -51,9 +59,7 @@ BUGS = {
         "replication.reading", "shard.log.at(shard.commit).term != term", "False"
     ),
     "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
-    "no pre-vote": Bug(
-        "replication.elections", "not f.following[shard.number] for f", "True for f"
-    ),
+    "no pre-vote": Bug("replication.elections", "if not frame.following[shard.number]]", "]"),
     "an isolated owner stays": Bug(
         "replication.elections", "> self._limits.isolation_s", "> math.inf"
     ),
@@ -84,7 +90,7 @@ BUGS = {
         "self.log.base_index",
     ),
     "one copy of an ended job is enough": Bug(
-        "replication.catch_up", "max(2, math.ceil(roster.size / 2))", "1"
+        "replication.catch_up", "max(2, math.ceil(len(voters) / 2))", "1"
     ),
     "a backfill is taken for a lost archive": Bug(
         "replication.writes", " and number not in last.lacking_rows", ""
@@ -93,8 +99,40 @@ BUGS = {
     "a backfilling node archives no new jobs": Bug(
         "replication.replica", "if s.archived.through <", "if not s.lacks_rows and s.head <"
     ),
-    "the old segment goes too soon": Bug(
-        "replication.writes", "(len(shards), 1))", "(len(shards), len(shards)))"
+    "the old segment goes too soon": Bug("replication.writes", "left == 1", "left == len(shards)"),
+    "one witness is enough": Bug(
+        "replication.witnesses",
+        "if stop is None or not stops.keys() >= stop.witnesses:",
+        "if stop is None or stops: return set(stops)\n    if False:",
+    ),
+    "a witness attests every start": Bug(
+        "replication.witnesses", "self._stops.pop(node, None)", "self._stops.get(node)"
+    ),
+    "a witness attests any disk": Bug(
+        "replication.witnesses", "said.stop.serial == serial", "True"
+    ),
+    "a stopped node goes on writing": Bug(
+        "replication.replica", "self._stop.last_write is None", "True"
+    ),
+    "nobody is a witness": Bug("replication.replica", "self._witness.stopped(node,", "(node,"),
+    "no joint quorum": _change_bug(
+        "membership", "return self.before, self.after", "return (self.after,)"
+    ),
+    "no learners": _change_bug("changes", "self._learners_lack(membership), is", "'', is"),
+    "old nodes go before their jobs are copied": _change_bug(
+        "changes", "not self._rows_are_copied(membership)", "False"
+    ),
+    "shards change out of step": _change_bug(
+        "changes", "min(shard.memberships.at", "max(shard.memberships.at"
+    ),
+    "ids are used again": _change_bug(
+        "membership", "voters, voters, self.next_id)", "voters, voters, max(voters) + 1)"
+    ),
+    "a checkpoint forgets the membership": _change_bug(
+        "shard", "checkpoint.membership or self.founding", "self.founding"
+    ),
+    "a cut log keeps its membership": _change_bug(
+        "membership_log", "self._entries[-1][0] > index", "False"
     ),
     "accepted before the commit": _job_bug(
         "leader.leader", "= Stage.PROPOSED, now", "= Stage.ACCEPTED, now; self.decided += self.jobs"

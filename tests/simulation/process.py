@@ -21,13 +21,15 @@ class Process:
         self._disk = disk = node.disk
         self._archiving = self._framing = False
         self.replica = replica = Replica(
-            cluster.size,
+            cluster.founding,
             self.me,
+            cluster.shards,
             archived=dict(enumerate(disk.archive.coverage)),
             random=Random(cluster.random.getrandbits(64)),
+            partitions=self._setup.partitions,
             limits=self._setup.limits,
         )
-        replica.cells = self._setup.cells
+        replica.learn(disk.membership)
         replica.load(self.now, disk.payloads(), f"boot {node.boots}")
         replica.start(damaged=disk.damaged, vouched=vouched)
         self.application = cluster.workload.attach(self)
@@ -61,6 +63,8 @@ class Process:
 
     def receive(self, sender, message):
         if self.may_run(self.receive, sender, message):
+            if sender not in self.replica.roster.peers:
+                self._greet(self.cluster.machines[sender].process)
             self.replica.receive(self.now, sender, message)
             self.settle()
 
@@ -81,7 +85,7 @@ class Process:
         if not self.alive:
             return
         replica = self.replica
-        if replica.wants_write:
+        if replica.wants_write or replica.leaving:
             self.cluster.checks.note_owner(self)
         while events := replica.take_events():
             self.cluster.checks.observe(self, events)
@@ -94,6 +98,12 @@ class Process:
         if not self._framing and replica.wants_frame:
             self._framing = True
             self._timeline.after(self._setup.batching_s * self._random(), self._send_frame)
+
+    def _greet(self, stranger):
+        """The greetings that open a connection tell each end the other's membership."""
+        if stranger is not None and stranger.running:
+            self.replica.learn(stranger.replica.roster.membership)
+            stranger.replica.learn(self.replica.roster.membership)
 
     def _perform(self, event):
         kind = type(event)
@@ -114,8 +124,16 @@ class Process:
         if not self.may_run(self._tick):
             return
         self._timeline.after(self._setup.tick_s, self._tick)
-        self.replica.tick(self.now)
-        if not self._archiving and (batches := self.replica.unarchived()):
+        replica = self.replica
+        if replica.roster.membership.has_removed(self.me):
+            self.cluster.note("removed node exits", self.me)
+            self.cluster.kill(self.node)
+            return
+        if replica.roster.membership is not self._disk.membership and self._random() < 0.3:
+            self._disk.membership = replica.roster.membership
+        replica.tick(self.now)
+        replica.changes.advance(self.now, [])
+        if not self._archiving and not replica.electing and (batches := replica.unarchived()):
             self._archiving = True
             self._store(batches, is_page=False)
         self.settle()

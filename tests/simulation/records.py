@@ -13,7 +13,7 @@ class RecordWorkload:
         self._random = cluster.random
         self._numbers = count()
         # Traffic is uneven, so that one shard's log is long and gets trimmed often.
-        self._busiest = self._random.randrange(cluster.size)
+        self._busiest = self._random.randrange(cluster.shards)
         self.active = cluster.setup.requests_per_s > 0
         if self.active:
             cluster.timeline.after(0, self._request)
@@ -40,7 +40,7 @@ class RecordWorkload:
             return
         cluster, random = self._cluster, self._random
         cluster.timeline.after(random.expovariate(cluster.setup.requests_per_s), self._request)
-        shard = self._busiest if random.random() < 0.6 else random.randrange(cluster.size)
+        shard = self._busiest if random.random() < 0.6 else random.randrange(cluster.shards)
         reader = random.choice(cluster.nodes)
         for node in cluster.nodes:
             if node.process is not None and (node is reader or node.process.replica.serves(shard)):

@@ -1,22 +1,23 @@
 """One seeded schedule: a cluster, a storm of faults under load, and an ending."""
 
-from dataclasses import replace
 from random import Random
 
 from simulation import endings
 from simulation.clients import JobWorkload
 from simulation.cluster import Cluster
+from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
 from simulation.storm import Storm
 from simulation.tuning import draw_setup
 
-WORKLOADS = {"records": RecordWorkload, "jobs": JobWorkload}
+WORKLOADS = {"records": RecordWorkload, "changes": RecordWorkload, "jobs": JobWorkload}
 _ENDINGS = {
     endings.all_recover: 9,
     endings.minority_stays_faulty: 7,
     endings.nobody_is_unseated: 2,
     endings.a_disk_refills_slowly: 2,
     endings.a_copy_outlasts_the_fault: 2,
+    endings.a_bare_majority_restarts_in_turn: 2,
     endings.waits_rather_than_loses: 2,
 }
 
@@ -25,16 +26,19 @@ def run_schedule(size, seed, workload="records", trace=None):
     """Raises on any broken property. The same arguments always give the same run."""
     random = Random(f"{workload} {size} {seed}")
     setup = draw_setup(random, size)
-    if workload == "jobs":
-        setup = replace(setup, cells=1)
     (ending,) = random.choices(list(_ENDINGS), list(_ENDINGS.values()))
     if trace is not None:
         trace(setup)
     cluster = Cluster(setup, random, WORKLOADS[workload], trace)
     storm = Storm(cluster, loses_any_disks=ending is endings.waits_rather_than_loses)
+    operator = Operator(cluster) if workload == "changes" else None
     try:
-        cluster.timeline.run(random.uniform(3, 8) * setup.storm_unit_s)
+        cluster.timeline.run(random.uniform(3, 16 if operator else 8) * setup.storm_unit_s)
         storm.end()
+        if operator is not None:
+            operator.active = False
+            if ending is not endings.waits_rather_than_loses:
+                endings.finish_change(cluster)
         cluster.note(f"ending: {ending.__name__}")
         ending(cluster)
         for process in cluster.running():
@@ -53,7 +57,9 @@ def _describe(process):
     state = replica.recovery.waiting_for if replica.recovery else "up" if replica.up else "saving"
     shards = "".join(
         f"\n  shard {s.number}: term {s.term} position {s.log.position} commit {s.commit} "
-        f"archived {s.archived} owner {replica.owner_of(s.number)}"
+        f"archived {s.archived} owner {replica.owner_of(s.number)} "
+        f"membership {s.membership.version}"
         for s in replica.shards
     )
-    return f"node {process.me}: {state}, congested {replica.congested}{shards}"
+    progress = replica.changes.progress()
+    return f"node {process.me}: {state}, {progress}, congested {replica.congested}{shards}"

@@ -11,12 +11,43 @@ from simulation.tuning import Setup
 
 
 class Script(Cluster):
-    def __init__(self, size, *, cells=None, seed=0, limits=None, settled=True):
-        limits = limits or Limits()
-        super().__init__(Setup(size, cells or size, limits, page_rows=2), Random(seed))
+    def __init__(
+        self,
+        size,
+        *,
+        shards=None,
+        partitions=2,
+        seed=0,
+        limits=None,
+        settled=True,
+        requests_per_s=0,
+    ):
+        """With several partitions, node 0 is this one's home and leads at first."""
+        setup = Setup(
+            size,
+            shards or size,
+            partitions,
+            limits or Limits(),
+            page_rows=2,
+            requests_per_s=requests_per_s,
+        )
+        super().__init__(setup, Random(seed))
         if settled:
             self.wait(3)
-            assert self.owner_numbers() == [shard % self.setup.cells for shard in range(size)]
+            assert self.leader() == 0 if partitions > 1 else self.is_led()
+
+    @property
+    def moves(self):
+        """How often the partition has got a leader."""
+        return self.tally["election"] / self.shards
+
+    def leader(self):
+        """The one running node that serves every shard, or None."""
+        leader, *others = set(self.owner_numbers())
+        return None if others else leader
+
+    def is_led(self):
+        return self.leader() is not None
 
     def wait(self, seconds):
         self.timeline.run(seconds)
@@ -25,14 +56,14 @@ class Script(Cluster):
         return self.timeline.run_until(condition, seconds, step_s=0.0005)
 
     def replica(self, number):
-        return self.nodes[number].process.replica
+        return self.machines[number].process.replica
 
     def pick(self, *numbers):
-        return [self.nodes[number] for number in numbers]
+        return [self.machines[number] for number in numbers]
 
     def owner_numbers(self):
         """By shard: the one running node that serves it, or None."""
-        owners = [self.owners(shard) for shard in range(self.size)]
+        owners = [self.owners(shard) for shard in range(self.shards)]
         return [found[0].me if len(found) == 1 else None for found in owners]
 
     def propose(self, shard):
@@ -50,6 +81,15 @@ class Script(Cluster):
     def restart(self, number, *, vouched=False):
         self.kill(self.nodes[number])
         self.start(self.nodes[number], vouched=vouched)
+
+    def stop(self, number):
+        """As on SIGTERM."""
+        replica = self.replica(number)
+        replica.leaving = True
+        self.within(1, lambda: not replica.elections.owned)
+        replica.stop()
+        assert self.within(1.5, lambda: replica.has_stopped)
+        self.kill(self.machines[number])
 
     def wipe(self, number):
         self.empty_disk(self.nodes[number])

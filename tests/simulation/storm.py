@@ -1,5 +1,6 @@
 """Random faults, each undone after a while or when the storm ends."""
 
+from collections import defaultdict
 from copy import copy
 
 from simulation.disk import Loss
@@ -12,7 +13,7 @@ class Storm:
         # Otherwise, so few are lost at once that the rest can refill them.
         self._loses_any_disks = loses_any_disks
         self._undos = []
-        self._backups = [[copy(node.disk)] for node in cluster.nodes]
+        self._backups = defaultdict(list, {n.number: [copy(n.disk)] for n in cluster.nodes})
         self._raging = True
         every = [
             self._crash,
@@ -27,9 +28,9 @@ class Storm:
             self._fail_disk,
             self._leave,
             self._disable,
-            self._reconfigure,
             self._ambush,
             self._ambush,
+            self._replay_stop,
         ]
         # A few kinds in each schedule meet each other more often than all kinds would.
         self._kinds = random.choices(every, k=random.choice([2, 4, 8]))
@@ -55,7 +56,7 @@ class Storm:
         random.choice(self._kinds)(self._victim())
 
     def _victim(self):
-        owners = self._cluster.owners(self._random.randrange(self._cluster.size))
+        owners = self._cluster.owners(self._random.randrange(self._cluster.shards))
         if owners and self._random.random() < 0.5:
             return owners[0].node
         return self._random.choice(self._cluster.nodes)
@@ -90,11 +91,30 @@ class Storm:
     def _other_losses(self, node):
         return [n.loss for n in self._cluster.nodes if n is not node and n.loss is not None]
 
+    def _memberships(self):
+        """Every one that is in force somewhere, or may yet be committed."""
+        cluster = self._cluster
+        logged = [shard.membership for p in cluster.running() for shard in p.replica.shards]
+        newer = [m for m in logged if m.version > cluster.membership.version]
+        return [*cluster.checks.memberships, *newer]
+
+    def _is_changing(self):
+        return any(membership.before != membership.after for membership in self._memberships())
+
+    def _fewest_voters(self):
+        return min(min(len(m.before), len(m.after)) for m in self._memberships())
+
+    def _may_age(self, node):
+        """A disk from a time when its node was the sole voter would be trusted."""
+        was_alone = any(m.voters == {node.number} for m in self._cluster.history)
+        return not self._other_losses(node) and self._fewest_voters() > 1 and not was_alone
+
     def _lose_disk(self, node):
         cluster, losses = self._cluster, self._other_losses(node)
         # Exactly half the disks may go only while no other is being backfilled.
         rest_whole = all(n.whole or n.loss for n in cluster.nodes if n is not node)
-        most = cluster.size // 2 if rest_whole else cluster.size - cluster.quorum
+        size = self._fewest_voters()
+        most = size // 2 if rest_whole and not self._is_changing() else (size - 1) // 2
         if Loss.HIDDEN in losses or (len(losses) >= most and not self._loses_any_disks):
             return
         self._crash(node)
@@ -102,7 +122,7 @@ class Storm:
         self._random.choice(ways)(node)
 
     def _restore_disk(self, node):
-        if self._other_losses(node) or self._cluster.size == 1:
+        if not self._may_age(node) or not self._backups[node.number]:
             return
         self._crash(node)
         log, archive = self._random.choice([(True, True)] * 3 + [(True, False), (False, True)])
@@ -113,14 +133,15 @@ class Storm:
         """Let only a bare majority, or one fewer, take some entries. Then strike at just those."""
         cluster, random, process = self._cluster, self._random, node.process
         others = [other for other in cluster.nodes if other is not node]
-        holders = random.sample(others, max(0, cluster.quorum - random.choice([1, 2])))
+        majority = len(cluster.membership.eligible) // 2 + 1
+        holders = random.sample(others, max(0, majority - random.choice([1, 2])))
         rest = [other for other in others if other not in holders]
         spring_s = random.uniform(0.02, 0.2)
         self._harm(cluster.links_between(holders, rest), "links cut", spring_s)
         self._harm(cluster.links_between([node], rest), "links cut", random.uniform(0.2, 0.8))
         cluster.timeline.after(spring_s, self._spring, node, holders)
         if process is not None and process.running:
-            for shard in filter(process.replica.serves, range(cluster.size)):
+            for shard in filter(process.replica.serves, range(cluster.shards)):
                 process.replica.propose(process.now, shard, None)
             process.settle()
 
@@ -136,14 +157,6 @@ class Storm:
             self._harm(self._cluster.links_between([node], holders), lasts_s=1.0)
         else:
             random.choice([self._pause, self._crash, self._lose_disk])(node)
-
-    def _reconfigure(self, node):
-        """It reads a new configuration before the others do."""
-        if node.process is not None:
-            replica = node.process.replica
-            replica.cells = self._random.randint(1, self._cluster.size)
-            self._cluster.note("new configuration", node.number, replica.cells, "cells")
-            self._until_later(setattr, replica, "cells", self._cluster.setup.cells)
 
     def _pause(self, node):
         if node.process is not None:
@@ -216,9 +229,51 @@ class Storm:
             self._until_later(self._replace, node.process)
 
     def _replace(self, process):
+        if process.running and self._raging:
+            process.replica.stop()
+        self._until_later(self._finish_stop, process, lasts_s=self._random.uniform(0.01, 0.5))
+
+    def _finish_stop(self, process):
         if process.alive:
             self._cluster.kill(process.node)
+            self._backups[process.me].append(copy(process.node.disk))
             self._restart(process.node)
+
+    def _replay_stop(self, node):
+        """Copy a disk at a planned stop, let its node run with some peers, and put the copy back.
+
+        The copy looks as clean as the disk did, and meets the other peers first.
+        """
+        cluster, random, process = self._cluster, self._random, node.process
+        if process is None or not process.running:
+            return
+        cluster.note("planned stop", node.number)
+        others = random.sample(cluster.nodes, len(cluster.nodes))
+        others.remove(node)
+        near, far = others[: len(others) // 2], others[len(others) // 2 :]
+        if random.random() < 0.5:
+            self._harm(cluster.links_between([node], near), "links cut", lasts_s=0.9)
+        process.replica.stop()
+
+        def run_again():
+            if self._raging and process.alive:
+                cluster.kill(node)
+                cluster.timeline.after(random.choice([0, 0.4]), part)
+                cluster.timeline.after(1.2, put_back, copy(node.disk))
+                cluster.start(node)
+
+        def part():
+            if self._raging:
+                self._harm(cluster.links_between([node, *near], far), "links cut", lasts_s=1.2)
+
+        def put_back(backup):
+            if self._raging and self._may_age(node):
+                cluster.restore_disk(node, backup)
+                self._harm(cluster.links_between([node], near), "links cut", lasts_s=1.0)
+                cluster.start(node)
+
+        self._until_later(self._finish_stop, process, lasts_s=1.0)
+        cluster.timeline.after(0.9, run_again)
 
     def _disable(self, node):
         """It reaches its peers but no model server."""

@@ -20,6 +20,8 @@ from simulation.schedule import run_schedule
         ("records", 4, 25),
         ("records", 5, 40),
         ("records", 12, 4),
+        ("changes", 1, 20),
+        ("changes", 3, 40),
         ("jobs", 1, 10),
         ("jobs", 3, 40),
         ("jobs", 5, 10),

@@ -17,13 +17,16 @@ BRISK = Limits(
     doubt_disk_s=1.0,
     recovery_grace_s=0.3,
     fetch_s=1.0,
+    absence_s=3.0,
 )
 
 
 @dataclass(frozen=True)
 class Setup:
     size: int
-    cells: int
+    shards: int
+    # This is the first of them, so with several its home is the first voter.
+    partitions: int
     limits: Limits = field(default_factory=Limits)
     tick_s: float = TICK_S
     storm_unit_s: float = 0.75
@@ -52,9 +55,11 @@ def draw_setup(random, size):
     requests_per_s = random.choice([8, 15, 40])
     # Paging can end only if a page holds more rows than are added while it travels.
     least_page_rows = math.ceil(requests_per_s * (2 * latency_s + 4 * fsync_s))
+    shards = random.choice([1, size, random.randint(1, size + 1)])
     return Setup(
         size,
-        cells=random.choice([1, size, random.randint(1, size)]),
+        shards,
+        partitions=random.choice([1, 2]),
         limits=limits,
         tick_s=0.14 if brisk else TICK_S,
         storm_unit_s=0.5 if brisk else 0.75,
@@ -62,7 +67,7 @@ def draw_setup(random, size):
         fsync_s=fsync_s,
         batching_s=random.choice([0.0005, 0.005, 0.02]),
         encodes=random.random() < 0.05,
-        segment_records=size + random.choice([3, 20, 1000]),
+        segment_records=shards + random.choice([3, 20, 1000]),
         page_rows=random.choice([1, 1, 30]) * least_page_rows,
         requests_per_s=requests_per_s,
     )

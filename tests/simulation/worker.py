@@ -71,7 +71,7 @@ class Worker:
                 self.leader,
                 _Archiver(process),
                 SimpleNamespace(mesh=SimpleNamespace(outgoing=self._outgoing), calls=self.calls),
-                Condition(replica, tuple(map(str, range(self._cluster.size))), {}),
+                Condition(replica, {}),
                 _Strain(self._random),
                 disk_trouble=self._disk_trouble,
                 pump=process.settle,

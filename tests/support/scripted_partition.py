@@ -10,6 +10,7 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Profile
 from keelhaul.node.serving.naming import new_job_id
+from keelhaul.replication.membership import Membership
 from keelhaul.replication.outbox import Gained, Lost
 from keelhaul.replication.replay import founding_batch
 from keelhaul.replication.replica import Replica
@@ -29,7 +30,9 @@ def pool(*sizes):
 class ScriptedPartition:
     def __init__(self, models=None, make_router=create_router):
         self.now, self.models, self.make_router = 0.0, models or pool((4, 4)), make_router
-        self.replica = replica = Replica(1, 0, archived={}, random=Random(0))
+        self.replica = replica = Replica(
+            Membership.founding("a"), 0, 1, archived={}, random=Random(0)
+        )
         replica.load(self.now, [founding_batch(1)], "clock")
         replica.start()
         self.bugs, self.sent, self.listeners = [], [], []

@@ -71,7 +71,13 @@ class Expired(_Record, frozen=True, tag=6):
     holds: tuple[tuple[float, float], ...] = ()
 
 
-Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired
+class Reconfigured(_Record, frozen=True, tag=15):
+    """A new membership of the cluster. Only replication reads it."""
+
+    body: bytes
+
+
+Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired | Reconfigured
 
 _ENTRY_OVERHEAD_BYTES = 64
 

@@ -120,7 +120,7 @@ class Formation:
         if charters:
             self.waiting_for = "more nodes of the existing cluster, since this disk is empty"
         elif missing:
-            causes = describe_refusals(mesh.refusals, own.nodes)
+            causes = describe_refusals(mesh.refusals, dict(enumerate(own.nodes)))
             self.waiting_for = f"{', '.join(missing)}, to form a new cluster{causes}"
         elif any(node.orphaned for node in (own, *peers.values())):
             self.waiting_for = "the operator: no node has an identity file, yet some have data"
@@ -128,7 +128,7 @@ class Formation:
             self.waiting_for = f"{own.nodes[0]} to form the cluster"
         else:
             founders = tuple(node.disk_id for node in (own, *peers.values()))
-            return Charter(os.urandom(16), self._partitions(), founders)
+            return Charter(os.urandom(16), self._partitions(), founders, shards=1)
         return None
 
     def _partitions(self) -> int:
@@ -141,6 +141,7 @@ class Formation:
 
     def _join(self, charter: Charter) -> Identity:
         own = self._identity
+        identity = msgspec.structs.replace(own, charter=charter, orphaned=False)
         for lane in range(charter.partitions):
             folder = worker_folder(self._data, lane)
             if folder.exists():
@@ -149,9 +150,8 @@ class Formation:
             if own.disk_id in charter.founders:
                 log = WriteAheadLog(folder / "log")
                 list(log.replay())
-                log.append(founding_batch(len(own.nodes)))
+                log.append(founding_batch(identity.shards))
                 log.close()
-        identity = msgspec.structs.replace(own, charter=charter, orphaned=False)
         identity.save(self._data)
         _log.info("joined the cluster", extra={"partitions": charter.partitions})
         return identity

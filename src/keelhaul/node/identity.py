@@ -9,6 +9,7 @@ import msgspec
 from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import peer_client_context, peer_server_context
 from keelhaul.peers.mesh import Security, Unwelcome
+from keelhaul.replication.membership import Membership
 from keelhaul.storage.errors import UnknownFormat
 from keelhaul.storage.files import read_checked, write_atomically
 
@@ -27,17 +28,22 @@ class Charter(msgspec.Struct, frozen=True):
     partitions: int = msgspec.field(name="workers")
     # The disks that were empty then. One that has not yet joined has lost nothing.
     founders: tuple[bytes, ...]
+    # In each partition. Disk format 1 leaves it out, and has one for each founder.
+    shards: int | None = None
 
 
 class Identity(msgspec.Struct, frozen=True):
     format: int
     name: str
-    # Sorted, so a node's number does not depend on the order of the file.
+    # The founders' names. They are sorted, so their ids do not depend on the order of the file.
     nodes: tuple[str, ...]
     disk_id: bytes
     charter: Charter | None = None
     # The folder holds data but had lost this file, so it must not help to found a new cluster.
     orphaned: bool = False
+    # These are left out while they are those of the founding.
+    id: int | None = None
+    membership: Membership | None = None
 
     @classmethod
     def blank(cls, name: str, config: Config) -> "Identity":
@@ -45,7 +51,20 @@ class Identity(msgspec.Struct, frozen=True):
 
     @property
     def number(self) -> int:
-        return self.nodes.index(self.name)
+        return self.nodes.index(self.name) if self.id is None else self.id
+
+    @property
+    def shards(self) -> int:
+        return (self.charter and self.charter.shards) or len(self.nodes)
+
+    @property
+    def founding(self) -> Membership:
+        return Membership.founding(self.nodes)
+
+    @property
+    def current(self) -> Membership:
+        """The newest committed membership that this node has saved."""
+        return self.membership or self.founding
 
     def save(self, data: Path) -> None:
         write_atomically(data / "identity", msgspec.msgpack.encode(self))
@@ -98,8 +117,8 @@ def read_greeting(encoded: bytes, own: Identity) -> Greeting:
     return greeting
 
 
-def describe_refusals(refusals: Mapping[int, str], nodes: tuple[str, ...]) -> str:
-    return "".join(f"; {name}: {refusals[n]}" for n, name in enumerate(nodes) if refusals.get(n))
+def describe_refusals(refusals: Mapping[int, str], names: Mapping[int, str]) -> str:
+    return "".join(f"; {name}: {refusals[n]}" for n, name in names.items() if refusals.get(n))
 
 
 def peer_address(config: Config, name: str, lane: int) -> tuple[str, int]:

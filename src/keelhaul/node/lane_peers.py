@@ -1,12 +1,12 @@
 """A partition's peers: the same partition on the other nodes, and its guests."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
 
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, split_address
 from keelhaul.leader.protocol import Notices
 from keelhaul.node.disk.troubles import DiskTrouble
 from keelhaul.node.guests import Guests, read_guest
@@ -16,6 +16,7 @@ from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Rep
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
 from keelhaul.replication.messages import Message
+from keelhaul.replication.roster import Roster
 
 _ASK_ALL_S = 1.0
 _decode = msgspec.msgpack.Decoder(Message | CallMessage | DiskTrouble | Notices).decode
@@ -32,12 +33,11 @@ class LanePeers:
         config: Callable[[], Config],
         guests: Guests,
         *,
-        in_reach: Callable[[], Iterable[int]],
+        roster: Roster,
         serve: Callable[[Request], Awaitable[Any]],
         on_message: Callable[[int, Message | DiskTrouble], None],
         on_disconnect: Callable[[int], None],
     ) -> None:
-        self.others = [node for node in range(len(identity.nodes)) if node != identity.number]
         self.calls = Calls(lambda request: serve(_decode_request(request)))
         greeting = msgspec.msgpack.encode(Greeting(identity, lane))
         self.mesh = Mesh(self._addresses, greeting, peer_security(config), self)
@@ -45,7 +45,7 @@ class LanePeers:
         self._lane = lane
         self._guests = guests
         self._config = config
-        self._in_reach = in_reach
+        self._roster = roster
         self._on_message = on_message
         self._on_disconnect = on_disconnect
 
@@ -54,11 +54,13 @@ class LanePeers:
 
     def members(self) -> dict[str, str]:
         """The peer address of every member of the cluster, by name."""
-        return {node.name: node.peer for node in self._config().nodes}
+        listed = {node.name: node.peer for node in self._config().nodes}
+        members = self._roster.membership.members.values()
+        return {member.name: listed.get(member.name, member.peer) for member in members}
 
     async def ask_all(self, request: Request) -> list[msgspec.Raw]:
         """The answers of the other nodes in reach, leaving out those that are slow."""
-        links = [self.mesh.outgoing.get(node) for node in self._in_reach()]
+        links = [self.mesh.outgoing.get(node) for node in self._roster.in_reach()]
         return await self.ask([link for link in links if link is not None], request)
 
     async def ask(self, links: list[Link], request: Request) -> list[msgspec.Raw]:
@@ -102,11 +104,10 @@ class LanePeers:
 
     def disconnected(self, link: Link) -> None:
         self.calls.disconnected(link)
-        if link.peer in self.others:
-            self._on_disconnect(link.peer)
-        elif link.peer is not None and link.peer < 0:
-            self._guests.disconnected(link.peer)
+        if link.peer is not None:
+            (self._guests.disconnected if link.peer < 0 else self._on_disconnect)(link.peer)
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
-        config, own = self._config(), self._identity
-        return {n: peer_address(config, own.nodes[n], self._lane) for n in self.others}
+        by_name, members = self.members(), self._roster.membership.members
+        bases = {node: split_address(by_name[members[node].name]) for node in self._roster.others}
+        return {node: (host, port + self._lane) for node, (host, port) in bases.items()}

@@ -36,6 +36,7 @@ _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
 _REPORT_S = 1.0
 _HAND_OVER_S = 4.0
+_WITNESS_S = 3.0
 _SAVE_LEARNING_S = 30.0
 
 
@@ -75,12 +76,12 @@ class Partition:
             number,
             config,
             self.guests,
-            in_reach=replica.roster.in_reach,
+            roster=replica.roster,
             serve=self.serve,
             on_message=self._received,
             on_disconnect=self._disconnected,
         )
-        self.condition = Condition(replica, identity.nodes, peers.mesh.refusals)
+        self.condition = Condition(replica, peers.mesh.refusals)
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
         self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
         self._keeper = DiskKeeper(disk, self._commits, self._archiver)
@@ -129,9 +130,17 @@ class Partition:
         # The next leader needs this node's vote too, so stay until every shard has one again.
         while replica.has_majority and self._now() < until:
             settled = not replica.elections.owned and all(replica.elections.following)
-            if settled or not any(frame.fit for frame in replica.roster.voters().values()):
+            if settled or not any(frame.fit for frame in replica.roster.up_peers().values()):
                 break
             await asyncio.sleep(limits.TICK_S)
+
+    async def stop_writing(self, until: float) -> None:
+        """Have the peers witness the disk's last state. Only the process's exit may follow."""
+        self.replica.stop()
+        self._pump()
+        until = min(until, self._now() + _WITNESS_S + 2 * self.replica.roster.quorum_sync_s)
+        while not self.replica.has_stopped and self._now() < until:
+            await asyncio.sleep(limits.TICK_S / 5)
 
     def show_life(self, now: float) -> None:
         self._commits.show_life(now)
@@ -226,7 +235,6 @@ class Partition:
 
     async def _tick(self) -> None:
         replica, due_at = self.replica, self._now()
-        replica.cells = 1
         while True:
             now = self._now()
             self._strain.observe(limits.TICK_S, now - due_at)
@@ -246,7 +254,7 @@ class Partition:
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
             if (news := self._troubles.news(self._keeper.trouble)) is not None:
-                self.peers.mesh.send(self.peers.others, _encode(news))
+                self.peers.mesh.send(self.replica.roster.others, _encode(news))
             self.guests.tell_members(self.peers.members())
             await asyncio.sleep(_REPORT_S)
 

@@ -32,6 +32,8 @@ _log = logging.getLogger(__name__)
 # A process exits within 30 s of SIGTERM. Callers, and then steps, may go on for this long.
 _DRAIN_S = 22.0
 _FINISH_S = 26.0
+# What is left after that for peers to witness the stop.
+_WITNESS_S = 2.0
 
 
 class Process(ABC):
@@ -128,6 +130,9 @@ class Process(ABC):
             await worker.finish_steps(until)
         await closing
         await siblings.meet()
+        if worker is not None:
+            last = until + _WITNESS_S
+            await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
         await siblings.wait()
 
     def _reload(self, *, quietly: bool = False) -> None:

@@ -24,19 +24,17 @@ class _Asked(NamedTuple):
 
 
 class CatchUp:
-    def __init__(self, roster: Roster, outbox: Outbox, limits: Limits) -> None:
+    def __init__(self, shards: int, roster: Roster, outbox: Outbox, limits: Limits) -> None:
         self._roster = roster
         self._outbox = outbox
         self._limits = limits
-        # More than any minority, and more than one.
-        self._enough_copies = max(2, math.ceil(roster.size / 2))
         # By shard, and whether it is for a backfill. That way a page which the node needs before it
         # can follow the log never waits for one of those.
         self._asked: dict[tuple[int, bool], _Asked] = {}
         # Likewise: the page on its way to the archive, and its source.
         self._storing: dict[tuple[int, bool], tuple[Page, int]] = {}
         self._turn = 0
-        self.page_size = PageSize(roster.size)
+        self.page_size = PageSize(shards)
 
     def covered(self, shard: Shard) -> int:
         """The index through which a checkpoint may leave out the shard's ended jobs."""
@@ -113,8 +111,20 @@ class CatchUp:
         self._asked = {key: asked for key, asked in self._asked.items() if asked.node != node}
 
     def _kept_by_enough(self, shard: Shard) -> int:
-        claims = sorted(self._roster.archives(shard.number).values())
-        return claims[-self._enough_copies] if len(claims) >= self._enough_copies else 0
+        """How far the archives go on more than any minority of voters, and on more than one."""
+        membership = self._roster.membership
+        # A peer with a newer membership may no longer be the voter that this node takes it for.
+        archives = {
+            node: frame.archived[shard.number]
+            for node, frame in self._roster.in_reach().items()
+            if frame.membership_version <= membership.version
+        }
+        kept = []
+        for voters in membership.voter_sets:
+            claims = sorted(archives[node] for node in voters & archives.keys())
+            enough = max(2, math.ceil(len(voters) / 2))
+            kept.append(claims[-enough] if len(claims) >= enough else 0)
+        return min(kept)
 
     def _ask_for_page(
         self, shard: Shard, after: int, source: int | None, *, is_backfill: bool
@@ -130,7 +140,7 @@ class CatchUp:
 
     def _stand_in(self, shard: Shard, source: int) -> int:
         """A backfilling source has pages only as it gets them, so a whole one goes first."""
-        frames, number = self._roster.voters(), shard.number
+        frames, number = self._roster.up_peers(), shard.number
         if source in frames and frames[source].backfilling:
             for node, frame in frames.items():
                 if (

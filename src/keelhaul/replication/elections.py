@@ -11,6 +11,7 @@ from random import Random
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.membership import leader_of_term, next_term
 from keelhaul.replication.messages import Frame, Standing, TakeOver
 from keelhaul.replication.outbox import Lost, Outbox, SendTo
 from keelhaul.replication.ownership import Ownership
@@ -19,6 +20,8 @@ from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _MAX_DOUBLINGS = 4
+# An election is the votes' write, which may wait for one that is under way. The third is slack.
+_WRITES_AN_ELECTION = 3
 
 
 @dataclass(slots=True)
@@ -34,7 +37,9 @@ class _Seat:
     vacant_since: float = math.inf
     jitter: float = 1.0
     confirmed_at: float = 0.0
+    # To whom this node is handing the shard over, and why.
     heir: int | None = None
+    cause: str = ""
     hand_over_by: float = 0.0
 
 
@@ -46,6 +51,7 @@ class Elections:
         catch_up: CatchUp,
         outbox: Outbox,
         limits: Limits,
+        placement: Placement,
         random: Random,
     ) -> None:
         self.owned: dict[int, Ownership] = {}
@@ -59,6 +65,7 @@ class Elections:
         self._catch_up = catch_up
         self._outbox = outbox
         self._limits = limits
+        self._placement = placement
         self._random = random
 
     def observe_term(self, shard: Shard, term: int) -> None:
@@ -73,14 +80,19 @@ class Elections:
         seat.contested_since = self._roster.waking_s
 
     def stand(self, shard: Shard, cause: str) -> None:
-        size, me = self._roster.size, self._roster.me
-        self.observe_term(shard, (shard.term // size + 1) * size + me)
+        self.observe_term(shard, next_term(shard.term, self._roster.me))
+        # The voters save the term while this node does, and not after it.
+        self._outbox.tell_all = True
         self._seats[shard.number].standing, self.unsettled = cause, True
 
     def resign(self) -> None:
         for number, seat in enumerate(self._seats):
             seat.standing = ""
             self._step_down(number, "this node must recover again")
+
+    def serves(self, number: int) -> bool:
+        ownership = self.owned.get(number)
+        return ownership is not None and ownership.serving
 
     def confirmed(self, number: int) -> None:
         self._seats[number].confirmed_at = self._roster.waking_s
@@ -90,26 +102,23 @@ class Elections:
         roster = self._roster
         for shard in self._shards:
             number, term = shard.number, shard.term
-            owner = term % roster.size
-            frame = roster.peers[owner].frame
-            live = number in self.owned or (
-                frame is not None and frame.following[number] == term > 0 and roster.audible(owner)
-            )
+            owner = leader_of_term(term)
+            frame = roster.peers[owner].frame if roster.audible(owner) else None
+            live = number in self.owned or (frame is not None and frame.following[number] == term)
             self._follow(number, term if live else 0)
 
-    def review(self, now: float, saved: Standing, fitness: Fitness, cells: int, lane: int) -> None:
+    def review(self, now: float, saved: Standing, fitness: Fitness) -> None:
         """Move every shard's election or hand-over along. Only for a node that is up."""
-        voters, heirs, candidates = fitness.voters, fitness.heirs(cells), fitness.candidates()
-        placement = Placement([self._holder(shard, voters) for shard in self._shards], cells, lane)
+        peers = fitness.up_peers
         for shard in self._shards:
             number = shard.number
             if number in self.owned:
-                self._review_owned(shard, placement, fitness, heirs)
+                self._review_owned(shard, fitness)
             elif not self.following[number]:
                 if self._seats[number].standing:
-                    self._count_votes(now, shard, saved, voters)
-                if fitness.willing and number not in self.owned:
-                    self._review_vacant(shard, placement, voters, candidates)
+                    self._count_votes(now, shard, saved, peers)
+                if (fitness.willing or 0 in self.owned) and number not in self.owned:
+                    self._review_vacant(shard, fitness)
         self.unsettled = any(seat.standing or seat.heir is not None for seat in self._seats)
 
     def _follow(self, number: int, term: int) -> None:
@@ -121,87 +130,102 @@ class Elections:
                 self._seats[number] = _Seat(confirmed_at=self._roster.waking_s)
 
     def _patience_s(self, seat: _Seat) -> float:
-        return self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
+        backed_off_s = self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
+        return backed_off_s + _WRITES_AN_ELECTION * self._roster.quorum_sync_s
 
-    def _holder(self, shard: Shard, voters: dict[int, Frame]) -> int | None:
-        node, seat = shard.term % self._roster.size, self._seats[shard.number]
+    def _holder(self, shard: Shard, peers: dict[int, Frame]) -> int | None:
+        node, seat = leader_of_term(shard.term), self._seats[shard.number]
         if self.following[shard.number]:
             return node if seat.heir is None else seat.heir
         winning = self._roster.waking_s - seat.contested_since < self._patience_s(seat)
-        return node if winning and not self._roster.gone(node, voters) else None
+        return node if winning and not self._roster.gone(node, peers) else None
 
-    def _review_vacant(
-        self, shard: Shard, placement: Placement, voters: dict[int, Frame], fit: set[int]
-    ) -> None:
-        roster, seat = self._roster, self._seats[shard.number]
-        if self._holder(shard, voters) is not None:
-            seat.vacant_since = math.inf
-            return
-        # Just after a start of the whole cluster, a shard's own node is probably a moment away.
-        stand_ins = [node for node in fit if not roster.newly_up(node)]
-        chosen = placement.successor(shard.number, fit, stand_ins) == roster.me
-        if 1 + sum(not f.following[shard.number] for f in voters.values()) < roster.quorum:
+    def _anchor(self, shard: Shard, peers: dict[int, Frame]) -> int | None:
+        """Every other shard goes where the first one is, so that a partition has one leader."""
+        node = self._holder(self._shards[0], peers) if shard.number else None
+        return node if node == self._roster.me or node in peers else None
+
+    def _review_vacant(self, shard: Shard, fitness: Fitness) -> None:
+        roster, seat, peers = self._roster, self._seats[shard.number], fitness.up_peers
+        leaderless = [node for node, frame in peers.items() if not frame.following[shard.number]]
+        is_vacant = roster.membership.is_quorum({roster.me, *leaderless})
+        if not is_vacant or self._holder(shard, peers) is not None:
             seat.vacant_since = math.inf
             return
         if seat.vacant_since == math.inf or roster.newly_up(roster.me):
             seat.vacant_since, seat.jitter = roster.waking_s, self._random.uniform(1, 2)
-        wait_s = self._patience_s(seat) * seat.jitter
-        if roster.me not in fit:
-            wait_s *= 4
-        if chosen or roster.waking_s - seat.vacant_since >= wait_s:
+        candidates = fitness.candidates()
+        wait_s = self._patience_s(seat) * seat.jitter * (1 if roster.me in candidates else 4)
+        chosen = self._anchor(shard, peers) if shard.number else self._successor(candidates)
+        if chosen == roster.me or roster.waking_s - seat.vacant_since >= wait_s:
             self.stand(shard, self._vacancy(shard))
 
+    def _successor(self, candidates: set[int]) -> int | None:
+        roster, voters = self._roster, self._roster.membership.eligible
+        if (home := self._placement.home(voters)) is not None:
+            # Just after a start of the whole cluster, the home node is probably a moment away.
+            candidates = {node for node in candidates if node == home or not roster.newly_up(node)}
+        return self._placement.choose(voters, candidates)
+
     def _vacancy(self, shard: Shard) -> str:
-        roster, last = self._roster, shard.term % self._roster.size
+        roster, last = self._roster, leader_of_term(shard.term)
         if not shard.term or last == roster.me or roster.audible(last):
             return "it had no owner"
-        closed = roster.heard[last] == -math.inf
+        closed = roster.heard.get(last, -math.inf) == -math.inf
         return "its owner's connection closed" if closed else "its owner fell silent"
 
     def _count_votes(
-        self, now: float, shard: Shard, saved: Standing, voters: dict[int, Frame]
+        self, now: float, shard: Shard, saved: Standing, peers: dict[int, Frame]
     ) -> None:
         roster, number = self._roster, shard.number
         votes = [
             (frame.standing.position(number), node)
-            for node, frame in voters.items()
+            for node, frame in peers.items()
             if frame.standing.terms[number] == shard.term
         ]
-        if saved.terms[number] != shard.term or 1 + len(votes) < roster.quorum:
+        if saved.terms[number] != shard.term:
             return
-        if 1 + sum(position <= shard.log.position for position, _ in votes) < roster.quorum:
-            self._catch_up.pull(shard, max(votes)[1])
+        backers = [node for position, node in votes if position <= shard.log.position]
+        if not shard.membership.is_quorum({roster.me, *backers}):
+            if len(backers) < len(votes):
+                self._catch_up.pull(shard, max(votes)[1])
             return
         cause = self._seats[number].standing
-        self.owned[number] = Ownership(now, shard, roster.size, roster.me, self._outbox, cause)
+        self.owned[number] = Ownership(now, shard, roster.me, self._outbox, cause)
         self._follow(number, shard.term)
 
-    def _review_owned(
-        self, shard: Shard, placement: Placement, fitness: Fitness, able: set[int]
-    ) -> None:
-        roster, number, voters, flaw = self._roster, shard.number, fitness.voters, fitness.flaw
+    def _review_owned(self, shard: Shard, fitness: Fitness) -> None:
+        roster, number = self._roster, shard.number
         seat, ownership = self._seats[number], self.owned[number]
-        unconfirmed_s = (roster.waking_s - seat.confirmed_at) / roster.slowness
-        if roster.size > 1 and unconfirmed_s > self._limits.isolation_s:
+        if shard.membership.voters == {roster.me}:
+            self.confirmed(number)
+        if (roster.waking_s - seat.confirmed_at) / roster.slowness > self._limits.isolation_s:
             self._step_down(number, "no majority answered this node")
             return
-        if seat.heir is None and (ownership.serving or flaw):
-            heirs = {n for n in able if voters[n].standing.last_terms[number] == shard.term}
-            is_awaited = number in voters and voters[number].fit
-            seat.heir = (
-                placement.successor(number, heirs or able, heirs or able)
-                if flaw
-                else placement.better_owner(number, roster.me, heirs | {roster.me}, is_awaited)
-            )
+        if seat.heir is None and (ownership.serving or fitness.flaw):
+            seat.heir, seat.cause = self._better_leader(shard, fitness)
             seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
         heir = seat.heir
         if heir is None:
             return
-        cause = flaw or placement.reason(number, heir)
-        self._stop_serving(ownership, cause)
+        self._stop_serving(ownership, seat.cause)
         if shard.commit == shard.log.last_index or roster.waking_s >= seat.hand_over_by:
-            self._step_down(number, cause)
+            self._step_down(number, seat.cause)
             self._outbox.events.append(SendTo(heir, TakeOver(number, shard.term)))
+
+    def _better_leader(self, shard: Shard, fitness: Fitness) -> tuple[int | None, str]:
+        """To whom this node should hand the shard over, if anyone, and why."""
+        peers, voters = fitness.up_peers, self._roster.membership.eligible
+        if (anchor := self._anchor(shard, peers)) is not None:
+            cause = fitness.flaw or "it joins the rest of its partition"
+            return (anchor if anchor != self._roster.me else None), cause
+        able = fitness.heirs()
+        in_step = {n for n in able if peers[n].standing.last_terms[shard.number] == shard.term}
+        if fitness.flaw:
+            return self._placement.choose(voters, in_step or able), fitness.flaw
+        home = self._placement.home(voters)
+        goes_home = shard.number == 0 and home in in_step
+        return (home if goes_home else None), "it returns to its home node"
 
     def _stop_serving(self, ownership: Ownership, cause: str) -> None:
         if ownership.serving:

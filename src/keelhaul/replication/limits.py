@@ -21,10 +21,16 @@ class Limits:
     # A node is fit for this long before shards move to it.
     settle_s: float = 2.0
     hand_over_s: float = 0.5
-    # A disk that takes longer than this over one write counts as stuck.
+    # A disk counts as stuck if one write takes longer than this, and far longer than a quorum's do.
     stuck_disk_s: float = 1.0
     # It is then in doubt for this long, so that shards do not chase disks that are all slow.
     doubt_disk_s: float = 6.0
+    # Timers stretch with the time that a quorum takes over a write, up to this much of it.
+    most_sync_s: float = 3.0
+    # How long checkpoints and the archive give way to an election.
+    give_way_s: float = 8.0
+    # A change of membership is called off if a node that it needs is out of reach for this long.
+    absence_s: float = 20.0
     # How long a recovering node listens for more reports than the least that it needs.
     recovery_grace_s: float = 1.0
     fetch_s: float = 5.0

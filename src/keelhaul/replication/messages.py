@@ -5,6 +5,7 @@ import msgspec
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Entry
 from keelhaul.jobs.row import Row
+from keelhaul.replication.membership import Membership
 
 # The term of a log's last entry, then its index. A replica's position never falls.
 Position = tuple[int, int]
@@ -21,8 +22,8 @@ class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
     vouched: bool
     serial: Serial
     # By node: its newest start, and the highest serial that it was seen with.
-    incarnations: list[int]
-    witnessed: list[Serial]
+    incarnations: dict[int, int]
+    witnessed: dict[int, Serial]
     # By shard.
     terms: list[int]
     last_terms: list[int]
@@ -44,28 +45,49 @@ class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age_s: float
 
 
+class Stopped(msgspec.Struct, frozen=True, array_like=True, tag=8):
+    """The sender has made its last write before a planned stop."""
+
+    serial: Serial
+    # By shard.
+    memberships: list[Membership]
+    witnesses: frozenset[int]
+
+
+class Attestation(msgspec.Struct, frozen=True, array_like=True):
+    """This start of a node is the first that the witness heard of after that stop."""
+
+    incarnation: int
+    stop: Stopped
+
+
 class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     """A node's whole state in brief, the same for every peer, so any frame may be lost."""
 
     standing: Standing
     # Rises with each frame. `heard` echoes the newest stamp from each node.
     stamp: float
-    heard: list[float]
+    heard: dict[int, float]
+    # By shard: the highest term that the sender has seen, saved or not.
+    terms: list[int]
     # By shard: the term of the live owner that the sender follows or is, or 0.
     following: list[int]
     # The other nodes that are not up and in the sender's reach.
     misses: list[int]
-    # How many cells its configuration makes.
-    cells: int
     # Whether the sender should be given shards, and whether it could commit to them at all.
     fit: bool
     can_commit: bool
     # False if its disk was lately stuck or far behind, so that its acks cannot be counted on.
     saving: bool
+    # How long its disk takes over a write.
+    sync_s: float
     wants_reply: bool
     # By shard: the index through which its archive has every row.
     archived: list[int]
     backfilling: bool
+    membership_version: int
+    # By node.
+    attestations: dict[int, Attestation]
     appends: list[Append]
 
 
@@ -93,6 +115,8 @@ class Transfer(msgspec.Struct, frozen=True, array_like=True, tag=3):
     index_time_s: float
     entries: list[Entry]
     ledger: LedgerImage | None = None
+    # Comes with the ledger, except in disk format 1, where it is the founding one.
+    membership: Membership | None = None
 
 
 class Page(msgspec.Struct, frozen=True, array_like=True, tag=4):
@@ -109,7 +133,13 @@ class TakeOver(msgspec.Struct, frozen=True, array_like=True, tag=5):
     term: int
 
 
-Message = Frame | Fetch | FetchPage | Transfer | Page | TakeOver
+class Announce(msgspec.Struct, frozen=True, array_like=True, tag=9):
+    """A committed membership, for a peer whose frame showed an older one."""
+
+    membership: Membership
+
+
+Message = Frame | Fetch | FetchPage | Transfer | Page | TakeOver | Stopped | Announce
 
 
 class Extend(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=6):
@@ -129,5 +159,5 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
     # Each shard's clock less the machine's monotonic one, which `clock_id` names.
     clock_offsets_s: list[float]
     clock_id: str
-    # The shards whose archive is known to fall short of the log, and is being backfilled.
+    # The shards whose checkpoint skipped rows, until the archive has recorded that gap.
     lacking_rows: list[int] = []

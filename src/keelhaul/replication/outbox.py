@@ -70,5 +70,6 @@ class Outbox:
     standing_changed: bool = False
     # Who is owed a frame now, and who will be once the changes are on disk.
     tell_all: bool = False
+    wants_reply: bool = False
     tell: set[int] = field(default_factory=set)
     tell_after_sync: set[int] = field(default_factory=set)

@@ -9,20 +9,16 @@ from keelhaul.replication.shard import Shard
 
 
 class Ownership:
-    def __init__(
-        self, now: float, shard: Shard, size: int, me: int, outbox: Outbox, cause: str
-    ) -> None:
+    def __init__(self, now: float, shard: Shard, me: int, outbox: Outbox, cause: str) -> None:
         self.shard = shard
         # True from the commit of this term's first entry until a hand-over begins.
         self.serving = False
         self.confirmed_stamp = -math.inf
         self._outbox = outbox
         self._cause = cause
-        self._quorum = size // 2 + 1
         # By node: the last index of this term on its disk, and the newest stamp that it echoed.
-        self._matched = [0] * size
-        self._echoed = [-math.inf] * size
-        self._echoed[me] = math.inf
+        self._matched: dict[int, int] = {}
+        self._echoed = {me: math.inf}
         self._sent = shard.log.last_index
         self._first = self._sent + 1
         self.propose(now, None)
@@ -58,7 +54,7 @@ class Ownership:
         if self._matched[node] <= shard.commit:
             return
         # Never past what was sent, because the next Append is cut from the untrimmed log.
-        durable = min(sorted(self._matched)[-self._quorum], self._sent)
+        durable = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
         if durable > shard.commit and durable >= self._first:
             opened = shard.commit < self._first
             shard.commit_through(durable)
@@ -69,10 +65,11 @@ class Ownership:
 
     def echoed(self, node: int, stamp: float, newest_stamp: float) -> bool:
         """Note that `node` followed this term after the frame `stamp`. True on a new majority."""
-        self._echoed[node] = max(self._echoed[node], stamp)
+        self._echoed[node] = max(self._echoed.get(node, stamp), stamp)
         if stamp <= self.confirmed_stamp:
             return False
-        confirmed = min(sorted(self._echoed)[-self._quorum], newest_stamp)
+        echoed = self.shard.membership.reached_by_quorum(self._echoed, -math.inf)
+        confirmed = min(echoed, newest_stamp)
         if confirmed <= self.confirmed_stamp:
             return False
         self.confirmed_stamp = confirmed
@@ -82,4 +79,4 @@ class Ownership:
 
     def forget(self, node: int) -> None:
         """The node restarted, and may have lost what it acknowledged."""
-        self._matched[node] = 0
+        self._matched.pop(node, None)

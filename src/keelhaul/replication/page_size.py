@@ -6,6 +6,7 @@ on busy nodes most of it is waiting for a turn or a thread.
 """
 
 import math
+from collections import defaultdict
 
 # For all shards together, since each has a page on its way.
 _LEAST_BYTES = 128 << 10
@@ -16,13 +17,12 @@ _DRIFT_S = 0.000_01
 
 
 class PageSize:
-    def __init__(self, nodes: int) -> None:
-        """There are as many shards as `nodes`."""
-        self._shards = nodes
+    def __init__(self, shards: int) -> None:
+        self._shards = shards
         self._window_bytes = float(_LEAST_BYTES)
         # By peer: the age of a frame that met no queue, and its pages since its last frame.
-        self._unqueued_s = [math.inf] * nodes
-        self._pages = [0] * nodes
+        self._unqueued_s = defaultdict[int, float](lambda: math.inf)
+        self._pages = defaultdict[int, int](int)
 
     @property
     def bytes(self) -> int:

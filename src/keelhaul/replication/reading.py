@@ -14,9 +14,8 @@ from keelhaul.replication.roster import Roster
 def echoed_by_a_majority(roster: Roster) -> float:
     """No shard is current for this stamp or a later one, which is cheaper to tell."""
     me = roster.me
-    echoes = [peer.frame.heard[me] if peer.frame else -math.inf for peer in roster.peers]
-    echoes[me] = math.inf
-    return sorted(echoes)[-roster.quorum]
+    echoes = {node: peer.frame.heard[me] for node, peer in roster.peers.items() if peer.frame}
+    return roster.membership.reached_by_quorum(echoes | {me: math.inf}, -math.inf)
 
 
 def is_current(replica: Replica, number: int, stamp: float) -> bool:
@@ -32,14 +31,14 @@ def is_current(replica: Replica, number: int, stamp: float) -> bool:
         return False
     witnesses = {
         node: frame
-        for node, peer in enumerate(roster.peers)
+        for node, peer in roster.peers.items()
         if (frame := peer.frame) is not None
         and frame.heard[me] > stamp
         and frame.following[number] == term
         and not frame.standing.recovering
         and roster.hears_this_start(frame)
     }
-    if 1 + len(witnesses) < roster.quorum:
+    if not shard.membership.is_quorum({me, *witnesses}):
         return False
     appends = witnesses[owner].appends if owner in witnesses else ()
     return owner == me or any(a.shard == number and a.commit <= shard.commit for a in appends)

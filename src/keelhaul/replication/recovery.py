@@ -1,30 +1,42 @@
 """After any start, a node proves to itself that it holds all that it ever acknowledged.
 
-What it helped to commit is on a majority, so on at least one of any half of the cluster, rounded
-up, drawn from the other nodes.
+What it helped to commit is on a majority, so on at least one of any half of the voters, rounded up,
+drawn from the other nodes. The voters are those of the log that it ends up with, since the
+membership on its own disk may be as old as the rest of that disk.
 """
 
 import math
+from collections.abc import Set as AbstractSet
 
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.membership import reports_needed
 from keelhaul.replication.messages import NO_SERIAL, Serial, Standing
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
+from keelhaul.replication.witnesses import attesting_witnesses
 
 
 class Recovery:
-    def __init__(self, roster: Roster, limits: Limits, *, vouched: bool) -> None:
+    def __init__(
+        self, shards: list[Shard], roster: Roster, limits: Limits, serial: Serial, *, vouched: bool
+    ) -> None:
+        """`serial` is that of this node's own disk."""
+        self._shards = shards
         self._roster = roster
         self._limits = limits
+        self._serial = serial
         self.vouched = vouched
-        size = roster.size
-        self._needed = roster.quorum - 1 if vouched or size == 1 else math.ceil(size / 2)
+        self.may_copy = False
         # Each peer's first trusted standing since it learned of this start. Later ones would move
         # the goal for as long as the cluster is busy.
         self._reports: dict[int, Standing] = {}
         # By reporter: the stamp of this node's newest frame when the report arrived.
         self._arrived_after: dict[int, float] = {}
+        self._is_intact = False
+        # The witnesses of a planned stop, once they all attest that this disk is current.
+        self._witnesses: set[int] = set()
+        self._began_at = roster.waking_s
         self._enough_since = math.inf
         self._copied_at = -math.inf
         self.waiting_for = "the first word from other nodes"
@@ -32,23 +44,15 @@ class Recovery:
     def forget(self, node: int) -> None:
         self._reports.pop(node, None)
 
-    def finished(self, shards: list[Shard], catch_up: CatchUp, serial: Serial) -> bool:
-        roster = self._roster
+    def finished(self, catch_up: CatchUp) -> bool:
+        roster, shards = self._roster, self._shards
         reachable = self._gather()
         reports = self._reports
-        if roster.size == 1 and serial == NO_SERIAL and not self.vouched:
-            self.waiting_for = "the operator to restore the damaged disk, or to --vouch for it"
-            return False
-        if len(reports) < self._needed:
-            self._enough_since = math.inf
-            self.waiting_for = (
-                f"{self._needed} other nodes with intact disks, of which {len(reports)} are in "
-                "reach; if this disk is known to be current, restart with --vouch"
-            )
-            return False
-        self._enough_since = min(self._enough_since, roster.waking_s)
+        # With more peers in reach the copy can skip more, but this log may name the wrong voters.
+        has_waited = roster.waking_s - self._began_at >= self._limits.recovery_grace_s
+        self.may_copy = has_waited or self._are_enough(reports.keys())
         behind = 0
-        for shard in shards if reports else ():
+        for shard in shards if reports and self.may_copy else ():
             position, source = max((s.position(shard.number), n) for n, s in reports.items())
             if position > shard.log.position:
                 catch_up.pull(shard, source)
@@ -56,15 +60,48 @@ class Recovery:
         if behind:
             self.waiting_for = f"{behind} of {len(shards)} shards to be copied from other nodes"
             return False
-        if self._lacks_ended_jobs(shards, catch_up):
+        if not self._are_enough(reports.keys()):
+            self._enough_since = math.inf
+            self.waiting_for = self._shortfall()
+            return False
+        self._enough_since = min(self._enough_since, roster.waking_s)
+        # An attested disk has the gaps that it stopped with, and no others.
+        if not self._witnesses and self._lacks_ended_jobs(shards, catch_up):
             self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
             return False
-        # A recovering reporter may itself be on an old disk, so others are worth a short wait.
+        # A recovering reporter may itself be on an old disk, and so may a sole voter that has
+        # learners, so others are worth a short wait.
+        up = {node for node, report in reports.items() if not report.recovering}
         self.waiting_for = "a moment, in case more nodes report"
         return self._reports_overlap() and (
-            sum(not report.recovering for report in reports.values()) >= self._needed
-            or reachable == roster.size - 1
+            (bool(up) and self._are_enough(up))
+            or reachable == len(roster.others)
             or roster.waking_s - self._enough_since >= self._limits.recovery_grace_s
+        )
+
+    def _are_enough(self, reporters: AbstractSet[int]) -> bool:
+        me, known = self._roster.me, self._roster.membership
+        is_current = self.vouched or (bool(self._witnesses) and self._witnesses <= reporters)
+        # No shard is ever more than one stage behind a membership that has been committed.
+        return all(
+            (is_current and shard.membership.is_quorum({me, *reporters}))
+            or (
+                shard.membership.version + 1 >= known.version
+                and shard.membership.meets_every_quorum(reporters, me, intact=self._is_intact)
+            )
+            for shard in self._shards
+        )
+
+    def _shortfall(self) -> str:
+        me, membership = self._roster.me, self._roster.membership
+        if membership.voters == {me}:
+            return "the operator to restore the damaged disk, or to --vouch for it"
+        reporters = self._reports.keys()
+        voters = min(membership.voter_sets, key=lambda set_: len(set_ & reporters) / len(set_))
+        return (
+            f"{reports_needed(voters, me)} other nodes with intact disks, of which "
+            f"{len(voters & reporters)} are in reach; if this disk is known to be current, restart "
+            "with --vouch"
         )
 
     def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
@@ -86,29 +123,38 @@ class Recovery:
         back under a lower number of its own, which no crash vector would show.
         """
         me, frames = self._roster.me, self._roster.in_reach()
-        spans = [(self._arrived_after[node], frames[node].heard[me]) for node in self._reports]
-        return self._needed == 0 or any(
-            sum(arrived <= moment < echoed for arrived, echoed in spans) >= self._needed
-            for moment, _ in spans
+        spans = {
+            node: (self._arrived_after[node], frames[node].heard[me]) for node in self._reports
+        }
+        return self._are_enough(set()) or any(
+            self._are_enough({n for n, (since, until) in spans.items() if since <= moment < until})
+            for moment, _ in spans.values()
         )
 
     def _gather(self) -> int:
         """Bring the reports up to date, and count the peers in reach."""
-        roster = self._roster
+        roster, me = self._roster, self._roster.me
         frames = {n: f for n, f in roster.in_reach().items() if roster.hears_this_start(f)}
         highest = _highest_serials(roster)
 
+        def is_intact(node: int, serial: Serial) -> bool:
+            return serial != NO_SERIAL and serial >= highest[node]
+
         def trusted(node: int, standing: Standing) -> bool:
-            intact = standing.serial != NO_SERIAL and standing.serial >= highest[node]
-            return intact or standing.vouched or not standing.recovering
+            return is_intact(node, standing.serial) or standing.vouched or not standing.recovering
 
         kept = {n: s for n, s in self._reports.items() if n in frames and trusted(n, s)}
         self._reports = {n: f.standing for n, f in frames.items() if trusted(n, f.standing)} | kept
         self._arrived_after.update(dict.fromkeys(self._reports.keys() - kept.keys(), roster.stamp))
+        self._is_intact = self.vouched or is_intact(me, self._serial)
+        self._witnesses = attesting_witnesses(
+            frames, me, roster.incarnations[me], self._serial, self._shards
+        )
         return len(frames)
 
 
-def _highest_serials(roster: Roster) -> list[Serial]:
+def _highest_serials(roster: Roster) -> dict[int, Serial]:
     """By node, the furthest that anyone saw its disk get."""
-    memories = [peer.frame.standing.witnessed for peer in roster.peers if peer.frame is not None]
-    return [max(column) for column in zip(roster.witnessed, *memories, strict=True)]
+    frames = [peer.frame for peer in roster.peers.values() if peer.frame is not None]
+    memories = [roster.witnessed, *(frame.standing.witnessed for frame in frames)]
+    return {node: max(seen.get(node, NO_SERIAL) for seen in memories) for node in roster.peers}

@@ -4,19 +4,20 @@ from collections.abc import Iterable
 
 import msgspec
 
+from keelhaul.replication import format_1
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
+from keelhaul.replication.messages import Batch, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.shard import Shard
 
 _decode = msgspec.msgpack.Decoder(Batch).decode
 
 
-def founding_batch(size: int) -> bytes:
+def founding_batch(shards: int) -> bytes:
     """The first record of a disk that is empty because its cluster is new, not through loss."""
-    zeros = [0] * size
-    standing = Standing(True, False, (0, 1), zeros, [NO_SERIAL] * size, zeros, zeros, zeros)
-    return msgspec.msgpack.encode(Batch([], standing, zeros, [0.0] * size, ""))
+    zeros = [0] * shards
+    standing = Standing(True, False, (0, 1), {}, {}, zeros, zeros, zeros)
+    return msgspec.msgpack.encode(Batch([], standing, zeros, [0.0] * shards, ""))
 
 
 def replay(
@@ -25,14 +26,14 @@ def replay(
     """Returns the last batch. A shard whose records do not reach it is left short of it."""
     batch = None
     for payload in payloads:
-        batch = _decode(payload)
+        batch = _read_batch(payload)
         for change in batch.changes:
             shard = shards[change.shard]
             if isinstance(change, Transfer):
                 shard.install(change)
             # The oldest segment may begin with changes that its checkpoints later supersede.
             elif shard.commit <= change.index <= shard.log.last_index:
-                shard.log.extend(change.index, change.entries)
+                shard.splice(change.index, change.entries)
         for shard, commit in zip(shards, batch.commits, strict=True):
             if commit > shard.commit and shard.log.position == batch.standing.position(
                 shard.number
@@ -41,3 +42,10 @@ def replay(
                 shard.trim(shard.log.last.time_s - limits.tail_s, limits.tail_bytes)
         outbox.events.clear()
     return batch
+
+
+def _read_batch(payload: bytes) -> Batch:
+    try:
+        return _decode(payload)
+    except msgspec.ValidationError:
+        return format_1.read_batch(payload)

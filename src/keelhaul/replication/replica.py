@@ -4,7 +4,6 @@ The driver feeds it messages and ticks, and after each call collects `take_event
 pace it sends `take_frame()` and writes `take_write()`, one write at a time.
 """
 
-import itertools
 import math
 from collections.abc import Iterable, Mapping
 from random import Random
@@ -12,51 +11,71 @@ from random import Random
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.records import Accepted, Record
 from keelhaul.replication.catch_up import CatchUp
+from keelhaul.replication.changes import Changes
 from keelhaul.replication.elections import Elections
 from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.membership import Membership, leader_of_term
 from keelhaul.replication.messages import (
     NO_SERIAL,
+    Announce,
     Fetch,
     FetchPage,
     Frame,
     Message,
     Page,
     Standing,
+    Stopped,
+    TakeOver,
     Transfer,
 )
-from keelhaul.replication.outbox import Event, Outbox
+from keelhaul.replication.outbox import Event, Outbox, SendTo
+from keelhaul.replication.placement import Placement
+from keelhaul.replication.planned_stop import PlannedStop
 from keelhaul.replication.recovery import Recovery
 from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
+from keelhaul.replication.witnesses import Witness
 from keelhaul.replication.writes import Write, Writes
 
-# An incarnation is a count of starts above random bits, so that a wiped node repeats none.
+# From the top, an incarnation holds a membership's version, a count of starts, and random bits so
+# that a wiped node repeats none.
 _NONCE_BITS = 32
+_VERSION_SHIFT = 50
+# On faster disks than this, an election does not notice other writes.
+_SLOW_SYNC_S = 0.1
 
 
 class Replica:
     def __init__(
         self,
-        size: int,
+        founding: Membership,
         me: int,
+        shards: int,
         *,
         archived: Mapping[int, Coverage],
         random: Random,
-        lane: int = 0,
+        partition: int = 0,
+        partitions: int = 1,
         limits: Limits | None = None,
     ) -> None:
         self.limits = limits = limits or Limits()
         self._outbox = outbox = Outbox()
-        self.shards = [Shard(n, archived.get(n, Coverage()), outbox) for n in range(size)]
-        self.roster = roster = Roster(size, me, limits)
-        self._catch_up = CatchUp(roster, outbox, limits)
-        self.elections = Elections(self.shards, roster, self._catch_up, outbox, limits, random)
+        self.shards = [
+            Shard(number, founding, archived.get(number, Coverage()), outbox)
+            for number in range(shards)
+        ]
+        self.roster = roster = Roster(founding, me, limits)
+        self._catch_up = CatchUp(shards, roster, outbox, limits)
+        placement = Placement(partition, partitions)
+        self.elections = Elections(
+            self.shards, roster, self._catch_up, outbox, limits, placement, random
+        )
+        self.changes = Changes(self.shards, roster, self.elections, limits, partition)
         self.recovery: Recovery | None = None
         # What this start has made durable. Nothing is sent before there is one.
         self.saved: Standing | None = None
         # The driver sets these. A node that is not `able` owns shards only if no other can.
-        self.cells = size
         self.able = True
         self.leaving = False
         # For the driver to read.
@@ -67,10 +86,12 @@ class Replica:
         self._writes = Writes(self.shards, roster, outbox, limits)
         self._fitness = Fitness(roster, limits)
         self._random = random
-        self._lane = lane
-        self._terms = [0] * size
-        self._to_trim = itertools.cycle(range(size))
-        self._wants_reply = False
+        self._witness = Witness()
+        self._stop: PlannedStop | None = None
+        self._terms = [0] * shards
+        self._ticks = 0
+        # On the waking clock: when every shard last had a leader that served.
+        self._led_at = 0.0
         self._broadcast_at = -math.inf
 
     def load(self, now: float, payloads: Iterable[bytes], clock_id: str) -> None:
@@ -84,6 +105,39 @@ class Replica:
             self._writes.serial = NO_SERIAL
         self._reincarnate(roster.incarnations[roster.me], vouched=vouched)
 
+    def stop(self) -> None:
+        """Write nothing more after the next write, so that peers can witness the disk's last state.
+
+        Call this after the hand-over, and end the process once it `has_stopped`.
+        """
+        self.leaving = True
+        if self.up and self._stop is None:
+            self._stop = PlannedStop(self.roster, self._outbox)
+
+    def learn(self, membership: Membership) -> None:
+        """Take note of a membership that is known to be committed."""
+        if membership.version > self.roster.membership.version:
+            self.roster.adopt(membership)
+            self._outbox.tell_all = True
+
+    @property
+    def has_stopped(self) -> bool:
+        return self._stop is None or self._stop.is_done
+
+    @property
+    def electing(self) -> bool:
+        """Whether an election is waiting for slow disks, so that other writes should give way."""
+        return self._writes.gives_way
+
+    @property
+    def crash_needs_operator(self) -> bool:
+        """Whether so few voters are up that one which crashed now could not recover unaided."""
+        membership, up = self.roster.membership, self.roster.up_nodes()
+        return self.has_majority and not all(
+            membership.meets_every_quorum(up - {node}, node, intact=True)
+            for node in up & membership.voters
+        )
+
     @property
     def up(self) -> bool:
         return self.recovery is None and self.saved is not None and not self.saved.recovering
@@ -94,11 +148,10 @@ class Replica:
 
     def owner_of(self, shard: int) -> int | None:
         term = self.elections.following[shard]
-        return term % self.roster.size if term else None
+        return leader_of_term(term) if term else None
 
     def serves(self, shard: int) -> bool:
-        ownership = self.elections.owned.get(shard)
-        return ownership is not None and ownership.serving
+        return self.elections.serves(shard)
 
     def propose(self, now: float, shard: int, record: Record | None) -> None:
         if not self.serves(shard):
@@ -108,7 +161,7 @@ class Replica:
 
     def ask_confirmation(self) -> float:
         """Have every peer echo a stamp above the one returned. See `reading.is_current`."""
-        self._wants_reply = self._outbox.tell_all = True
+        self._outbox.wants_reply = self._outbox.tell_all = True
         return self.roster.stamp
 
     def beat(self) -> None:
@@ -116,9 +169,20 @@ class Replica:
         self._outbox.tell_all = True
 
     def receive(self, now: float, node: int, message: Message) -> None:
+        if node not in self.roster.peers:
+            return
         if isinstance(message, Frame):
             self._receive_frame(now, node, message)
-            return
+        elif isinstance(message, Announce):
+            self.learn(message.membership)
+        elif isinstance(message, Stopped):
+            self._witness.stopped(node, message, self.roster.incarnations[node])
+        else:
+            self._receive_for_shard(now, node, message)
+
+    def _receive_for_shard(
+        self, now: float, node: int, message: Fetch | FetchPage | Page | Transfer | TakeOver
+    ) -> None:
         shard = self.shards[message.shard]
         if isinstance(message, Fetch | FetchPage):
             self._catch_up.serve(shard, node, message)
@@ -145,11 +209,13 @@ class Replica:
 
     def tick(self, now: float) -> None:
         limits, outbox = self.limits, self._outbox
-        self.roster.tick(now)
+        self.roster.tick(now, self._writes.sync_s)
         self._review(now)
+        self._give_way_to_elections()
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
             self.beat()
-        shard = self.shards[next(self._to_trim)]
+        self._ticks += 1
+        shard = self.shards[self._ticks % len(self.shards)]
         self._catch_up.backfill(shard)
         shard.trim(shard.clock(now) - limits.tail_s, limits.tail_bytes)
         backlog = outbox.change_bytes + sum(
@@ -163,7 +229,7 @@ class Replica:
 
     @property
     def wants_write(self) -> bool:
-        return self._writes.wanted
+        return self._writes.wanted and (self._stop is None or self._stop.last_write is None)
 
     @property
     def wants_frame(self) -> bool:
@@ -174,29 +240,34 @@ class Replica:
         outbox, roster, owned = self._outbox, self.roster, self.elections.owned
         if self.saved is None or not self.wants_frame:
             return None
+        self._learn_from_logs()
+        self._terms = [shard.term for shard in self.shards]
         roster.stamp = max(now, math.nextafter(roster.stamp, math.inf))
         frame = Frame(
             self.saved,
             roster.stamp,
-            list(roster.heard),
+            dict(roster.heard),
+            self._terms,
             list(self.elections.following),
             self._fitness.misses,
-            self.cells,
             self._fitness.fit,
             self._fitness.can_commit,
             self._fitness.saving,
-            self._wants_reply,
+            self._writes.sync_s,
+            outbox.wants_reply,
             [shard.archived.whole_through for shard in self.shards],
             self.backfilling,
+            roster.membership.version,
+            self._witness.attestations,
             [ownership.next_append(now) for ownership in owned.values()],
         )
-        nodes = roster.others if outbox.tell_all else sorted(outbox.tell)
+        nodes = roster.others if outbox.tell_all else [n for n in roster.others if n in outbox.tell]
         if outbox.tell_all:
             self._broadcast_at = now
-        self.has_new_job = self._wants_reply = outbox.tell_all = False
+        self.has_new_job = outbox.wants_reply = outbox.tell_all = False
         outbox.tell.clear()
-        if roster.size == 1:
-            for ownership in owned.values():
+        for ownership in owned.values():
+            if ownership.shard.membership.voters == {roster.me}:
                 ownership.acknowledged(roster.me, self.saved)
                 ownership.echoed(roster.me, roster.stamp, roster.stamp)
         return frame, nodes
@@ -206,12 +277,16 @@ class Replica:
         self._writes.compact()
 
     def take_write(self) -> Write | None:
-        return self._writes.take(self.recovery) if self._writes.wanted else None
+        if not self.wants_write:
+            return None
+        write = self._writes.take(self.recovery)
+        if self._stop is not None:
+            self._stop.last_write = write.standing.serial, [s.membership for s in self.shards]
+        return write
 
     def synced(self, now: float, write: Write) -> None:
         was_up, self.saved = self.up, write.standing
         self._writes.synced()
-        self._terms = write.standing.terms
         self._outbox.tell.update(write.tell)
         for ownership in self.elections.owned.values():
             ownership.acknowledged(self.roster.me, write.standing)
@@ -232,17 +307,30 @@ class Replica:
         self._catch_up.archived(shard)
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:
-        starts = (above >> _NONCE_BITS) + 1
+        starts = (max(above, self._least_incarnation()) >> _NONCE_BITS) + 1
         incarnation = starts << _NONCE_BITS | self._random.getrandbits(_NONCE_BITS)
         self.roster.incarnations[self.roster.me] = incarnation
         self._outbox.standing_changed = True
-        self.recovery = Recovery(self.roster, self.limits, vouched=vouched)
+        self.recovery = Recovery(
+            self.shards, self.roster, self.limits, self._writes.serial, vouched=vouched
+        )
+        self._witness, self._stop = Witness(), None
         self.elections.resign()
 
-    def _merge_incarnations(self, incarnations: list[int]) -> None:
+    def _least_incarnation(self) -> int:
+        """The voters of a membership may not have heard of a start under an earlier one.
+
+        A later start must have the higher number all the same, or peers would keep the acks of the
+        earlier one.
+        """
+        return max(shard.membership.version for shard in self.shards) << _VERSION_SHIFT
+
+    def _merge_incarnations(self, incarnations: dict[int, int]) -> None:
         roster = self.roster
-        for node, incarnation in enumerate(incarnations):
-            if incarnation <= roster.incarnations[node]:
+        for node, incarnation in incarnations.items():
+            if incarnation <= roster.incarnations.get(node, 0):
+                continue
+            if node != roster.me and roster.membership.has_removed(node):
                 continue
             if node == roster.me:
                 # An earlier start, lost with its disk, had chosen a higher number.
@@ -252,6 +340,7 @@ class Replica:
             # What it said before it restarted may no longer be on its disk.
             roster.incarnations[node] = incarnation
             roster.forget(node)
+            self._witness.restarted(node, incarnation)
             self._catch_up.disconnected(node)
             for ownership in self.elections.owned.values():
                 ownership.forget(node)
@@ -265,14 +354,18 @@ class Replica:
             self._merge_incarnations(standing.incarnations)
             if standing.incarnations[node] != roster.incarnations[node]:
                 return
-        if standing.witnessed[roster.me] > self._writes.serial and self.up:
+        if standing.witnessed.get(roster.me, NO_SERIAL) > self._writes.serial and self.up:
             # This process was rolled back with its disk, as a resumed snapshot of a machine is.
             self._reincarnate(roster.incarnations[roster.me], vouched=False)
         before = roster.peers[node].frame
         roster.record(now, node, frame)
         self._catch_up.page_size.frame_arrived(node, now - frame.stamp)
-        if standing.terms != self._terms:
-            for shard, term in zip(self.shards, standing.terms, strict=True):
+        if frame.membership_version < roster.membership.version:
+            self._outbox.events.append(SendTo(node, Announce(roster.membership)))
+        if node in self._witness.attestations and not standing.recovering:
+            self._witness.forget(node)
+        if frame.terms != self._terms:
+            for shard, term in zip(self.shards, frame.terms, strict=True):
                 elections.observe_term(shard, term)
         sent_after = frame.heard[roster.me] if roster.hears_this_start(frame) else -math.inf
         for append in frame.appends:
@@ -282,7 +375,7 @@ class Replica:
             if shard.follow(now, append, sent_after):
                 if append.entries:
                     self._outbox.tell_after_sync.add(node)
-            elif not self.congested:
+            elif not self.congested and (self.recovery is None or self.recovery.may_copy):
                 self._catch_up.pull(shard, node)
         if frame.wants_reply:
             self._outbox.tell.add(node)
@@ -294,34 +387,51 @@ class Replica:
                 and ownership.echoed(node, sent_after, roster.stamp)
             ):
                 elections.confirmed(number)
-        if before is None or before.following != frame.following or elections.unsettled:
+        if (
+            before is None
+            or before.following != frame.following
+            or elections.unsettled
+            or self._stop
+        ):
             self._review(now)
 
     def _review(self, now: float) -> None:
         roster = self.roster
+        self._learn_from_logs()
         self.elections.watch_owners()
         if self.saved is None:
             return
-        if self.recovery is not None and self.recovery.finished(
-            self.shards, self._catch_up, self._writes.serial
-        ):
+        if self.recovery is not None and roster.incarnations[roster.me] < self._least_incarnation():
+            self._reincarnate(0, vouched=self.recovery.vouched)
+        if self.recovery is not None and self.recovery.finished(self._catch_up):
             self.recovery = None
             roster.peers[roster.me].up_since = roster.waking_s
             self._outbox.standing_changed = True
         fitness, was_fit = self._fitness, self._fitness.fit
         disk_lags = self._writes.stuck or self.congested
-        # Such an owner must ask a peer about every key, but that beats overloading the rest.
-        spared = self.backfilling and fitness.can_spare(self.cells)
-        lacks_own = spared and any(self.shards[n].lacks_rows for n in self.elections.owned)
-        fitness.update(
-            up=self.up,
-            disk_lags=disk_lags,
-            able=self.able and not lacks_own,
-            leaving=self.leaving,
-            spared=spared,
-        )
-        self.has_majority = self.up and 1 + len(fitness.voters) >= roster.quorum
+        # A leader that is backfilling must ask a peer about every key.
+        able = self.able and not (self.backfilling and fitness.has_whole_peer())
+        fitness.update(up=self.up, disk_lags=disk_lags, able=able, leaving=self.leaving)
+        self.has_majority = self.up and roster.membership.is_quorum({roster.me, *fitness.up_peers})
         if fitness.fit != was_fit:
             self._outbox.tell_all = True
         if self.up:
-            self.elections.review(now, self.saved, fitness, self.cells, self._lane)
+            self.elections.review(now, self.saved, fitness)
+            self.changes.review(now)
+        if self._stop is not None:
+            self._stop.review(self.saved.serial)
+
+    def _learn_from_logs(self) -> None:
+        for shard in self.shards:
+            if shard.membership.version > self.roster.membership.version:
+                self.learn(shard.memberships.decided(shard.commit))
+
+    def _give_way_to_elections(self) -> None:
+        roster, following = self.roster, self.elections.following
+        if all(s.log.at(s.commit).term == following[s.number] > 0 for s in self.shards):
+            self._led_at = roster.waking_s
+        self._writes.gives_way = (
+            self.up
+            and 0 < roster.waking_s - self._led_at < self.limits.give_way_s
+            and roster.quorum_sync_s > _SLOW_SYNC_S
+        )

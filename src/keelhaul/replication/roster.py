@@ -1,10 +1,12 @@
 """What this node knows of the others: their last frames, their starts and who is in reach."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import NO_SERIAL, Frame
+from keelhaul.replication.membership import Membership
+from keelhaul.replication.messages import NO_SERIAL, Frame, Serial
 
 
 @dataclass(slots=True)
@@ -22,33 +24,60 @@ class Peer:
 
 
 class Roster:
-    def __init__(self, size: int, me: int, limits: Limits) -> None:
-        self.size = size
+    def __init__(self, membership: Membership, me: int, limits: Limits) -> None:
         self.me = me
-        self.others = [node for node in range(size) if node != me]
-        self.quorum = size // 2 + 1
-        self.peers = [Peer() for _ in range(size)]
-        self.incarnations = [0] * size
-        self.witnessed = [NO_SERIAL] * size
+        self.others: list[int] = []
+        # These are by node id, and include this node.
+        self.peers: dict[int, Peer] = {}
+        self.incarnations: dict[int, int] = {}
+        self.witnessed: dict[int, Serial] = {}
         # The stamp of this node's newest frame, and of the newest heard from each peer.
         self.stamp = -math.inf
-        self.heard = [-math.inf] * size
+        self.heard: dict[int, float] = {}
         # Stands still while this process is stalled, so that a stall condemns no peer.
         self.waking_s = 0.0
         # That of most peers, which shows whether this node or the whole cluster is slow.
         self.slowness = 1.0
+        # The longest that the fastest quorum in reach has lately taken to save a write.
+        self.quorum_sync_s = 0.0
         self._last_tick: float | None = None
         self._limits = limits
+        self.adopt(membership)
 
-    def tick(self, now: float) -> None:
+    def adopt(self, membership: Membership) -> None:
+        """Track the members of the newest membership that is known to be committed.
+
+        It says whom to talk to and who should lead. Safety rests on each shard's own membership.
+        """
+        self.membership = membership
+        nodes = sorted({self.me, *membership.members})
+        self.others = [node for node in nodes if node != self.me]
+        self.peers = {node: self.peers.get(node) or Peer() for node in nodes}
+        self.heard = {node: self.heard.get(node, -math.inf) for node in nodes}
+        self.remember(self.incarnations, self.witnessed)
+
+    def remember(self, incarnations: Mapping[int, int], witnessed: Mapping[int, Serial]) -> None:
+        """Take these as known. They may name nodes that joined since this node's membership."""
+        newer = [node for node in incarnations if node >= self.membership.next_id]
+        self.incarnations = {node: incarnations.get(node, 0) for node in [*self.peers, *newer]}
+        self.witnessed = {node: witnessed.get(node, NO_SERIAL) for node in self.peers}
+
+    def tick(self, now: float, sync_s: float) -> None:
+        """`sync_s` is how long this node's own disk takes over a write."""
         limits = self._limits
         elapsed_s = 0.0 if self._last_tick is None else now - self._last_tick
         self._last_tick = now
         self.waking_s += min(elapsed_s, limits.heartbeat_s)
         kept = math.exp(-elapsed_s / limits.forgiveness_s)
-        for peer in self.peers:
+        for peer in self.peers.values():
             peer.slowness **= kept
-        self.slowness = sorted(peer.slowness for peer in self.peers)[self.size // 2]
+        self.slowness = sorted(peer.slowness for peer in self.peers.values())[len(self.peers) // 2]
+        speeds = {node: -frame.sync_s for node, frame in self.up_peers().items()}
+        speeds[self.me] = -sync_s
+        slowest_s = -self.membership.reached_by_quorum(speeds, -math.inf)
+        self.quorum_sync_s *= kept
+        if slowest_s < math.inf:
+            self.quorum_sync_s = max(self.quorum_sync_s, min(slowest_s, limits.most_sync_s))
 
     def record(self, now: float, node: int, frame: Frame) -> None:
         peer, me = self.peers[node], self.me
@@ -69,27 +98,30 @@ class Roster:
             self.witnessed[node] = frame.standing.serial
 
     def hears_this_start(self, frame: Frame) -> bool:
-        return frame.standing.incarnations[self.me] == self.incarnations[self.me]
+        return frame.standing.incarnations.get(self.me) == self.incarnations[self.me]
 
     def forget(self, node: int) -> None:
-        self.peers[node] = Peer()
-        self.heard[node] = -math.inf
+        if node in self.peers:
+            self.peers[node] = Peer()
+            self.heard[node] = -math.inf
 
     def disconnected(self, node: int) -> None:
-        peer = self.peers[node]
-        peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
+        if (peer := self.peers.get(node)) is not None:
+            peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
 
-    def gone(self, node: int, voters: dict[int, Frame]) -> bool:
+    def gone(self, node: int, up_peers: dict[int, Frame]) -> bool:
         """Whether this node does not hear it, and none of these reaches it."""
-        return (
+        return node not in self.peers or (
             node != self.me
             and not self.audible(node)
-            and all(node in frame.misses for frame in voters.values())
+            and all(node in frame.misses for frame in up_peers.values())
         )
 
     def audible(self, node: int) -> bool:
-        peer = self.peers[node]
-        return self.waking_s - peer.heard_at < self._limits.silence_s * peer.slowness
+        peer = self.peers.get(node)
+        return peer is not None and (
+            self.waking_s - peer.heard_at < self._limits.silence_s * peer.slowness
+        )
 
     def in_reach(self, slowness: float | None = None) -> dict[int, Frame]:
         """The last frame of each peer that hears this node and is heard by it.
@@ -99,13 +131,17 @@ class Roster:
         waking_s, silence_s = self.waking_s, self._limits.silence_s
         return {
             node: peer.frame
-            for node, peer in enumerate(self.peers)
+            for node, peer in self.peers.items()
             if peer.frame is not None
             and waking_s - peer.answered_at < silence_s * (slowness or peer.slowness)
         }
 
-    def voters(self) -> dict[int, Frame]:
+    def up_peers(self) -> dict[int, Frame]:
+        """Those in reach that have finished recovering. Some may not be voters."""
         return {n: frame for n, frame in self.in_reach().items() if not frame.standing.recovering}
+
+    def up_nodes(self) -> set[int]:
+        return {self.me, *self.up_peers()}
 
     def archives(self, shard: int) -> dict[int, int]:
         """How far the archive of each peer in reach goes."""

@@ -10,16 +10,22 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Entry
 from keelhaul.replication.log import Log
+from keelhaul.replication.membership import Membership
+from keelhaul.replication.membership_log import MembershipLog
 from keelhaul.replication.messages import Append, Extend, Transfer
 from keelhaul.replication.outbox import Applied, Outbox, Replaced
 
 
 class Shard:
-    def __init__(self, number: int, archived: Coverage, outbox: Outbox) -> None:
+    def __init__(
+        self, number: int, founding: Membership, archived: Coverage, outbox: Outbox
+    ) -> None:
         self.number = number
-        # The highest term seen. Term t belongs to node t % N, so no two candidates share one.
+        # The highest term seen.
         self.term = 0
         self.log = Log()
+        self.founding = founding
+        self.memberships = MembershipLog(0, founding)
         self.ledger = Ledger()
         # Entries through here are committed and applied to the ledger.
         self.commit = 0
@@ -30,6 +36,11 @@ class Shard:
         # since the shard's may be set back at a fail-over.
         self.current_at = -math.inf
         self._outbox = outbox
+
+    @property
+    def membership(self) -> Membership:
+        """The one whose quorums elect, commit and confirm."""
+        return self.memberships.newest
 
     @property
     def head(self) -> int:
@@ -58,8 +69,13 @@ class Shard:
     def extend(self, index: int, entries: list[Entry]) -> None:
         if index < self.commit:
             raise RuntimeError(f"shard {self.number} would lose committed entry {self.commit}")
-        self._outbox.change_bytes += self.log.extend(index, entries)
+        self._outbox.change_bytes += self.splice(index, entries)
         self._outbox.changes.append(Extend(self.number, index, entries))
+
+    def splice(self, index: int, entries: list[Entry]) -> int:
+        """Cut the log after `index` and add `entries`, in memory only. Returns their size."""
+        self.memberships.extend(index, entries)
+        return self.log.extend(index, entries)
 
     def commit_through(self, index: int) -> None:
         if index <= self.commit:
@@ -97,8 +113,8 @@ class Shard:
     def checkpoint(self, archived: int) -> Transfer:
         """The whole shard, for a reader whose archive is complete through `archived`."""
         entry, image = self.log.at(self.commit), self.ledger.image(archived)
-        tail = self.log.after(self.commit)
-        return Transfer(self.number, self.commit, entry.term, entry.time_s, tail, image)
+        tail, membership = self.log.after(self.commit), self.memberships.at(self.commit)
+        return Transfer(self.number, self.commit, entry.term, entry.time_s, tail, image, membership)
 
     def adopt(self, now: float, transfer: Transfer, covered: int) -> None:
         """Replace this log with a peer's, if that is further on. See `CatchUp.covered`."""
@@ -122,7 +138,8 @@ class Shard:
     def install(self, checkpoint: Transfer) -> None:
         self.ledger = Ledger(checkpoint.ledger)
         self.log = Log(checkpoint.index, Entry(checkpoint.index_term, checkpoint.index_time_s))
-        self.log.extend(checkpoint.index, checkpoint.entries)
+        self.memberships = MembershipLog(checkpoint.index, checkpoint.membership or self.founding)
+        self.splice(checkpoint.index, checkpoint.entries)
         self.commit = checkpoint.index
 
     def trim(self, older_than_s: float, keep_bytes: int) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from operator import attrgetter
 
 import msgspec
 
@@ -15,6 +16,8 @@ from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _encode = msgspec.msgpack.Encoder().encode
+# A write is no sign of a bad disk until it has taken this many times as long as a quorum's.
+_STUCK_FACTOR = 4
 
 
 @dataclass(slots=True)
@@ -36,6 +39,9 @@ class Writes:
         self._to_checkpoint: list[int] = []
         # On the waking clock: when the write that is under way began.
         self._writing_since = math.inf
+        self._last_sync_s = 0.0
+        # While this is set, checkpoints wait.
+        self.gives_way = False
         self._shards = shards
         self._roster = roster
         self._outbox = outbox
@@ -51,19 +57,30 @@ class Writes:
     @property
     def wanted(self) -> bool:
         outbox = self._outbox
-        return bool(outbox.changes or outbox.standing_changed or self._to_checkpoint)
+        return bool(outbox.changes or outbox.standing_changed or self._checkpoints_next)
 
     @property
     def stuck(self) -> bool:
-        return self._roster.waking_s - self._writing_since > self._limits.stuck_disk_s
+        patience_s = max(self._limits.stuck_disk_s, _STUCK_FACTOR * self._roster.quorum_sync_s)
+        return self._roster.waking_s - self._writing_since > patience_s
+
+    @property
+    def sync_s(self) -> float:
+        """How long the last write took, or the present one if that is longer."""
+        return max(self._last_sync_s, self._roster.waking_s - self._writing_since)
+
+    @property
+    def _checkpoints_next(self) -> bool:
+        return bool(self._to_checkpoint) and not self.gives_way
 
     def compact(self) -> None:
         self._to_checkpoint = self._to_checkpoint or list(range(len(self._shards)))
 
     def take(self, recovery: Recovery | None) -> Write:
         outbox, roster, shards = self._outbox, self._roster, self._shards
-        starts_segment, frees_older = (len(self._to_checkpoint) == n for n in (len(shards), 1))
-        if self._to_checkpoint:
+        left = len(self._to_checkpoint) if self._checkpoints_next else 0
+        starts_segment, frees_older = left == len(shards), left == 1
+        if left:
             shard = shards[self._to_checkpoint.pop()]
             outbox.changes.append(shard.checkpoint(shard.archived.through))
         if recovery is None:
@@ -72,8 +89,8 @@ class Writes:
             recovery is not None,
             recovery is not None and recovery.vouched,
             self.serial,
-            list(roster.incarnations),
-            list(roster.witnessed),
+            dict(roster.incarnations),
+            dict(roster.witnessed),
             [shard.term for shard in shards],
             [shard.log.last.term for shard in shards],
             [shard.log.last_index for shard in shards],
@@ -89,17 +106,20 @@ class Writes:
         return Write(_encode(batch), starts_segment, frees_older, standing, tell)
 
     def synced(self) -> None:
+        self._last_sync_s = max(0.0, self._roster.waking_s - self._writing_since)
         self._writing_since = math.inf
 
     def _resume(self, last: Batch) -> None:
         standing = last.standing
         self.serial = standing.serial
-        self._roster.incarnations = list(standing.incarnations)
-        self._roster.witnessed = list(standing.witnessed)
+        decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
+        self._roster.adopt(max(self._roster.membership, *decided, key=attrgetter("version")))
+        self._roster.remember(standing.incarnations, standing.witnessed)
         for number, shard in enumerate(self._shards):
             whole = shard.log.position == standing.position(number)
             if not whole or (shard.has_skipped and number not in last.lacking_rows):
-                shard = self._shards[number] = Shard(number, shard.archived, self._outbox)
+                empty = Shard(number, shard.founding, shard.archived, self._outbox)
+                shard = self._shards[number] = empty
                 self.serial = NO_SERIAL
                 # So that no later replay joins new entries to what is dropped here.
                 self._outbox.changes.append(shard.checkpoint(0))

@@ -75,6 +75,8 @@ class Archiver:
                     async with asyncio.timeout(_ROUND_S * random.uniform(0.5, 1.5)):
                         await self._paged.wait()
             self._paged.clear()
+            while self._replica.electing:
+                await asyncio.sleep(_ROUND_S / 4)
             runs = self._replica.unarchived()
             if self._loop.time() >= due_at or self._is_urgent(runs):
                 times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}

@@ -55,7 +55,6 @@ class GroupCommit:
         self._loop = asyncio.get_running_loop()
         self._disk = DiskThread("log")
         self._janitor = DiskThread("log-janitor")
-        self._usual_cycle_s = min(_CYCLE_S_A_NODE * replica.roster.size, _LONGEST_CYCLE_S)
         self._cycle_s = self._usual_cycle_s
         self._cycled_at = self._paced_at = self._early_at = 0.0
         self._timer_at = math.inf
@@ -66,12 +65,17 @@ class GroupCommit:
         self._compacted_bytes = 0
         self._compacting = False
         # Every node's log grows alike, and commits would stall if a majority compacted at once.
-        self._stagger = 1 - replica.roster.me / replica.roster.size / 2
+        nodes = list(replica.roster.peers)
+        self._stagger = 1 - nodes.index(replica.roster.me) / len(nodes) / 2
         self._closed = False
+
+    @property
+    def _usual_cycle_s(self) -> float:
+        return min(_CYCLE_S_A_NODE * len(self._replica.roster.peers), _LONGEST_CYCLE_S)
 
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
-        if time.monotonic() > self._overdue_at and self._replica.roster.size > 1:
+        if time.monotonic() > self._overdue_at and self._replica.roster.others:
             self._replica.beat()
             self._send_frame(now)
             self._mesh.pulse()

@@ -40,8 +40,8 @@ class DiskKeeper:
             self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
             self._commits.compact_if_due(now, short_of_space=self.space.low)
             # A node that gives up a copy counts for nothing, so the others must be a majority.
-            whole = [f for f in replica.roster.voters().values() if not f.backfilling]
-            spare = len(whole) >= replica.roster.quorum
+            whole = [n for n, f in replica.roster.up_peers().items() if not f.backfilling]
+            spare = replica.roster.membership.is_quorum(whole)
             if self._archiver.damaged and spare:
                 raise ArchiveDamaged
             # These hold the text of jobs that may since have been deleted.

@@ -41,19 +41,28 @@ def open_worker_disk(
 ) -> WorkerDisk:
     """Blocks while the log is replayed."""
     make_private_folder(folder)
-    size = len(identity.nodes)
-    archive = _open_archive(folder / "archive", dispensable=size > 1 or vouched)
+    is_alone = identity.current.voters == {identity.number}
+    archive = _open_archive(folder / "archive", dispensable=not is_alone or vouched)
 
     def load() -> tuple[WriteAheadLog, Replica]:
         log, archived = WriteAheadLog(folder / "log"), archive.archived()
-        replica = Replica(size, identity.number, archived=archived, random=Random(), lane=lane)
+        replica = Replica(
+            identity.founding,
+            identity.number,
+            identity.shards,
+            archived=archived,
+            random=Random(),
+            partition=lane,
+            partitions=identity.charter.partitions if identity.charter else 1,
+        )
+        replica.learn(identity.current)
         replica.load(now, log.replay(), _clock_id())
         return log, replica
 
     log, replica = load()
-    if size == 1 and not replica.shards[0].log.last_index:
+    if is_alone and not all(shard.log.last_index for shard in replica.shards):
         log.close()
-        _cover_lone_log(folder, archive, vouched=vouched)
+        _cover_lone_log(folder, identity, archive, vouched=vouched)
         log, replica = load()
     if log.damaged:
         _log.warning("the log is damaged or was restored, so it counts as empty until caught up")
@@ -64,7 +73,7 @@ def open_worker_disk(
         learned = None
     leftovers = [*folder.parent.glob(f"{folder.name}.damaged-*"), *folder.glob("*.damaged-*")]
     leftovers += folder.glob("log/*.damaged-*")
-    only_copy = vouched or size == 1
+    only_copy = vouched or is_alone
     return WorkerDisk(folder, archive, log, replica, learned, [] if only_copy else leftovers)
 
 
@@ -79,22 +88,27 @@ def _open_archive(folder: Path, *, dispensable: bool) -> Archive:
         return Archive(folder)
 
 
-def _cover_lone_log(folder: Path, archive: Archive, *, vouched: bool) -> None:
+def _cover_lone_log(folder: Path, identity: Identity, archive: Archive, *, vouched: bool) -> None:
     """A replica drops a log that its archive falls short of, to copy both from peers.
 
     With no peers, that would lose the unfinished jobs along with the ended ones.
     """
     outbox = Outbox()
-    shard = Shard(0, Coverage(), outbox)
+    shards = [Shard(n, identity.founding, Coverage(), outbox) for n in range(identity.shards)]
     with closing(WriteAheadLog(folder / "log")) as log:
-        replay(log.replay(), [shard], outbox, Limits())
-    if (needed := shard.ledger.rows_after) > archive.archived().get(0, Coverage()).through:
+        replay(log.replay(), shards, outbox, Limits())
+    archived = archive.archived()
+    if lacking := [
+        Run(shard.number, [], shard.ledger.rows_after)
+        for shard in shards
+        if shard.ledger.rows_after > archived.get(shard.number, Coverage()).through
+    ]:
         if not vouched:
             archive.close()
             raise CannotStart(
                 f"{folder / 'archive'} is missing or older than the log. {_ONLY_COPY}"
             )
-        archive.store([Run(0, [], needed)])
+        archive.store(lacking)
 
 
 def _clock_id() -> str:

@@ -21,7 +21,8 @@ class DiskTroubles:
 
     @property
     def are_too_many(self) -> bool:
-        return len(self.current()) > self._roster.size - self._roster.quorum
+        membership = self._roster.membership
+        return not membership.is_quorum(membership.members.keys() - self.current().keys())
 
     def news(self, own: str) -> DiskTrouble | None:
         """What to tell the others now, if anything."""

@@ -1,5 +1,6 @@
 """Whether a worker can serve, and if not, why."""
 
+import math
 from collections.abc import Mapping
 
 from keelhaul.api.service import NodeState
@@ -8,6 +9,8 @@ from keelhaul.replication.replica import Replica
 
 # A fail-over or a hiccup is shorter than this, and requests wait it out.
 _OUTAGE_S = 2.5
+# On slow disks it takes up to this many writes longer.
+_WRITES_A_FAIL_OVER = 4
 _STARTING_S = 3.0
 # A submission that waits for this long has all but failed.
 _STALL_S = 5.0
@@ -16,17 +19,14 @@ BACKFILLING = "This node is still copying ended jobs."
 
 
 class Condition:
-    def __init__(
-        self, replica: Replica, names: tuple[str, ...], refusals: Mapping[int, str]
-    ) -> None:
+    def __init__(self, replica: Replica, refusals: Mapping[int, str]) -> None:
         self.stopped = False
-        self.out_of_step = set(range(len(names)))
+        self.out_of_step = set(range(len(replica.shards)))
         self._replica = replica
-        self._names = names
         self._refusals = refusals
         # On the waking clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
-        self._owned_at = [-_OUTAGE_S] * len(names)
+        self._owned_at = [-math.inf] * len(replica.shards)
         # By shard: its commit index, and when that last rose or had no entry to wait for.
         self._progress: dict[int, tuple[int, float]] = {}
 
@@ -42,7 +42,8 @@ class Condition:
             if shard.commit != commit or shard.commit == shard.log.last_index:
                 self._progress[number] = shard.commit, waking_s
         before = self.out_of_step
-        self.out_of_step = {n for n, at in enumerate(self._owned_at) if waking_s - at >= _OUTAGE_S}
+        since = waking_s - self._stretched(_OUTAGE_S)
+        self.out_of_step = {n for n, at in enumerate(self._owned_at) if at <= since}
         return not self.out_of_step <= before
 
     def unusable(self) -> str | None:
@@ -51,7 +52,8 @@ class Condition:
         if self.stopped:
             return "This node is stopping."
         if replica.recovery is not None:
-            causes = describe_refusals(self._refusals, self._names)
+            names = {node: m.name for node, m in replica.roster.membership.members.items()}
+            causes = describe_refusals(self._refusals, names)
             # The details may suggest --vouch, which is bad advice while the others are starting.
             awaited = replica.recovery.waiting_for
             if replica.roster.waking_s < _STARTING_S:
@@ -75,7 +77,8 @@ class Condition:
             return f"This node is not in step with the owners of {behind} shards."
         if replica.congested:
             return "This node's disk is too far behind to take more jobs."
-        if any(replica.roster.waking_s - at >= _STALL_S for _, at in self._progress.values()):
+        since = replica.roster.waking_s - self._stretched(_STALL_S)
+        if any(at <= since for _, at in self._progress.values()):
             return "Nothing is being committed, because too few nodes can save it."
         return None
 
@@ -87,7 +90,8 @@ class Condition:
         # People need less haste than elections do.
         reached = replica.roster.in_reach(replica.limits.most_slowness)
         states = []
-        for node, name in enumerate(self._names):
+        for node, member in replica.roster.membership.members.items():
+            name = member.name
             if node == replica.roster.me:
                 states.append(NodeState(name, "up" if replica.up else "recovering", own_trouble))
             elif node not in reached:
@@ -99,3 +103,6 @@ class Condition:
                 detail = troubles.get(node, BACKFILLING if reached[node].backfilling else "")
                 states.append(NodeState(name, "recovering" if recovering else "up", detail))
         return states
+
+    def _stretched(self, limit_s: float) -> float:
+        return max(limit_s, _WRITES_A_FAIL_OVER * self._replica.roster.quorum_sync_s)

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Hashable
 
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
-from keelhaul.jobs.records import Entry, Expired, ends_job
+from keelhaul.jobs.records import Entry, Expired, Reconfigured, ends_job
 from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.replication.outbox import Applied, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
@@ -100,7 +100,7 @@ class LocalJobs:
         changed, ended = self.changed.waiting, self.ended.waiting
         for entry in entries:
             record = entry.record
-            if record is None or isinstance(record, Expired):
+            if record is None or isinstance(record, (Expired, Reconfigured)):
                 continue
             if record.slot in changed:
                 self.changed.wake(record.slot)

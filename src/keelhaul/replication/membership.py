@@ -1,0 +1,141 @@
+"""Who belongs to the cluster, and which sets of nodes are quorums.
+
+A change passes through these stages, each an entry in every shard's log:
+
+    STABLE    {a, b, c} vote
+    LEARNING  d and e get the log, but count for nothing
+    JOINT     a quorum is a majority of {a, b, c} and a majority of {c, d, e}
+    RETIRING  {c, d, e} vote; a and b stay until their ended jobs have been copied
+    STABLE    {c, d, e} vote
+
+A change with nobody to add or nobody to retire passes through them all the same.
+"""
+
+import enum
+from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Set as AbstractSet
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+# A term is a counter above the id of its candidate, so no two candidates ever share one.
+_ID_BITS = 12
+MAX_IDS = 1 << _ID_BITS
+# An incarnation has this much room for a version.
+MAX_VERSIONS = 1 << 14
+
+_N = TypeVar("_N", int, float)
+
+
+def leader_of_term(term: int) -> int:
+    return term % MAX_IDS
+
+
+def next_term(after: int, node: int) -> int:
+    return (after // MAX_IDS + 1) * MAX_IDS + node
+
+
+class Stage(enum.IntEnum):
+    STABLE = 0
+    LEARNING = 1
+    JOINT = 2
+    RETIRING = 3
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True):
+    name: str
+    # As "host:port". Empty for the founders until the first change, as every file lists those.
+    peer: str = ""
+
+
+class Membership(msgspec.Struct, frozen=True, array_like=True):
+    # Rises by one with each stage.
+    version: int
+    stage: Stage
+    # By id: every node that gets the log. A name that leaves and returns gets a new id.
+    members: dict[int, Member]
+    # The voters before and after the change. They are the same in a stable membership.
+    before: frozenset[int]
+    after: frozenset[int]
+    next_id: int
+
+    @classmethod
+    def founding(cls, names: Iterable[str]) -> "Membership":
+        members = dict(enumerate(map(Member, names)))
+        return cls(0, Stage.STABLE, members, frozenset(members), frozenset(members), len(members))
+
+    @property
+    def voter_sets(self) -> tuple[frozenset[int], ...]:
+        """A quorum holds a majority of each."""
+        if self.stage is Stage.JOINT:
+            return self.before, self.after
+        return (self.eligible,)
+
+    @property
+    def voters(self) -> frozenset[int]:
+        return self.before | self.after if self.stage is Stage.JOINT else self.eligible
+
+    @property
+    def eligible(self) -> frozenset[int]:
+        """The voters that should lead, which leaves out those on their way out."""
+        return self.before if self.stage is Stage.LEARNING else self.after
+
+    def id_of(self, name: str) -> int | None:
+        return next((node for node, member in self.members.items() if member.name == name), None)
+
+    def names(self, nodes: Iterable[int]) -> list[str]:
+        return sorted(self.members[node].name for node in nodes)
+
+    def has_removed(self, node: int) -> bool:
+        return node < self.next_id and node not in self.members
+
+    def is_quorum(self, nodes: Collection[int]) -> bool:
+        return all(is_majority(nodes, voters) for voters in self.voter_sets)
+
+    def reached_by_quorum(self, values: Mapping[int, _N], default: _N) -> _N:
+        """The highest value that every node of some quorum has reached."""
+        return min(
+            sorted([values.get(node, default) for node in voters])[(len(voters) - 1) // 2]
+            for voters in self.voter_sets
+        )
+
+    def meets_every_quorum(self, reporters: AbstractSet[int], me: int, *, intact: bool) -> bool:
+        """Whether any quorum that `me` was ever part of holds one of the `reporters` too.
+
+        They also overlap the reporters of any other start of `me`, which takes a whole majority if
+        it is not a voter. A sole voter's quorums hold nobody else, so its disk has to be `intact`.
+        """
+        return all(
+            intact if voters == {me} else len(voters & reporters) >= reports_needed(voters, me)
+            for voters in self.voter_sets
+        )
+
+    def with_learners(self, wanted: Iterable[Member]) -> "Membership":
+        """The first stage of a change from this stable membership to the `wanted` nodes."""
+        members, after, next_id = dict(self.members), set(), self.next_id
+        for member in sorted(wanted, key=lambda member: member.name):
+            if (node := self.id_of(member.name)) is None:
+                node, next_id = next_id, next_id + 1
+            members[node] = member
+            after.add(node)
+        version = self.version + 1
+        return Membership(version, Stage.LEARNING, members, self.before, frozenset(after), next_id)
+
+    def advanced(self) -> "Membership":
+        """The next stage of the change that is under way."""
+        if self.stage is Stage.RETIRING:
+            return self.settled_on(self.after)
+        return replace(self, version=self.version + 1, stage=Stage(self.stage + 1))
+
+    def settled_on(self, voters: frozenset[int]) -> "Membership":
+        members = {node: member for node, member in self.members.items() if node in voters}
+        return Membership(self.version + 1, Stage.STABLE, members, voters, voters, self.next_id)
+
+
+def reports_needed(voters: frozenset[int], me: int) -> int:
+    return (len(voters) - (me in voters)) // 2 + 1
+
+
+def is_majority(nodes: Collection[int], voters: frozenset[int]) -> bool:
+    return 2 * len(voters.intersection(nodes)) > len(voters)

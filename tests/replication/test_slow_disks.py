@@ -1,0 +1,42 @@
+"""Five of twelve nodes lose power, the leader among them, and five of the rest have slow disks."""
+
+import pytest
+from simulation.script import Script
+
+FSYNC_S = 1.4
+
+
+def fail_over(shards, slow_first_s, seed, *, is_steady):
+    """Returns once there is a new leader, with what is left of the 10 s."""
+    cluster = Script(12, shards=shards, seed=seed, requests_per_s=50)
+    slow = cluster.random.sample(cluster.nodes[1:], 5)
+    for node in slow:
+        if is_steady:
+            node.process.disk_delay_s = lambda: FSYNC_S
+        else:
+            # From 0.4 to 2.4 s, with the same mean. A commit waits for the worst of five.
+            node.disk_delay_s = FSYNC_S / 0.7
+    cluster.wait(slow_first_s)
+    for node in [node for node in cluster.nodes if node not in slow][:5]:
+        cluster.cut_power(node)
+    until = cluster.timeline.now + 10
+    assert cluster.within(10, cluster.is_led)
+    return cluster, until - cluster.timeline.now
+
+
+@pytest.mark.parametrize("shards", [1, 12])
+@pytest.mark.parametrize("slow_first_s", [0, 0.7, 2.9, 10])
+def test_the_fail_over_and_a_request_take_under_10_s(shards, slow_first_s):
+    cluster, left_s = fail_over(shards, slow_first_s, 0, is_steady=True)
+    cluster.wait(0.1)
+    proposals = [cluster.propose(shard) for shard in range(shards)]
+    assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("shards", [1, 12])
+@pytest.mark.parametrize("slow_first_s", [0, 10])
+def test_uneven_delays_cost_no_second_election(shards, slow_first_s, seed):
+    cluster, _ = fail_over(shards, slow_first_s, seed, is_steady=False)
+    cluster.wait(20)
+    assert cluster.moves == 2
