@@ -22,6 +22,8 @@ class Exchange(abc.ABC):
         self._origin = origin
         self._request = request
         self._stale_until = 0.0
+        # The idle connection that failed under the request, and how.
+        self._broken: tuple[Connection, str | None] | None = None
         self._connecting: asyncio.Task[None] | None = None
         self.connection = pool.take(origin)
         if self.connection is None:
@@ -60,7 +62,7 @@ class Exchange(abc.ABC):
             connection.close()
         unheard = not connection.heard_at or connection.status == 408
         if unheard and self._pool.loop.time() < self._stale_until:
-            self._stale_until = 0.0
+            self._stale_until, self._broken = 0.0, (connection, cause)
             self._connecting = self._pool.loop.create_task(self._connect())
         else:
             self.on_response(connection, cause)
@@ -70,14 +72,21 @@ class Exchange(abc.ABC):
             connection = await self._pool.connect(self._origin)
         except (OSError, ValueError) as error:
             self._connecting = None
-            self.on_unreachable(_connect_cause(error))
+            self._fail_to_connect(_connect_cause(error))
             return
         self._connecting = None
         if connection.is_open:
             self.connection = connection
             connection.send(self._request, self)
         else:
-            self.on_unreachable("the server closed the connection at once")
+            self._fail_to_connect("the server closed the connection at once")
+
+    def _fail_to_connect(self, cause: str) -> None:
+        if self._broken is None:
+            self.on_unreachable(cause)
+        else:
+            # The connection was not stale: the server has died, perhaps of this very request.
+            self.on_response(*self._broken)
 
 
 def _connect_cause(error: Exception) -> str:
