@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.pool import placement
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
@@ -27,7 +28,7 @@ class Policy(ABC):
 
     def pick_server(self, now: float, step: Step, choice: Choice) -> Server | None:
         """One of the chosen model's servers that has a free slot, or None to wait."""
-        return choice.tier.pick(now, step, choice, self.cell.rng)
+        return placement.pick(now, step, choice, self.cell.rng)
 
     def priority(self, now: float, step: Step) -> float:
         """The step's place in a queue: the lowest goes first."""

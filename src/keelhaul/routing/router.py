@@ -21,8 +21,12 @@ from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool.prefixes import SHORTEST_CHARS, Prefix
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Job, Run, Step
+
+# Where no cache has been found, this share of steps still looks for one.
+FOLLOWED_WITHOUT_CACHES = 0.03
 
 
 class CellRouter:
@@ -75,6 +79,8 @@ class CellRouter:
             self.cell.backlog.revise(job, job.step_tokens[done:])
         prompt_chars = request.prompt_chars(index)
         prompt_chars += sum([len(result.output) + 2 for result in task.results])
+        if prompt_chars >= SHORTEST_CHARS:
+            self._follow_prefix(job, request.steps[index].system)
         spent = 0 if job.last_server else task.inherited_failures
         job.step = Step(
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
@@ -203,6 +209,12 @@ class CellRouter:
             job.forecast, job.task.request.steps, step.index + 1
         )
         self.cell.backlog.revise(job, [step.tokens, *later])
+
+    def _follow_prefix(self, job: Job, system: str) -> None:
+        if job.prefix is None or job.prefix.system != system:
+            is_cached = any(tier.speed.prefill.is_cached for tier in self.cell.tiers)
+            if is_cached or job.prefix or self.cell.rng.random() < FOLLOWED_WITHOUT_CACHES:
+                job.prefix = Prefix(job.task.request, system)
 
     def _new_job(self, task: Task) -> Job:
         forecast, lengths = self.cell.predictor.forecast(task), self.cell.predictor.lengths

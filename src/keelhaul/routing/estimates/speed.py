@@ -2,6 +2,8 @@
 
 import msgspec
 
+from keelhaul.routing.estimates.prefill import Prefill
+
 MEMORY = 50
 # A measure from this many requests is half trusted, where trusting it would refuse a job.
 HALF_TRUSTED = 5
@@ -18,8 +20,8 @@ class Speed(msgspec.Struct):
     decode_s: float = 0.5
     # While none has finished: the longest that one has run.
     longest_unfinished_s: float = 0.0
-    prompt_chars: float = 1.0
     prefill_s: float = 0.0
+    prefill: Prefill = msgspec.field(default_factory=Prefill)
     # The longest pause within a stream.
     pause_s: float = 0.0
     output_chars: float = 400.0
@@ -46,30 +48,20 @@ class Speed(msgspec.Struct):
     def chars_per_token(self) -> float:
         return max(self.output_chars / self.tokens, 1.0)
 
-    def first_token_s(self, prompt_chars: int) -> float:
-        if not self.samples:
-            return self.prefill_s
-        # Half is taken to be fixed, which keeps both a tiny and a huge prompt within reason.
-        return self.prefill_s * (0.5 + 0.5 * prompt_chars / self.prompt_chars)
+    def first_token_s(self, prompt_chars: int, cached_chars: float = 0.0) -> float:
+        return self.prefill.seconds(prompt_chars, cached_chars) if self.samples else self.prefill_s
 
-    def seconds(self, prompt_chars: int, tokens: float) -> float:
-        return self.first_token_s(prompt_chars) + tokens * self.decode_s / self.tokens
+    def seconds(self, prompt_chars: int, tokens: float, cached_chars: float = 0.0) -> float:
+        return self.first_token_s(prompt_chars, cached_chars) + tokens * self.decode_s / self.tokens
 
     def observe(
-        self,
-        prompt_chars: int,
-        prefill_s: float,
-        tokens: int,
-        chars: int,
-        decode_s: float,
-        pause_s: float,
+        self, prefill_s: float, tokens: int, chars: int, decode_s: float, pause_s: float
     ) -> None:
         self.samples += 1
         rate = 1 / min(self.samples, MEMORY)
         self.tokens += rate * (max(tokens, 1) - self.tokens)
         self.output_chars += rate * (chars - self.output_chars)
         self.decode_s += rate * (max(decode_s, 1e-6) - self.decode_s)
-        self.prompt_chars += rate * (max(prompt_chars, 1) - self.prompt_chars)
         self.prefill_s += rate * (prefill_s - self.prefill_s)
         self.pause_s += rate * (pause_s - self.pause_s)
 

@@ -3,6 +3,7 @@
 import math
 
 from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool.prefixes import SHORTEST_CHARS
 from keelhaul.routing.pool.server import MOST_SLOWNESS
 from keelhaul.routing.pool.work import Run
 
@@ -16,16 +17,35 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
     speed, prompt_chars = run.choice.tier.speed, run.step.prompt_chars
     if teaches and completion.prompt_tokens is not None:
         speed.observe_prompt(prompt_chars, completion.prompt_tokens)
+    cached: float = run.cached_chars
+    if completion.cached_tokens is not None and completion.prompt_tokens:
+        cached = prompt_chars * min(completion.cached_tokens / completion.prompt_tokens, 1.0)
+        run.host.chars_read += run.cached_chars - cached
     if speed.samples:
         if run.started_at < woke_at:
             # This process was stalled for some of that time.
             return
-        usual_s = speed.seconds(prompt_chars, completion.output_tokens)
+        usual_s = speed.seconds(prompt_chars, completion.output_tokens, cached)
         _compare(now, run, usual_s if usual_s > LEAST_USUAL_S else LEAST_USUAL_S)
     if teaches:
         prefill_s, chars = _prefill_s(now, run), max(run.streamed_chars, len(completion.text))
         decode_s, tokens = now - run.started_at - prefill_s, completion.output_tokens
-        speed.observe(prompt_chars, prefill_s, tokens, chars, decode_s, run.longest_pause_s)
+        speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s)
+        _learn_cache(run, cached, prefill_s, is_reported=completion.cached_tokens is not None)
+
+
+def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool) -> None:
+    prefill, chars = run.choice.tier.speed.prefill, run.step.prompt_chars
+    if run.matched_chars >= SHORTEST_CHARS:
+        share: float | None = min(cached / run.matched_chars, 1.0)
+        if not is_reported:
+            share = prefill.timed_share(chars, run.matched_chars, prefill_s)
+        if share is not None:
+            prefill.observe_hit(run.match_age, share)
+    elif cached >= SHORTEST_CHARS and not prefill.is_cached:
+        # The server has begun to cache, and what was learned no longer holds.
+        prefill.expect_hits()
+    prefill.observe(chars, cached, prefill_s)
 
 
 def _prefill_s(now: float, run: Run) -> float:

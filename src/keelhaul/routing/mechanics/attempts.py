@@ -5,6 +5,7 @@ import math
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Close, Send
 from keelhaul.routing.mechanics import fitting, record
+from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import REVISION_CHARS, SILENCE_S, Choice, Run, Step
 
@@ -30,7 +31,9 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         predicted_rest=choice.tokens,
         revise_at_chars=REVISION_CHARS * choice.tokens,
     )
-    step.attempts += 1
+    if job.prefix is not None:
+        _note_prefill(now, run, job.prefix)
+    step.attempts, step.awaited = step.attempts + 1, None
     step.runs.append(run)
     server.runs[run] = None
     if now < server.awaited_at:
@@ -40,6 +43,16 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
     tier.running_tokens += choice.tokens
     tier.recount(server)
     cell.actions.append(Send(run))
+
+
+def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
+    server, step = run.host, run.step
+    run.cached_chars, run.matched_chars, run.match_age = prefix.match(server)
+    new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
+    server.chars_read += new_chars
+    prefill_s = new_chars * server.tier.speed.prefill.char_s
+    server.reading_until = max(server.reading_until, now) + prefill_s
+    prefix.note_read(server, step.prompt_chars - len(step.request.instruction))
 
 
 def release(now: float, run: Run) -> None:

@@ -10,6 +10,7 @@ from keelhaul.routing.mechanics.fitting import MaxTokens
 from keelhaul.routing.mechanics.sides import Sides
 from keelhaul.routing.mechanics.trials import Trials
 from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool import placement
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Run, Step, Ticket
@@ -44,8 +45,13 @@ class Dispatcher:
         for tier, limit in limits.items():
             stretch = predictor.lengths.stretch(job.forecast, tier)
             tokens = step.tokens * stretch if step.tokens * stretch < limit else limit
-            seconds = tier.speed.seconds(step.prompt_chars, tokens) + job.extra_s
-            choices.append(Choice(tier, step.prospects[tier], stretch, tokens, seconds, limit))
+            cached = stall_s = 0.0
+            if job.prefix is not None:
+                cached = job.prefix.most_cached(tier)
+                stall_s = placement.stall_s(step, tier, cached)
+            seconds = tier.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
+            prospect = step.prospects[tier]
+            choices.append(Choice(tier, prospect, stretch, tokens, seconds, limit, stall_s))
         return choices
 
     def start(self, now: float, step: Step) -> None:

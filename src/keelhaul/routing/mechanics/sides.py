@@ -9,6 +9,7 @@ from dataclasses import replace
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Task
 from keelhaul.routing.mechanics import attempts
+from keelhaul.routing.pool import placement
 from keelhaul.routing.pool.work import AGREEMENT, Draft, Run, Step
 
 # An agreement draft is awaited for this many times its predicted time, or else for this part of
@@ -29,7 +30,7 @@ class Sides:
             if not tier.has_spare_slot or self._cell.lobby.places:
                 continue
             stand_in = _stand_in(step, reason)
-            if server := tier.pick(now, stand_in, choice, self._cell.rng):
+            if server := placement.pick(now, stand_in, choice, self._cell.rng):
                 attempts.send(self._cell, now, stand_in, choice, server)
                 tier.sides[stand_in.runs[0]] = None
                 step.sides += stand_in.runs

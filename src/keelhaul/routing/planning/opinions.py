@@ -41,7 +41,8 @@ class Opinions:
                 continue
             both_s = first.wait_s + SLOWER_OF_TWO * max(first.seconds, second.seconds)
             if_right = outlook.if_right(both_s)
-            cost = second.price * second.seconds + LEAST_GAIN + right * (alone - if_right)
+            cost = second.price * (second.seconds + second.stall_s)
+            cost += LEAST_GAIN + right * (alone - if_right)
             cost += outlook.time_cost * (both_s - seconds)
             repeats_second = round(repetition(ballot, second.tier.position), 1)
             for third in choices:

@@ -106,7 +106,7 @@ class Planner(Pacing):
             choice.wait_s = tier.wait_s(step.priority or 0.0)
         outlook = Outlook(now, step, choices, self.cell.predictor.lengths)
         for choice in choices:
-            choice.cost = choice.price * choice.seconds
+            choice.cost = choice.price * (choice.seconds + choice.stall_s)
             choice.cost += outlook.time_cost * (choice.seconds + choice.wait_s)
         return outlook
 

@@ -38,8 +38,8 @@ class Breaker:
 
     def strike(
         self, now: float, tenant: str, job: object, streaming: Collection[str] | None, rng: Random
-    ) -> bool:
-        """Count a failure, and say whether it is held against the server and not the tenant.
+    ) -> None:
+        """Count a failure.
 
         `streaming` holds the tenants that are getting output. It is None for a failure that no
         request can cause, for which nobody else's success is an excuse.
@@ -60,7 +60,6 @@ class Breaker:
         if self.tripped and self.trial_at == math.inf:
             self.trial_at = now + self.trial_gap_s * rng.uniform(0.7, 1.3)
             self.trial_gap_s = min(2 * self.trial_gap_s, LONGEST_TRIAL_S)
-        return not vouched
 
     def forgive(self, tenant: str, job: object) -> None:
         """The job has failed on a working server too, so its failure here showed nothing."""

@@ -39,6 +39,10 @@ class Server:
     most_running: float = math.inf
     # The sum of its runs' `predicted_rest`, worked out afresh at every inspection.
     predicted_tokens: float = 0.0
+    # The uncached text that it has been sent, which pushes older text out of its cache.
+    chars_read: float = 0.0
+    # When it should have read all the prompts that it has been sent.
+    reading_until: float = 0.0
     # Its time for a request over its model's usual time. Failures add to it, and it fades.
     slowness: float = 1.0
     # When it last answered a probe or sent output, and when it last sent output.
@@ -130,10 +134,8 @@ class Server:
         if failure.fault not in (Fault.UNREACHABLE, Fault.WRONG_MODEL):
             heard = [other for other in self.runs if other.last_heard_at is not None]
             streaming = {r.step.job.tenant for r in heard if r.silent_s(now) < SILENCE_S}
-        breaker.failure, was_tripped = failure, breaker.tripped
-        is_held = breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
-        if is_held and not was_tripped:
-            self.slowness = min(self.slowness * FAILURE_SLOWNESS, MOST_SLOWNESS)
+        breaker.failure = failure
+        breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
         # A server whose streams end badly is not cleared by starting another.
         is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
         breaker.clearable_at = now + breaker.trial_gap_s if is_refusal else math.inf
@@ -183,6 +185,9 @@ class Server:
 
     def succeed(self, now: float, run: Run) -> None:
         self.hear(now)
+        if self.breaker.strikes and (failed := self.breaker.strikes.get(run.step.job.tenant)):
+            # It fails now and then. One that always fails keeps its share until that is clear.
+            self.slowness = min(self.slowness * FAILURE_SLOWNESS ** len(failed), MOST_SLOWNESS)
         self.breaker.succeed(now, run.step.job.tenant, run.started_at)
         if not self.counted_slots:
             self._restore()

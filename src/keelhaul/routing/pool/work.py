@@ -16,6 +16,7 @@ from keelhaul.routing.estimates.odds import Prospect, judged
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.prefixes import Prefix
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
@@ -53,6 +54,8 @@ class Job:
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
     last_server: Server | None = None
+    # None while its prompts are too short for a cache to matter.
+    prefix: Prefix | None = None
     # Whether its step is backing off or has no server, and so holds up no other job.
     is_parked: bool = False
     # How much longer than usual its last request took, and its prompt alone.
@@ -106,6 +109,8 @@ class Step(msgspec.Struct, eq=False):
     # What was last worked out for it, which holds until it has two outputs.
     prospects: dict[Tier, Prospect] = {}
     plan: Plan | None = None
+    # A full server that has its prompt cached, and until when it waits for a slot there.
+    awaited: tuple[Server, float] | None = None
     # Why the next attempt is being made.
     reason: str = "first"
     # Its place in a queue, or among the steps that are backing off or have nowhere to go.
@@ -171,6 +176,8 @@ class Choice(msgspec.Struct, eq=False):
     # On a server, not counting any wait for a slot.
     seconds: float
     max_tokens: int
+    # The time that the other requests on its server would lose to its prefill, in all.
+    stall_s: float = 0.0
     # A policy may fill these in: the price of a second, the wait for a slot, and the cost in all.
     price: float = 0.0
     wait_s: float = 0.0
@@ -202,6 +209,11 @@ class Run(Attempt):
     # The tokens still to come, as last worked out, and the progress at which that is due again.
     predicted_rest: float
     revise_at_chars: float
+    # The prompt's characters that its server was expected to have cached, out of how many that
+    # it had read before, and how long before.
+    cached_chars: float = 0.0
+    matched_chars: int = 0
+    match_age: int = 0
     longest_pause_s: float = 0.0
     stalled: bool = False
     # Whether its server has gone down under it.

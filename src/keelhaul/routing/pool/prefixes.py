@@ -1,0 +1,141 @@
+"""Which servers have lately read the start of a prompt, and so probably have it cached.
+
+A prompt is known by hashes of its first so many characters. That finds a job's earlier steps, a
+conversation's earlier turns and a system prompt that many jobs share, all in the same way. Every
+hash starts from the tenant's name, so that nothing is ever matched across tenants.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections import OrderedDict
+from typing import TYPE_CHECKING
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.routing.estimates.prefill import age_bin
+
+if TYPE_CHECKING:
+    from keelhaul.routing.pool.server import Server
+    from keelhaul.routing.pool.tier import Tier
+
+# Less than this takes no server long to read.
+SHORTEST_CHARS = 1024
+# The lengths at which a prompt is hashed: each a quarter more than the last, up to a megabyte.
+LENGTHS = [int(SHORTEST_CHARS * 1.25**n) for n in range(32)]
+INDEXED_PREFIXES = 30_000
+LATEST_HOLDERS = 2
+
+# The servers that read a prefix, latest last, each with its `chars_read` at the time.
+Holders = dict["Server", float]
+
+
+class PrefixIndex:
+    """One model's most recently used prefixes."""
+
+    def __init__(self) -> None:
+        self._holders: OrderedDict[int, Holders] = OrderedDict()
+
+    def add(self, keys: list[int], server: Server) -> None:
+        index = self._holders
+        # The longest first, so that it is also the first to be forgotten.
+        for key in reversed(keys):
+            if (holders := index.get(key)) is None:
+                index[key] = {server: server.chars_read}
+            else:
+                index.move_to_end(key)
+                holders.pop(server, None)
+                holders[server] = server.chars_read
+        while len(index) > INDEXED_PREFIXES:
+            index.popitem(last=False)
+
+    def find(self, keys: list[int]) -> list[tuple[int, Holders]]:
+        """The known prefixes, by length, without those that a longer one has all the holders of."""
+        found: list[tuple[int, Holders]] = []
+        for chars, key in zip(LENGTHS, keys, strict=False):
+            if (holders := self._holders.get(key)) is None:
+                break
+            if found and len(found[-1][1]) == len(holders):
+                found.pop()
+            found.append((chars, holders))
+        return found
+
+
+class Prefix:
+    """The start of one job's prompts, for as long as its steps have the same system text."""
+
+    __slots__ = ("_found", "_keys", "_most", "_own", "system")
+
+    def __init__(self, request: JobRequest, system: str) -> None:
+        self.system = system
+        self._keys = _hash(request, system)
+        # How much of it each server read for the job's own steps, and when.
+        self._own: dict[Server, tuple[int, float]] = {}
+        self._found: dict[Tier, list[tuple[int, Holders]]] = {}
+        self._most: dict[Tier, float] = {}
+
+    def match(self, server: Server) -> tuple[float, int, int]:
+        """The characters that the server is expected to have cached, of how many, and their age."""
+        rates, now = server.tier.speed.prefill.hit_rates, server.chars_read
+        best = (0.0, 0, 0)
+        if own := self._own.get(server):
+            age = age_bin(now - own[1])
+            best = (own[0] * rates[age], own[0], age)
+        for chars, holders in self._shared(server.tier):
+            if chars > best[0] and server in holders:
+                age = age_bin(now - holders[server])
+                best = max(best, (chars * rates[age], chars, age))
+        return best
+
+    def most_cached(self, tier: Tier) -> float:
+        """The characters that the model's warmest server is expected to have cached."""
+        if (most := self._most.get(tier)) is None:
+            most = 0.0
+            for server in self.others_servers(tier):
+                most = max(most, self.match(server)[0])
+            self._most[tier] = most
+        return most
+
+    def own_servers(self, tier: Tier) -> list[Server]:
+        """The healthy servers that have run the job's steps."""
+        return [server for server in self._own if server.tier is tier and server.counted_slots]
+
+    def others_servers(self, tier: Tier) -> list[Server]:
+        """A few healthy servers that have lately read a part of it for other jobs."""
+        return [
+            server
+            for _, holders in self._shared(tier)
+            for server in itertools.islice(reversed(holders), LATEST_HOLDERS)
+            if server.counted_slots and server.tier is tier
+        ]
+
+    def shared_chars(self, tier: Tier) -> int:
+        """The most that any server can have cached for other jobs."""
+        shared = self._shared(tier)
+        return shared[-1][0] if shared else 0
+
+    def note_read(self, server: Server, chars: int) -> None:
+        """The server has been sent a prompt whose first `chars` the next step's will share."""
+        tier = server.tier
+        if self._keys and server not in self._own:
+            tier.prefixes.add(self._keys, server)
+        self._own[server] = (chars, server.chars_read)
+        self._most[tier] = chars * tier.speed.prefill.usual_hit_rate
+
+    def _shared(self, tier: Tier) -> list[tuple[int, Holders]]:
+        if (found := self._found.get(tier)) is None:
+            found = self._found[tier] = tier.prefixes.find(self._keys)
+        return found
+
+
+def _hash(request: JobRequest, system: str) -> list[int]:
+    if request.messages is None:
+        text = system + request.input
+    else:
+        text = system + "".join([message.role[0] + message.text for message in request.messages])
+    keys, key, start = [], hash(request.tenant), 0
+    for end in LENGTHS:
+        if end > len(text):
+            break
+        key, start = hash((key, text[start:end])), end
+        keys.append(key)
+    return keys
