@@ -86,7 +86,7 @@ def _copy(job: Sequence[JobRecord], slot: bytes, index: int, last: Entry) -> Row
 def _skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> None:
     """Leaves the log as if it had held the new jobs, and been trimmed since."""
     for shard, index, last in zip(disk.replica.shards, indexes, last_entries, strict=True):
-        image = shard.ledger.image(index)
+        image = replace(shard.ledger.image(index), last_ended_s=last.time_s)
         shard.install(Transfer(shard.number, index, last.term, last.time_s, [], image))
     disk.replica.compact()
     disk.log.roll()
