@@ -7,7 +7,8 @@ from support.local_cluster import eventually, running_cluster
 from support.scripted_api import JOB, Api, assert_problem
 
 from keelhaul.config.schema import Workflow
-from keelhaul.jobs.history import digest_overrides, pack_request, same_request, unpack_request
+from keelhaul.jobs.history import digest_overrides, same_request
+from keelhaul.jobs.packing import pack_request, unpack_request
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.local.fetch import fetch
 from keelhaul.local.layout import write_config

@@ -3,8 +3,9 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from keelhaul.jobs.history import JobState, history_of, pack_request, pack_result, same_request
+from keelhaul.jobs.history import JobState, history_of, same_request
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult

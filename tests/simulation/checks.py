@@ -3,11 +3,13 @@
 import math
 
 import msgspec
+from msgspec.structs import replace
 
+from keelhaul.jobs.history import history_of
+from keelhaul.jobs.packing import expand
 from keelhaul.jobs.records import (
     Accepted,
     Deleted,
-    Entry,
     Failed,
     Reconfigured,
     RetrySpent,
@@ -16,7 +18,6 @@ from keelhaul.jobs.records import (
 from keelhaul.replication.membership import Membership, Stage, is_majority
 from keelhaul.replication.outbox import Applied, Gained, Replaced
 
-_decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
 _ROUNDING_S = 1e-6
 
 
@@ -118,7 +119,7 @@ class Checks:
         archive = process.node.disk.archive
         rows = archive.rows[shard.number] | {row.index: row for row in shard.ledger.rows_since(0)}
         held = {
-            index: (row.slot, _decode_history(row.records) if row.records else None)
+            index: (row.slot, _kept_of(history_of(row)) if row.records else None)
             for index, row in rows.items()
             if index <= shard.commit
         }
@@ -222,6 +223,16 @@ class Checks:
         require(gain_s < _ROUNDING_S, "the shard clock is never early", shard, term, gain_s)
 
 
+def _kept_of(history):
+    """All that a row must keep of a job, however it is compressed."""
+    records = [
+        replace(r, slot=b"", nonce="", attempt=0) if type(r) is StepDone else r
+        for r in (entry.record for entry in history)
+    ]
+    records = [replace(r, body=expand(r.body)) if hasattr(r, "body") else r for r in records]
+    return history[0].time_s, history[-1].time_s, records
+
+
 def _missing(shard):
     """The indexes whose ended jobs the replica knows that it lacks."""
     gaps = *shard.archived.gaps, (shard.archived.through, shard.ledger.rows_after)
@@ -245,5 +256,5 @@ def _outcome(entries):
                 continue
             history.append(entry)
             if type(record) is Failed or (type(record) is StepDone and record.last):
-                ended[index] = record.slot, live.pop(record.slot)
+                ended[index] = record.slot, _kept_of(live.pop(record.slot))
     return live, ended

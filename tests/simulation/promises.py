@@ -5,12 +5,10 @@ from dataclasses import dataclass, field
 from itertools import count
 
 import msgspec
-import zstandard
 
-from keelhaul.jobs.history import unpack_request
+from keelhaul.jobs.packing import unpack_request, unpack_result
 from keelhaul.jobs.records import Accepted, Deleted, Expired, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.result import StepResult
 from simulation.checks import require
 
 _ERASED_WITHIN_S = 5.0
@@ -107,7 +105,7 @@ class Promises:
         job = self.holder(record.slot)
         require(job is not None and not job.ended, "an ended job never changes", record)
         if isinstance(record, StepDone):
-            result = msgspec.msgpack.decode(zstandard.decompress(record.body), type=StepResult)
+            result = unpack_result(record.body)
             require(record.step == len(job.outputs), "each step is committed once", job.id)
             holds = self._shown[result.output] == (job.id, job.outputs)
             require(holds, "a step sees only committed outputs", job.id)

@@ -4,7 +4,8 @@ from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.executor.executor import Executor
-from keelhaul.jobs.history import JobState, history_of, pack_request
+from keelhaul.jobs.history import JobState, history_of
+from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.leader import Leader

@@ -19,8 +19,8 @@ from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.holding import Holding
 from keelhaul.executor.ready import Ready
 from keelhaul.executor.run import Run
-from keelhaul.jobs.history import pack_result
 from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.leader import protocol
 from keelhaul.leader.protocol import Notice, Order, Output, Profile, Release, Setback, Status

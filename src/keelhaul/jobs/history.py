@@ -1,58 +1,27 @@
-"""Packing a job's text into records, and reading a job back from them."""
+"""Reading a job back from its records."""
 
 import hashlib
-import struct
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
-import zstandard
 from msgspec.structs import replace
 
 from keelhaul.jobs.ledger import acceptance, retries_spent
+from keelhaul.jobs.packing import expanded_bytes, unpack_history, unpack_request, unpack_result
 from keelhaul.jobs.records import Accepted, Entry, Failed, Record, StepDone
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import CompletedStep, Job, JobError, PendingStep, Rendered, Status
 
-# Text is compressed once, by its author, and stays so on the wire, in memory and on disk.
-_compress = zstandard.ZstdCompressor(level=1).compress
-_decompress = zstandard.ZstdDecompressor().decompress
 _to_json = msgspec.json.Encoder().encode
 _to_sorted_json = msgspec.json.Encoder(order="sorted").encode
-_to_msgpack = msgspec.msgpack.Encoder().encode
-_decode_request = msgspec.json.Decoder(JobRequest).decode
-_decode_result = msgspec.msgpack.Decoder(StepResult).decode
-_decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
-
-# On disk, the digest follows the JSON in a skippable frame (RFC 8878, 3.1.2).
 _DIGEST_BYTES = 16
-_DIGEST_HEADER = struct.pack("<II", 0x184D2A50, _DIGEST_BYTES)
-
-
-def pack_request(request: JobRequest) -> bytes:
-    # JSON, because metadata may hold numbers that MessagePack cannot.
-    if (digest := request.overrides_digest) is None:
-        return _compress(_to_json(request))
-    return pack_request(replace(request, overrides_digest=None)) + _DIGEST_HEADER + digest
-
-
-def unpack_request(body: bytes) -> JobRequest:
-    request = _decode_request(_decompress(body))
-    if body.endswith(_DIGEST_HEADER, 0, -_DIGEST_BYTES):
-        return replace(request, overrides_digest=body[-_DIGEST_BYTES:])
-    return request
 
 
 def unpacked_bytes(record: Record | None) -> int:
-    if isinstance(record, (Accepted, StepDone)):
-        return zstandard.frame_content_size(record.body)
-    return 0
-
-
-def pack_result(result: StepResult) -> bytes:
-    return _compress(_to_msgpack(result))
+    return expanded_bytes(getattr(record, "body", b""))
 
 
 def digest_overrides(overrides: dict[str, Any]) -> bytes:
@@ -89,7 +58,7 @@ def _as_in_format_1(chat: JobRequest) -> JobRequest:
 
 
 def history_of(row: Row) -> list[Entry]:
-    return _decode_history(row.records)
+    return unpack_history(row.records)
 
 
 @dataclass(slots=True)
@@ -113,7 +82,7 @@ class JobState:
         for entry in history:
             record = entry.record
             if isinstance(record, StepDone):
-                job.results.append(_decode_result(_decompress(record.body)))
+                job.results.append(unpack_result(record.body))
             elif isinstance(record, Failed):
                 job.error = JobError(record.code, record.message)
         return job

@@ -5,19 +5,19 @@ from itertools import takewhile
 
 import msgspec
 
+from keelhaul.jobs.packing import pack_history, repack_history
 from keelhaul.jobs.records import (
     Accepted,
     Deleted,
     Entry,
     Expired,
     Failed,
+    Record,
     RetrySpent,
     StepDone,
     ends_job,
 )
 from keelhaul.jobs.row import Row
-
-_encode = msgspec.msgpack.Encoder().encode
 
 
 class LedgerImage(msgspec.Struct, array_like=True):
@@ -69,6 +69,17 @@ class Ledger:
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
 
+    def new_entry(self, term: int, time_s: float, record: Record | None) -> Entry:
+        """For a leader. If the record will end a job, the entry carries that job's row."""
+        entry = Entry(term, time_s, record)
+        if isinstance(record, (StepDone, Failed)) and ends_job(record):
+            history = self.live.get(record.slot)
+            # The nonce ties the entry to this job, whose history can only grow.
+            is_named = history and record.nonce == acceptance(history).nonce
+            if history and is_named and (repacked := repack_history([*history, entry])):
+                return Entry(term, time_s, record, repacked, len(history))
+        return entry
+
     def rows_since(self, index: int) -> list[Row]:
         rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))
         rows.reverse()
@@ -96,7 +107,11 @@ class Ledger:
         self.live_bytes -= sum(entry.size for entry in history)
         job, end = acceptance(history), history[-1]
         failed = isinstance(end.record, Failed)
-        records = _encode(history)
+        # Another entry may have come between the leader's repacking and this one's commit.
+        if end.repacked and end.repacked_entries == len(history) - 1:
+            records = end.repacked
+        else:
+            records = pack_history([*history[:-1], Entry(end.term, end.time_s, end.record)])
         self._add_row(
             Row(index, slot, end.time_s, records, job.job_id, job.tenant, failed, job.created_at)
         )

@@ -12,7 +12,7 @@ import msgspec
 _NONCE_CHARS = 8
 
 
-class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class _Record(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     pass
 
 
@@ -86,13 +86,17 @@ def ends_job(record: Record) -> bool:
     return record.last if isinstance(record, StepDone) else isinstance(record, Failed)
 
 
-class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Entry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     term: int
     # On the shard's clock, which may lag real time but never leads it.
     time_s: float
     # None opens a term, or only saves the clock.
     record: Record | None = None
+    # With a record that ends a job: the job as the archive will keep it, and the number of its
+    # earlier entries that this holds. See `packing.repack_history`.
+    repacked: bytes = b""
+    repacked_entries: int = 0
 
     @property
     def size(self) -> int:
-        return _ENTRY_OVERHEAD_BYTES + len(getattr(self.record, "body", b""))
+        return _ENTRY_OVERHEAD_BYTES + len(getattr(self.record, "body", b"")) + len(self.repacked)

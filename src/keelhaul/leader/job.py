@@ -3,7 +3,8 @@
 import enum
 from dataclasses import dataclass
 
-from keelhaul.jobs.history import unpack_request, unpacked_bytes
+from keelhaul.jobs.history import unpacked_bytes
+from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S
 from keelhaul.leader.protocol import Output

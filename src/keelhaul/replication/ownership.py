@@ -2,7 +2,7 @@
 
 import math
 
-from keelhaul.jobs.records import Entry, Record
+from keelhaul.jobs.records import Record
 from keelhaul.replication.messages import Append, Standing
 from keelhaul.replication.outbox import Gained, Outbox
 from keelhaul.replication.shard import Shard
@@ -26,7 +26,7 @@ class Ownership:
     def propose(self, now: float, record: Record | None) -> None:
         shard = self.shard
         time_s = max(shard.clock(now), shard.log.last.time_s)
-        shard.extend(shard.log.last_index, [Entry(shard.term, time_s, record)])
+        shard.extend(shard.log.last_index, [shard.ledger.new_entry(shard.term, time_s, record)])
         self._outbox.tell_all = True
 
     def next_append(self, now: float) -> Append:

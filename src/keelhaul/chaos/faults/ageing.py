@@ -12,8 +12,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from keelhaul.jobs.coverage import Run
-from keelhaul.jobs.history import pack_request
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.row import Row
@@ -79,7 +79,7 @@ def _copy(job: Sequence[JobRecord], slot: bytes, index: int, last: Entry) -> Row
             )
         else:
             record = replace(record, slot=slot, nonce=accepted.nonce)
-        ledger.apply(index, Entry(last.term, last.time_s, record))
+        ledger.apply(index, ledger.new_entry(last.term, last.time_s, record))
     return ledger.newest_row[slot]
 
 

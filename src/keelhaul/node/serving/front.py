@@ -3,8 +3,9 @@
 import asyncio
 import time
 
-from keelhaul.jobs.history import JobState, pack_request, same_request, version_after
+from keelhaul.jobs.history import JobState, same_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
+from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, JobRequest

@@ -1,0 +1,113 @@
+"""How a job's text is laid out in bytes, in the log and in the archive.
+
+A record's body is compressed once, by its author, and stays so on the wire, in memory and on disk.
+But a job's steps have much in common. So when it ends, its leader compresses all of it again as one
+text, which is about a third smaller, and every replica archives that.
+"""
+
+from importlib import resources
+from typing import Any
+
+import msgspec
+import zstandard
+from msgspec.structs import astuple, replace
+
+from keelhaul.jobs import format_1
+from keelhaul.jobs.records import Accepted, Entry, StepDone
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import Decision, Option, StepResult
+
+# Larger jobs compress well enough record by record, and would hold up the leader for over 0.5 ms.
+_MOST_REPACKED_BYTES = 64 << 10
+
+# Stored jobs cannot be read without it, so it never changes. A better one would get another id.
+_DICTIONARY = zstandard.ZstdCompressionDict(
+    resources.files("keelhaul.jobs").joinpath("dictionary_1.zstd").read_bytes()
+)
+compress = zstandard.ZstdCompressor(level=1, dict_data=_DICTIONARY).compress
+_compress_harder = zstandard.ZstdCompressor(level=3, dict_data=_DICTIONARY).compress
+_decompress = zstandard.ZstdDecompressor(dict_data=_DICTIONARY).decompress
+# JSON, because metadata may hold numbers that MessagePack cannot, and because the routing records'
+# rounded numbers take half as much room in decimal.
+_to_json = msgspec.json.Encoder().encode
+_from_json = msgspec.json.Decoder().decode
+_decode_request = msgspec.json.Decoder(JobRequest).decode
+_encode_history = msgspec.msgpack.Encoder().encode
+_decode_history = msgspec.msgpack.Decoder(list[Entry]).decode
+_ROUTING = StepResult.__struct_fields__.index("routing")
+_OPTIONS = Decision.__struct_fields__.index("options")
+
+
+def expand(body: bytes) -> bytes:
+    """The bodies in a history that was compressed as a whole are not compressed themselves."""
+    if not body.startswith(zstandard.FRAME_HEADER):
+        return body
+    return _decompress(body) if format_1.names_a_dictionary(body) else format_1.decompress(body)
+
+
+def expanded_bytes(body: bytes) -> int:
+    is_compressed = body.startswith(zstandard.FRAME_HEADER)
+    return zstandard.frame_content_size(body) if is_compressed else len(body)
+
+
+def pack_request(request: JobRequest) -> bytes:
+    return compress(_to_json(request))
+
+
+def unpack_request(body: bytes) -> JobRequest:
+    request = _decode_request(expand(body))
+    if (digest := format_1.digest_after(body)) is not None:
+        return replace(request, overrides_digest=digest)
+    return request
+
+
+def pack_result(result: StepResult) -> bytes:
+    """Fields go by position, so a new one must come last in its class and have a default."""
+    fields = list(astuple(result))
+    fields[_ROUTING] = decisions = [list(astuple(decision)) for decision in result.routing]
+    for decision in decisions:
+        decision[_OPTIONS] = list(map(astuple, decision[_OPTIONS]))
+    return compress(_to_json(fields))
+
+
+def unpack_result(body: bytes) -> StepResult:
+    encoded = expand(body)
+    if not encoded.startswith(b"["):
+        return format_1.decode_result(encoded)
+    fields: list[Any] = _from_json(encoded)
+    for decision in fields[_ROUTING]:
+        decision[_OPTIONS] = tuple([Option(*option) for option in decision[_OPTIONS]])
+    fields[_ROUTING] = [Decision(*decision) for decision in fields[_ROUTING]]
+    named = dict(zip(StepResult.__struct_fields__, fields, strict=False))
+    return msgspec.convert(named, StepResult)
+
+
+def pack_history(history: list[Entry]) -> bytes:
+    """With each body left as it is, which any replica can afford."""
+    return _encode_history(history)
+
+
+def repack_history(history: list[Entry]) -> bytes | None:
+    """As one compressed text, without what only running the job needed. None if it cannot be."""
+    entries, room = [], _MOST_REPACKED_BYTES
+    try:
+        for entry in history:
+            record = entry.record
+            if record is not None and (body := getattr(record, "body", None)):
+                room -= expanded_bytes(body)
+                if room < 0 or (isinstance(record, Accepted) and format_1.digest_after(body)):
+                    return None
+                if isinstance(record, StepDone):
+                    record = StepDone(b"", record.step, record.last, expand(body))
+                else:
+                    record = replace(record, body=expand(body))
+            is_timed = entry is history[-1] or not isinstance(record, StepDone)
+            entries.append(Entry(0, entry.time_s if is_timed else 0.0, record))
+    except zstandard.ZstdError:
+        # The job is being failed for this very record, and that must still work.
+        return None
+    return _compress_harder(_encode_history(entries))
+
+
+def unpack_history(packed: bytes) -> list[Entry]:
+    return _decode_history(expand(packed))

@@ -1,0 +1,110 @@
+import hashlib
+import json
+import math
+import os
+from importlib import resources
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from keelhaul.jobs import packing
+from keelhaul.jobs.history import JobState, history_of
+from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import Decision, Option, StepResult
+
+SLOT = b"s" * 16
+OPTIONS = (Option("small", 0.843, 231, 0.48, 0.00292), Option("é", 1.0, 0, 1e-9, 3e20))
+DECISION = Decision("small", "http://a/v1", "first", "committed", 0.1, 2.0, 9, 1 / 3, OPTIONS, 0.5)
+RESULT = StepResult('[\0"\\\n😀', "small", None, 3, "stop", 2, (DECISION, replace(DECISION)))
+
+
+def job(text, steps=3):
+    request = JobRequest(text, (StepRequest("Think."),) * steps, overrides_digest=bytes(16))
+    accepted = Accepted(SLOT, "job_12345678", "acme", 1.0, packing.pack_request(request))
+    body = packing.pack_result(replace(RESULT, output=text))
+    return [accepted] + [
+        StepDone(SLOT, n, n + 1 == steps, body, accepted.nonce, 7) for n in range(steps)
+    ]
+
+
+def row_of(records, *, by_a_leader, late=None):
+    """`late` is committed between the proposal of the last record and its commit."""
+    ledger = Ledger()
+    for index, record in enumerate(records, 1):
+        entry = (ledger.new_entry if by_a_leader else Entry)(5, 10.0 * index, record)
+        if late and record is records[-1]:
+            ledger.apply(index, Entry(5, 10.0 * index, late))
+        ledger.apply(index, entry)
+    return ledger.newest_row[SLOT]
+
+
+def state_of(row):
+    state = JobState.from_history(history_of(row))
+    return state.request, state.results, state.render()
+
+
+def test_a_result_comes_back_exactly():
+    assert packing.unpack_result(packing.pack_result(RESULT)) == RESULT
+
+
+def test_a_prediction_that_is_not_finite_does_not_make_a_job_unreadable():
+    wild = replace(DECISION, options=(Option("small", math.nan, 1, math.inf, 0.0),))
+    body = packing.pack_result(replace(RESULT, routing=(wild,), quality_score=math.nan))
+    accepted, last = job("x", steps=1)
+    shown = json.loads(
+        state_of(row_of([accepted, replace(last, body=body)], by_a_leader=True))[2].json
+    )
+    assert shown["steps"][0]["routing"][0]["options"][0]["predicted_s"] is None
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_repacked_job_reads_the_same_and_is_smaller(fails):
+    records = job(Random(0).randbytes(500).hex())
+    records.insert(1, RetrySpent(SLOT, records[0].nonce, 0, 1))
+    if fails:
+        records[-1] = Failed(SLOT, "cancelled", "No.", records[0].nonce)
+    plain, repacked = (row_of(records, by_a_leader=way) for way in (False, True))
+    assert state_of(repacked) == state_of(plain)
+    assert len(repacked.records) < len(plain.records) / 2
+
+
+def test_a_step_that_commits_just_before_a_failure_is_kept():
+    accepted, first, second, _ = job("x")
+    records = [accepted, first, Failed(SLOT, "cancelled", "No.", accepted.nonce)]
+    assert len(state_of(row_of(records, by_a_leader=True, late=second))[1]) == 2
+
+
+@pytest.mark.parametrize("text", ["x" * 5_000_000, os.urandom(20_000).hex()], ids=["bomb", "big"])
+def test_a_large_job_is_left_as_it_is(text):
+    records = job(text)
+    assert row_of(records, by_a_leader=True) == row_of(records, by_a_leader=False)
+
+
+def test_a_job_with_an_unreadable_record_can_still_be_failed():
+    accepted, *_ = job("x")
+    failure = Failed(SLOT, "internal", "No.", accepted.nonce)
+    assert row_of([replace(accepted, body=accepted.body[:-3]), failure], by_a_leader=True).failed
+
+
+def test_the_dictionary_never_changes():
+    content = resources.files("keelhaul.jobs").joinpath("dictionary_1.zstd").read_bytes()
+    assert hashlib.sha256(content).hexdigest()[:32] == "9da36d2691bb1d1b70511c49e069fd0d"
+
+
+@pytest.mark.parametrize(
+    ("struct", "stored"),
+    [
+        (Option, "model confidence predicted_tokens predicted_s price"),
+        (StepResult, "output model quality_score output_tokens finish_reason attempts routing"),
+        (
+            Decision,
+            "model server reason outcome started_s ended_s job_remaining_tokens quality_score "
+            "options queued_s held_s",
+        ),
+    ],
+)
+def test_fields_that_are_stored_by_position_keep_their_places(struct, stored):
+    assert " ".join(struct.__struct_fields__).startswith(stored)
