@@ -1,9 +1,13 @@
 """Upgrades a loaded cluster from an earlier release, and checks every promise across the change.
 
-Usage: python benchmarks/upgrade/run.py EARLIER_KEELHAUL NEW_FOLDER {stop,kill,rolling,mixed} NODES
+Usage: python benchmarks/upgrade/run.py EARLIER_KEELHAUL NEW_FOLDER WAY NODES [WORKERS]
+
+WAY is stop, kill or backup.
 """
 
 import asyncio
+import shutil
+import subprocess
 import sys
 from functools import partial
 from pathlib import Path
@@ -26,33 +30,49 @@ async def all_at_once(stop: schedule.NodeFault, stage: Stage) -> None:
     await refill_one(stage)
 
 
-async def rolling(stage: Stage) -> None:
-    """Within one peer protocol nothing is excused, and either release takes over from the other."""
-    stage.cluster.command = KEELHAUL
-    for upgraded in stage.nodes:
-        for fault, node in (
-            (kinds.restart, upgraded),
-            (kinds.kill, upgraded),
-            (kinds.pause, stage.nodes[-1]),
-        ):
-            async with fault(stage, [node]):
-                await asyncio.sleep(0 if fault is kinds.restart else 4)
-            await stage.settle()
-            await asyncio.sleep(12 if fault is kinds.restart else 3)
-    await refill_one(stage)
+async def through_backups(stage: Stage) -> None:
+    """The earlier release backs up every stopped node, and this one restores a majority."""
+    cluster, earlier = stage.cluster, stage.cluster.command
+    majority = stage.nodes[: len(stage.nodes) // 2 + 1]
 
-
-async def one_by_one(stage: Stage) -> None:
-    """A rolling upgrade to another protocol: each node is without a majority for a part of it."""
-    cluster = stage.cluster
-    cluster.command = KEELHAUL
-    apart = Fault("mixed versions", hindered=stage.nodes)
-    async with stage.applying(apart, lambda: None, lambda: None):
+    def replace_disks() -> None:
+        cluster.stop()
         for node in stage.nodes:
-            async with kinds.restart(stage, [node]):
-                pass
-            await asyncio.sleep(0 if node == stage.nodes[-1] else 8)
+            data, copy = cluster.folder(node), cluster.data / f"{node}.backup"
+            subprocess.run([*earlier, "backup", "--data", data, "--to", copy], check=True)
+            shutil.rmtree(data)
+            if node in majority:
+                subprocess.run([*KEELHAUL, "restore", "--from", copy, "--data", data], check=True)
+
+    def start() -> None:
+        cluster.command = KEELHAUL
+        cluster.start(*majority, vouch=True)
+        cluster.wait_ready(*majority)
+        if rest := stage.others(majority):
+            cluster.start(*rest)
+
+    fault = Fault("restore", stopped=stage.nodes)
+    async with stage.applying(fault, lambda: None, lambda: asyncio.to_thread(start)):
+        await asyncio.to_thread(replace_disks)
     await refill_one(stage)
+
+
+def is_refused_by(earlier: str, folder: Path) -> bool:
+    """The earlier release must say why it cannot run the upgraded folder, and leave it alone."""
+
+    def contents() -> dict[Path, int]:
+        return {path: path.stat().st_mtime_ns for path in (folder / "nodes" / "n1").rglob("*")}
+
+    before = contents()
+    node = ["node", "--config", folder / "cluster.toml", "--name", "n1"]
+    started = subprocess.run(
+        [earlier, *node, "--data", folder / "nodes" / "n1"],
+        capture_output=True,
+        text=True,
+        timeout=30,
+    )
+    print(f"The earlier release on an upgraded folder: {started.stderr.strip()}")
+    return started.returncode != 0 and "format 2" in started.stderr and contents() == before
 
 
 async def refill_one(stage: Stage) -> None:
@@ -68,16 +88,16 @@ async def refill_one(stage: Stage) -> None:
 SCRIPTS = {
     "stop": partial(all_at_once, kinds.restart),
     "kill": partial(all_at_once, kinds.power_loss),
-    "rolling": rolling,
-    "mixed": one_by_one,
+    "backup": through_backups,
 }
 
 if __name__ == "__main__":
-    earlier, folder, way, nodes = sys.argv[1:]
+    earlier, folder, way, nodes, *workers = sys.argv[1:]
     scenario = Scenario(
         about="",
         script=SCRIPTS[way],
         nodes=int(nodes),
+        workers=int(*workers or [1]),
         load=0.4,
         warm_s=30,
         first_command=[earlier],
@@ -85,4 +105,4 @@ if __name__ == "__main__":
     uvloop.run(run(scenario, 1, Path(folder).resolve(), print))
     verdict = report.judge([Path(folder, "record")], (targets.none_failed,))
     print(*report.lines(verdict), sep="\n")
-    sys.exit(bool(verdict.broken))
+    sys.exit(not is_refused_by(earlier, Path(folder)) or bool(verdict.broken))

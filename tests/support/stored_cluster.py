@@ -1,0 +1,141 @@
+"""A stopped cluster's folders and backups, with a note of all that it had told its clients.
+
+    PYTHONPATH=tests RELEASE/bin/python -m support.stored_cluster NEW.tar.xz [NODES WORKERS]
+
+`write` uses only what release 0.3.0 has, so that any release can make what a later one must open.
+"""
+
+import json
+import shutil
+import sys
+import tarfile
+import tempfile
+import time
+import urllib.request
+from contextlib import contextmanager
+from pathlib import Path
+
+from support.local_cluster import eventually, running_cluster
+
+from keelhaul.config.schema import Cluster, Workflow
+from keelhaul.jobs.request import StepRequest
+from keelhaul.local.fetch import fetch
+from keelhaul.sim.servers.condition import Condition
+from keelhaul.storage.backup import back_up, restore
+
+STEP = {"instruction": "Think.", "max_tokens": 20}
+WORKFLOW = Workflow("review", (StepRequest("Plan.", max_tokens=20), StepRequest(**STEP)))
+TALK = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Why, é?"}]
+# By then every log has been compacted, so the first jobs are only in the archives.
+COMPACTED_S = 125
+
+
+@contextmanager
+def started(folder, nodes, workers):
+    cluster = Cluster(retention_s=36_500 * 86_400, workers=workers)
+    settings = {"cluster": cluster, "workflows": (WORKFLOW,)}
+    with running_cluster(folder, nodes=nodes, settings=settings) as running:
+        yield running
+
+
+def call(url, body=None, key=None, method=None):
+    headers = {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method)) as reply:
+        return json.loads(reply.read() or "null")
+
+
+def requests(name):
+    """By key: a path, and what is posted to it."""
+    plain = {"input": f"Why {name}?", "steps": [STEP] * 2, "metadata": {"n": 2**70}}
+    return {
+        f"{name}-plain": ("jobs", plain),
+        f"{name}-workflow": ("jobs", {"input": name, "workflow": "review", "deadline_s": 99}),
+        f"{name}-chat": ("chat/completions", {"model": "review", "messages": TALK}),
+    }
+
+
+def write(folder, nodes, workers):
+    told = {"nodes": nodes, "workers": workers, "keyed": {}, "deleted": [], "live": []}
+    with started(folder, nodes, workers) as (cluster, pool):
+        api = f"{cluster.urls[0]}/v1"
+        for age, wait_s in ("old", COMPACTED_S), ("new", 0):
+            for n in range(2 * workers + nodes):
+                for key, (path, body) in requests(f"{age}{n}").items():
+                    told["keyed"][key] = path, body, call(f"{api}/{path}", body, key)["id"]
+            doomed = call(f"{api}/jobs", {"input": "Forget it.", "steps": [STEP]})["id"]
+            call(f"{api}/jobs/{doomed}?wait=30")
+            call(f"{api}/jobs/{doomed}", method="DELETE")
+            told["deleted"].append(doomed)
+            time.sleep(wait_s)
+        listed = call(f"{api}/jobs?limit=1000")["jobs"]
+        told["ended"] = [call(f"{api}/jobs/{job['id']}?wait=30") for job in listed]
+        for n in range(2 * workers + nodes):
+            long_job = {"input": f"Go on {n}.", "steps": [STEP] * 32, "timeout_s": 30 * 86_400}
+            told["live"].append(call(f"{api}/jobs", long_job)["id"])
+        eventually(lambda: call(f"{api}/jobs/{told['live'][0]}")["status"] == "in_progress")
+        servers = [url for model in cluster.config.models for url in model.servers]
+        pool.control.set(servers, Condition(fault="frozen"))
+        time.sleep(1)
+        cancelled = call(f"{api}/jobs/{told['live'].pop()}/cancel", {})
+        told["ended"].append(cancelled)
+        told["live"] = [call(f"{api}/jobs/{job_id}") for job_id in told["live"]]
+        cluster.kill()
+    for name in cluster.names:
+        back_up(cluster.folder(name), folder / "stored" / "backups" / name)
+        shutil.move(cluster.folder(name), folder / "stored" / name)
+    (folder / "stored" / "told.json").write_text(json.dumps(told))
+
+
+def check(packed, folder, *, from_backups):
+    """Every node must answer as the cluster did, and the unfinished jobs must go on."""
+    with tarfile.open(packed) as archive:
+        archive.extractall(stored := folder / "stored", filter="data")
+    told = json.loads((stored / "told.json").read_text())
+    with started(folder, told["nodes"], told["workers"]) as (cluster, _):
+        cluster.kill()
+        majority = cluster.names[: told["nodes"] // 2 + 1]
+        for name in cluster.names:
+            shutil.rmtree(cluster.folder(name))
+            if not from_backups:
+                shutil.move(stored / name, cluster.folder(name))
+            elif name in majority:
+                restore(stored / "backups" / name, cluster.folder(name))
+        if from_backups:
+            cluster.start(*majority, vouch=True)
+            cluster.wait_ready(*majority)
+        cluster.start(*(name for name in cluster.names if name not in cluster.running()))
+        cluster.wait_ready()
+        for url in cluster.urls:
+            _check_node(f"{url}/v1", told)
+
+
+def _check_node(api, told):
+    for job in told["ended"]:
+        assert _includes(call(f"{api}/jobs/{job['id']}"), job), job["id"]
+    for job_id in told["deleted"]:
+        assert fetch(f"{api}/jobs/{job_id}")[0] == 404
+    for key, (path, body, answer_id) in told["keyed"].items():
+        assert call(f"{api}/{path}", body, key)["id"] == answer_id, key
+    for before in told["live"]:
+        job = call(f"{api}/jobs/{before['id']}?wait=60")
+        done = [step for step in before["steps"] if step["status"] == "completed"]
+        assert job["status"] == "completed"
+        assert _includes(job["steps"][: len(done)], done)
+    listed = [job["id"] for job in call(f"{api}/jobs?limit=1000")["jobs"]]
+    assert sorted(listed) == sorted(job["id"] for job in told["ended"] + told["live"])
+
+
+def _includes(now, then):
+    """A later release may add fields."""
+    if isinstance(then, dict):
+        return all(name in now and _includes(now[name], value) for name, value in then.items())
+    if isinstance(then, list):
+        return len(now) == len(then) and all(map(_includes, now, then))
+    return now == then
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(sys.argv[1], "x:xz") as target:
+        write(Path(scratch), *map(int, sys.argv[2:] or (3, 2)))
+        target.add(Path(scratch, "stored"), ".")
