@@ -182,3 +182,16 @@ def test_a_step_waits_only_briefly_for_a_warm_server_that_stays_full():
     task = pool.submit(text=text("hot"), deadline_s=600)
     pool.run(8)
     assert task in pool.completed
+
+
+def test_what_the_pool_shows_as_reserved_is_what_routing_counts():
+    pool = ScriptedPool(one_model(1))
+    pool.length = lambda attempt: 2000
+    pool.submit()
+    (tier,), server = pool.router.cell.tiers, pool.router.cell.servers["only-0"]
+    for is_stuck, seconds in (False, 2), (True, 10), (False, 1):
+        pool.servers["only-0"].stuck = is_stuck
+        pool.run(seconds)
+        counted = [server.reserved_tokens, tier.running_tokens]
+        assert counted == pytest.approx([pool.load("only-0").reserved_tokens] * 2, abs=1)
+        assert (counted[0] == 0) == is_stuck

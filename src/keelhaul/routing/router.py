@@ -156,7 +156,7 @@ class CellRouter:
                 s.tier.name,
                 s.state,
                 len(s.runs),
-                s.reserved_tokens(now),
+                s.reserve(now),
                 s.cause,
                 s.tier.profiles[s.url].changed_id,
             )
@@ -172,7 +172,7 @@ class CellRouter:
                 tier.slots,
                 tier.running,
                 len(tier.waiting) + round(lobby * tier.slots),
-                sum(server.reserved_tokens(now) for server in tier.servers),
+                sum(server.reserve(now) for server in tier.servers),
                 self.policy.price(tier),
                 1 / tier.speed.token_s if tier.speed.samples else 0.0,
                 tier.scored,

@@ -29,6 +29,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         job_remaining_tokens=int(job.remaining_tokens),
         spread=cell.predictor.lengths.spread(job.forecast),
         predicted_rest=choice.tokens,
+        reserved_tokens=choice.tokens,
         revise_at_chars=REVISION_CHARS * choice.tokens,
     )
     if job.prefix is not None:
@@ -38,7 +39,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
     server.runs[run] = None
     if now < server.awaited_at:
         server.awaited_at = now
-    server.predicted_tokens += choice.tokens
+    server.reserved_tokens += choice.tokens
     tier.running += 1
     tier.running_tokens += choice.tokens
     tier.recount(server)
@@ -57,11 +58,11 @@ def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
 
 def release(now: float, run: Run) -> None:
     """The request has ended, for whatever reason."""
-    server, tier, rest = run.host, run.choice.tier, run.predicted_rest
+    server, tier, rest = run.host, run.choice.tier, run.reserved_tokens
     run.live = False
     run.step.runs.remove(run)
     del server.runs[run]
-    server.predicted_tokens = server.predicted_tokens - rest if server.runs else 0.0
+    server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:
         server.awaited_at = math.inf
     tier.running -= 1

@@ -117,11 +117,12 @@ class Watch:
             breaker.trial_at = now + (SILENCE_S if server.down_at is None else SILENT_TRIAL_S)
 
     def _inspect_runs(self, now: float, server: Server) -> None:
-        speed, tokens, last_heard_at, quiet = server.tier.speed, 0.0, -math.inf, []
+        speed, last_heard_at, quiet = server.tier.speed, -math.inf, []
+        has_changed = False
         for run in server.runs:
             if run.streamed_chars >= run.revise_at_chars:
                 run.revise()
-            tokens += run.predicted_rest
+            has_changed |= run.reserved_tokens != run.predicted_rest
             heard_at = run.last_heard_at
             if heard_at is None:
                 heard_at = run.started_at
@@ -133,9 +134,9 @@ class Watch:
             if now - heard_at >= SUSPECT_S or run.stalled or server.down_at is not None:
                 quiet.append(run)
         server.inspect_at = now + CALM_INSPECTION_S if speed.samples and not quiet else now
-        server.tier.running_tokens += tokens - server.predicted_tokens
-        server.predicted_tokens = tokens
         server.hear(last_heard_at)
+        if has_changed or quiet or now - server.alive_at >= SUSPECT_S:
+            server.reserve(now)
         if not speed.samples and server.runs:
             oldest = next(iter(server.runs))
             started_at = max(oldest.started_at, self.woke_at)

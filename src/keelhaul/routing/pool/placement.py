@@ -80,7 +80,7 @@ def _costs(now: float, step: Step, choice: Choice, servers: list[Server]) -> dic
     worth_s = 0.0 if prefix is None else _worth_s(choice.tier)
     for server in servers:
         # Even an empty server takes the step's own time, which load can about double.
-        cost_s = (choice.tokens + server.predicted_tokens / server.slots) * token_s
+        cost_s = (choice.tokens + server.reserved_tokens / server.slots) * token_s
         if server.slowness > SPEED_TOLERANCE:
             cost_s *= server.slowness / SPEED_TOLERANCE
         if server.reading_until > now:

@@ -37,8 +37,8 @@ class Server:
     occupied: int = 0
     # How many requests fit in its cache at once, if that has been found to be full.
     most_running: float = math.inf
-    # The sum of its runs' `predicted_rest`, worked out afresh at every inspection.
-    predicted_tokens: float = 0.0
+    # The sum of what its runs reserve. `reserve` works it out afresh, so nothing can leak.
+    reserved_tokens: float = 0.0
     # The uncached text that it has been sent, which pushes older text out of its cache.
     chars_read: float = 0.0
     # When it should have read all the prompts that it has been sent.
@@ -113,18 +113,24 @@ class Server:
     def last_output_at(self) -> float:
         return max([self.heard_at, *[run.last_heard_at or -math.inf for run in self.runs]])
 
-    def reserved_tokens(self, now: float) -> int:
-        """Derived from the live requests each time, so there is nothing to leak."""
-        if not self.runs or self.down_at is not None:
-            return 0
-        output_at = self.last_output_at()
-        if now - self.awaited_at >= SILENCE_S and now - output_at >= SILENCE_S:
-            return 0
-        # A cell that was just lent its slots may start a request after the server has stopped.
-        if now - max(self.alive_at, output_at) >= LIFELESS_S:
-            return 0
-        heard = [run.predicted_rest for run in self.runs if run.silent_s(now) < SILENCE_S]
-        return math.ceil(sum(heard))
+    def reserve(self, now: float) -> int:
+        """Reserve each request's predicted rest, or nothing if it or the whole server is silent."""
+        tokens, output_at = 0.0, self.last_output_at()
+        is_lifeless = (
+            self.down_at is not None
+            or now - max(self.awaited_at, output_at) >= SILENCE_S
+            # A cell that was just lent its slots may start a request after the server has stopped.
+            or now - max(self.alive_at, output_at) >= LIFELESS_S
+        )
+        for run in self.runs:
+            heard_at = run.started_at if run.last_heard_at is None else run.last_heard_at
+            rest = 0.0 if is_lifeless or now - heard_at >= SILENCE_S else run.predicted_rest
+            tokens += rest
+            if rest != run.reserved_tokens:
+                run.choice.tier.running_tokens += rest - run.reserved_tokens
+                run.reserved_tokens = rest
+        self.reserved_tokens = tokens
+        return math.ceil(tokens)
 
     def strike(
         self, now: float, run: Run, failure: Failure, rng: Random, witness: object = None

@@ -209,6 +209,8 @@ class Run(Attempt):
     # The tokens still to come, as last worked out, and the progress at which that is due again.
     predicted_rest: float
     revise_at_chars: float
+    # What its server and model count for it, which is nothing while it is silent.
+    reserved_tokens: float
     # The prompt's characters that its server was expected to have cached, out of how many that
     # it had read before, and how long before.
     cached_chars: float = 0.0
