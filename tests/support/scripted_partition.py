@@ -4,8 +4,9 @@ from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.executor.executor import Executor
+from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState, history_of
-from keelhaul.jobs.packing import pack_request
+from keelhaul.jobs.packing import pack_request, unpack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.leader import Leader
@@ -89,7 +90,8 @@ class ScriptedPartition:
         return Accepted(slot, new_job_id(slot), tenant, 0.0, body)
 
     def submit(self, *arguments, **options):
-        job = self.leader.offer(self.now, 0, self.record(*arguments, **options))
+        record = self.record(*arguments, **options)
+        job = self.leader.offer(self.now, 0, record, affinity(unpack_request(record.body)))
         self.pump()
         return job
 

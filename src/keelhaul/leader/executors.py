@@ -171,16 +171,17 @@ class Executors:
         self._weigh_loads()
         self._send_holds()
 
-    def next_in_turn(self) -> Attached | None:
+    def next_in_turn(self, affinity: int) -> Attached | None:
         """Who should be offered a new job.
 
         Each gets jobs in proportion to its slots, somewhat corrected for its load. The emptiest
         does not simply get all, since another's load may be patient jobs that give way to new ones.
         """
-        chosen = None
-        for executor in self.holders:
-            if not executor.is_suspect and (chosen is None or executor.turn < chosen.turn):
-                chosen = executor
+        chosen = self._home(affinity) if affinity and len(self.holders) > 1 else None
+        if chosen is None:
+            for executor in self.holders:
+                if not executor.is_suspect and (chosen is None or executor.turn < chosen.turn):
+                    chosen = executor
         if chosen is not None:
             chosen.turn += chosen.stride
         return chosen
@@ -188,6 +189,14 @@ class Executors:
     def emptiest(self) -> Attached | None:
         sound = (executor for executor in self.holders if not executor.is_suspect)
         return min(sound, key=_load, default=None)
+
+    def _home(self, affinity: int) -> Attached | None:
+        """Rendezvous hashing with bounded loads: the same executor each time, unless it is busy."""
+        home = max(self.holders, key=lambda executor: hash((affinity, executor.connection)))
+        due = self._mean_load() * home.working_slots
+        # Chance alone moves a count by about its root.
+        has_room = len(home.jobs) < due + 2 * math.sqrt(due)
+        return home if has_room and not (home.is_suspect or home.status.strained) else None
 
     def _invite(self, connection: int) -> None:
         if self.term is not None:

@@ -27,7 +27,7 @@ class Handout:
 
     def offer(self, job: LiveJob) -> bool:
         """Ask an executor to admit the job, in place of any that was asked before."""
-        if (executor := self.executors.next_in_turn()) is None:
+        if (executor := self.executors.next_in_turn(job.affinity)) is None:
             return False
         self.take_back(job, tell=True)
         self._give(job, executor)

@@ -29,6 +29,8 @@ class LiveJob:
     deadline_s: float
     request_bytes: int
     stage: Stage
+    # Jobs that share this number go to one executor, whose servers have their prompts cached.
+    affinity: int = 0
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
     # The connection of the executor that has it.

@@ -75,9 +75,10 @@ class Leader:
         # Or earlier. It spares most sweeps a look at every job.
         self._first_time_out_at = math.inf
 
-    def offer(self, now: float, shard: int, record: Accepted) -> LiveJob:
+    def offer(self, now: float, shard: int, record: Accepted, affinity: int = 0) -> LiveJob:
         """Begin to accept a job. Its slot shows in `decided` when its stage is final."""
         job = LiveJob.of(record, shard, now, Stage.OFFERED)
+        job.affinity = affinity
         self._enter(job)
         try:
             self._ask(now, job)

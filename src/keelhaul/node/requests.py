@@ -15,6 +15,7 @@ class Accept(_Request, frozen=True, tag=1):
     record: Accepted
     # False only for a slot that was drawn at random and never sent before.
     may_exist: bool
+    affinity: int = 0
 
 
 class Cancel(_Request, frozen=True, tag=3):

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import (
     Action,
@@ -21,7 +22,7 @@ from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.prefixes import SHORTEST_CHARS, Prefix
+from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Job, Run, Step
 
@@ -79,7 +80,7 @@ class CellRouter:
             self.cell.backlog.revise(job, job.step_tokens[done:])
         prompt_chars = request.prompt_chars(index)
         prompt_chars += sum([len(result.output) + 2 for result in task.results])
-        if prompt_chars >= SHORTEST_CHARS:
+        if prompt_chars >= SHORTEST_PREFIX_CHARS:
             self._follow_prefix(job, request.steps[index].system)
         spent = 0 if job.last_server else task.inherited_failures
         job.step = Step(

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState, same_request, version_after
 from keelhaul.jobs.ledger import acceptance, steps_done
 from keelhaul.jobs.packing import pack_request
@@ -94,7 +95,7 @@ class Front:
             record = Accepted(slot, new_job_id(slot), tenant, time.time(), body, *limits_s)
             tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
-            accept = Accept(shard, record, keyed or doubt.raised)
+            accept = Accept(shard, record, keyed or doubt.raised, affinity(request))
             doubted = doubt.raised
             try:
                 job_id = await self._owners.try_once(accept, doubt)

@@ -99,7 +99,7 @@ class Owner:
         refusal = self._no_room(record.tenant) or self._strain.refusal(record.tenant)
         if refusal is not None:
             return refusal
-        job = self._leader.offer(self._now(), shard, record)
+        job = self._leader.offer(self._now(), shard, record, request.affinity)
         try:
             self._pump()
             while job.stage is not Stage.ACCEPTED and not job.ending:

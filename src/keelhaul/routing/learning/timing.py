@@ -2,8 +2,8 @@
 
 import math
 
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.interface import Completion
-from keelhaul.routing.pool.prefixes import SHORTEST_CHARS
 from keelhaul.routing.pool.server import MOST_SLOWNESS
 from keelhaul.routing.pool.work import Run
 
@@ -36,13 +36,13 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
 
 def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool) -> None:
     prefill, chars = run.choice.tier.speed.prefill, run.step.prompt_chars
-    if run.matched_chars >= SHORTEST_CHARS:
+    if run.matched_chars >= SHORTEST_PREFIX_CHARS:
         share: float | None = min(cached / run.matched_chars, 1.0)
         if not is_reported:
             share = prefill.timed_share(chars, run.matched_chars, prefill_s)
         if share is not None:
             prefill.observe_hit(run.match_age, share)
-    elif cached >= SHORTEST_CHARS and not prefill.is_cached:
+    elif cached >= SHORTEST_PREFIX_CHARS and not prefill.is_cached:
         # The server has begun to cache, and what was learned no longer holds.
         prefill.expect_hits()
     prefill.observe(chars, cached, prefill_s)

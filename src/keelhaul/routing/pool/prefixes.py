@@ -11,6 +11,7 @@ import itertools
 from collections import OrderedDict
 from typing import TYPE_CHECKING
 
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.estimates.prefill import age_bin
 
@@ -18,10 +19,8 @@ if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
     from keelhaul.routing.pool.tier import Tier
 
-# Less than this takes no server long to read.
-SHORTEST_CHARS = 1024
 # The lengths at which a prompt is hashed: each a quarter more than the last, up to a megabyte.
-LENGTHS = [int(SHORTEST_CHARS * 1.25**n) for n in range(32)]
+LENGTHS = [int(SHORTEST_PREFIX_CHARS * 1.25**n) for n in range(32)]
 INDEXED_PREFIXES = 30_000
 LATEST_HOLDERS = 2
 

@@ -1,0 +1,25 @@
+"""Which jobs are likely to share the start of their prompts, and so a prefix cache."""
+
+from zlib import crc32
+
+from keelhaul.jobs.request import JobRequest
+
+# Less than this takes no server long to read.
+SHORTEST_PREFIX_CHARS = 1024
+
+
+def affinity(request: JobRequest) -> int:
+    """A number that the turns of one tenant's conversation share, or 0 if it does not matter."""
+    if request.input_chars < SHORTEST_PREFIX_CHARS:
+        return 0
+    if request.prompt_cache_key is not None:
+        parts = [request.prompt_cache_key]
+    elif request.messages is None:
+        parts = [request.input[:SHORTEST_PREFIX_CHARS]]
+    else:
+        parts = []
+        for message in request.messages:
+            parts.append(message.text)
+            if message.role == "user":
+                break
+    return 1 + crc32("\0".join([request.tenant or "", *parts]).encode(errors="replace"))

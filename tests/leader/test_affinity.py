@@ -1,0 +1,58 @@
+"""A conversation's turns go to one executor, whose servers have its prompt cached."""
+
+from collections import Counter
+
+import pytest
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.jobs.messages import Message
+
+RULES = "Be helpful. " * 100
+
+
+def chat(conversation, turn):
+    opening = (Message("system", RULES), Message("user", f"Question {conversation}"))
+    return {"messages": opening + (Message("assistant", "Yes."), Message("user", "Why?")) * turn}
+
+
+def keyed(conversation, turn):
+    return {"text": f"{turn} {RULES}", "prompt_cache_key": str(conversation)}
+
+
+def document(conversation, turn):
+    return {"text": f"{conversation} {RULES} {turn}"}
+
+
+def three_executors():
+    partition = ScriptedPartition(pool((12, 16)))
+    for _ in range(3):
+        partition.add_executor()
+    partition.run(3)
+    return partition
+
+
+@pytest.mark.parametrize("job", [chat, keyed, document])
+def test_a_conversation_keeps_its_executor_and_conversations_spread(job):
+    partition, homes = three_executors(), []
+    for conversation in range(30):
+        turns = set()
+        for turn in range(3):
+            turns.add(partition.submit(**job(conversation, turn)).executor)
+            partition.run(0.1, answering=True)
+        (home,) = turns
+        homes.append(home)
+    assert len(set(homes)) == 3
+
+
+def test_tenants_do_not_share_a_key():
+    partition, homes = three_executors(), set()
+    for tenant in range(20):
+        homes.add(partition.submit(**keyed(1, 1), tenant=str(tenant)).executor)
+        partition.run(0.1, answering=True)
+    assert len(homes) == 3
+
+
+def test_one_hot_prefix_overloads_no_executor():
+    partition = three_executors()
+    counts = Counter(partition.submit(**keyed(1, 1)).executor for _ in range(180))
+    assert max(counts.values()) < 80
