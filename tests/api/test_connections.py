@@ -31,7 +31,7 @@ async def test_unknown_paths_and_methods_are_problems(api):
     assert_problem(await api.ask("GET", "/v1/job"), 404, "unknown_path")
     wrong = await api.ask("PUT", "/v1/jobs/x")
     assert_problem(wrong, 405, "method_not_allowed")
-    assert wrong.headers["Allow"] == "GET, DELETE"
+    assert wrong.headers["Allow"] == "DELETE, GET"
 
 
 @pytest.mark.parametrize("raw", [b"nonsense\r\n\r\n", post(0, b"X: " + b"x" * 9000 + b"\r\n")])

@@ -2,15 +2,16 @@ import pytest
 
 from keelhaul.api.privacy import without_quotation
 
-HINT = ". An operator's key shows the server's own words."
+HINT = " (an operator's key shows all of it)"
 
 
 @pytest.mark.parametrize(
     ("failure", "shown"),
     [
-        ("HTTP 400: key ending in abcd\nmay not set top_k", f"HTTP 400, about `top_k`{HINT}"),
-        ("error in the stream: gpu7 is gone", f"error in the stream{HINT}"),
-        ("cannot connect: TLS: not valid for 'gpu7'", f"cannot connect{HINT}"),
+        ("HTTP 400: key ending in abcd\ncannot set top_k.", f"HTTP 400: … cannot … top_k{HINT}"),
+        ("HTTP 400: Invalid schema for sk-user-json", f"HTTP 400: invalid schema …{HINT}"),
+        ("error in the stream: gpu7 is gone", f"error in the stream: …{HINT}"),
+        ("cannot connect: TLS: not valid for 'system.lan'", f"cannot connect: … not …{HINT}"),
         ("the output was all reasoning", "the output was all reasoning"),
         ("reset by 10.1.2.3:80 and [fe80::1]:80", "reset by [address] and [address]"),
     ],

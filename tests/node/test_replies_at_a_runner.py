@@ -53,7 +53,10 @@ class Clients:
 
 
 def test_no_false_refusal_no_second_job_and_no_read_backward(tmp_path):
-    with running_cluster(tmp_path, nodes=5, speed=40) as (cluster, _), ThreadPoolExecutor(6) as pool:
+    with (
+        running_cluster(tmp_path, nodes=5, speed=40) as (cluster, _),
+        ThreadPoolExecutor(6) as pool,
+    ):
         cluster.wait_ready(runner := cluster.start_runner())
         clients = Clients(cluster.url(runner))
         working = [pool.submit(clients.work) for _ in range(6)]

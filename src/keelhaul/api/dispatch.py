@@ -1,8 +1,6 @@
 """From a request to its handler, and from any failure to an RFC 9457 reply."""
 
-import re
 from typing import cast
-from urllib.parse import unquote
 
 from aiohttp import web
 
@@ -15,19 +13,17 @@ from keelhaul.api.routes import ROUTES
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.tally import add
 
-_WITH_ID = re.compile(r"(/v1/\w+/)([^/]+)(/\w+)?")
-
 
 class Dispatcher:
     def __init__(self, shared: Shared) -> None:
         self._shared = shared
         self._service = shared.service
-        self._paths: dict[str, dict[str, Route]] = {}
+        self._router = web.UrlDispatcher()
+        self._routes: dict[object, Route] = {}
         for route in ROUTES:
-            methods = self._paths.setdefault(route.path, {})
-            methods[route.method] = route
-            if route.audience == "anyone":
-                methods["HEAD"] = route
+            resource = self._router.add_resource(route.path.replace("{id}", "{id:[^/]+}"))
+            for method in (route.method, "HEAD") if route.audience == "anyone" else (route.method,):
+                self._routes[resource.add_route(method, _never_called)] = route
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         connection = cast(Connection, request.protocol)
@@ -36,16 +32,16 @@ class Dispatcher:
             keys = self._service.config.keys
             if not keys:
                 guard_keyless(request)
-            methods, id_ = self._find(request.rel_url.raw_path)
-            route = methods.get(request.method)
-            if route is None:
-                return self._wrong_method(", ".join(methods))
+            match = await self._router.resolve(cast(web.Request, request))
+            if (route := self._routes.get(match.route)) is None:
+                return self._no_route(match.http_exception)
             tenant = None
             if route.audience != "anyone":
                 tenant = self._shared.keyring.tenant_of(request, keys)
                 connection.begin_request(tenant)
             if tenant is not None and route.audience == "operator":
                 raise Problem(403, "forbidden", "This needs an operator's key, not a tenant's.")
+            id_ = match.get("id", "")
             call = Call(request, connection, self._shared, self._service, tenant, keys, id_)
             response = await route.handler(call)
             if not response.prepared and (response.content_length or 0) > limits.PIECE_BYTES:
@@ -68,19 +64,19 @@ class Dispatcher:
         add(self._service.tally.requests_refused, problem.code)
         return replies.refusal(problem)
 
-    def _find(self, path: str) -> tuple[dict[str, Route], str]:
-        if methods := self._paths.get(path):
-            return methods, ""
-        match = _WITH_ID.fullmatch(path)
-        if match and (methods := self._paths.get(f"{match[1]}{{id}}{match[3] or ''}")):
-            # Stray bytes become U+FFFD, so that an id is always text that can be encoded.
-            return methods, unquote(match[2].encode(errors="surrogateescape"))
-        raise Problem(404, "unknown_path", "There is no such endpoint. /openapi.json lists them.")
-
-    def _wrong_method(self, allowed: str) -> web.Response:
+    def _no_route(self, error: web.HTTPException | None) -> web.Response:
+        if not isinstance(error, web.HTTPMethodNotAllowed):
+            detail = "There is no such endpoint. /openapi.json lists them."
+            return self.refuse(Problem(404, "unknown_path", detail))
+        allowed = ", ".join(sorted(error.allowed_methods))
         response = self.refuse(Problem(405, "method_not_allowed", f"This path takes {allowed}."))
         response.headers["Allow"] = allowed
         return response
+
+
+async def _never_called(request: web.Request) -> web.StreamResponse:
+    """aiohttp's router only finds a route. Its handler takes a `Call`, and is called from here."""
+    raise NotImplementedError
 
 
 async def _send_in_pieces(call: Call, whole: web.Response) -> web.StreamResponse:

@@ -4,6 +4,7 @@ This is done as a job is read, so it covers every job however long ago it was st
 """
 
 import re
+from itertools import groupby
 
 import msgspec
 from msgspec.structs import replace
@@ -16,8 +17,19 @@ _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 _SERVER = re.compile(rb',"server":("(?:[^"\\]|\\.)*")')
 
 # A failure is told as "Model NAME said: OUR WORDS: THE SERVER'S WORDS", at the end of a message.
-_QUOTATION = re.compile(r"( said: .*?|HTTP \d{3}): .*", re.DOTALL)
-_REQUEST_FIELDS = STANDARD_OPTIONS | {"max_tokens", "messages", "response_format", "json_schema"}
+_QUOTATION = re.compile(r"( said: .*?|HTTP \d{3}): (.*)", re.DOTALL)
+# Enough to tell a tenant what to change: the names in a request, and what can be wrong with them.
+_VOCABULARY = STANDARD_OPTIONS | frozenset(
+    """
+    max_tokens max_completion_tokens messages message content role roles system developer user
+    assistant alternate name tool tool_calls tool_call_id prompt input context length tokens
+    response_format json_schema json_object json schema strict grammar type properties required
+    items enum pattern format $ref $defs anyof oneof allof additionalproperties parameter value
+    invalid unsupported unknown missing bad wrong empty not no cannot must should only supported
+    allowed expected exceeds too long large small many at least most less greater than between
+    range maximum minimum integer number string boolean array object policy filter quota rate limit
+    """.split()  # noqa: SIM905
+)
 _ADDRESS = re.compile(
     r"\w+://\S+|\d{1,3}(\.\d{1,3}){3}\S*|\S*::\S*|(\w{1,4}:){7}\S+|[\w.-]+:\d{2,5}\b"
 )
@@ -45,7 +57,7 @@ def _number_servers(steps: msgspec.Raw) -> bytes:
 
 
 def without_quotation(message: str) -> str:
-    """Keep of a server's words only the request's fields that they name.
+    """Keep of a server's words only those in a fixed vocabulary.
 
     Hiding just the parts that match a secret would let a tenant spell the secret out, by having a
     server repeat guesses and seeing which of them are hidden.
@@ -54,6 +66,8 @@ def without_quotation(message: str) -> str:
 
 
 def _summary(quotation: re.Match[str]) -> str:
-    named = sorted(_REQUEST_FIELDS.intersection(re.findall(r"\w+", quotation[0])))
-    about = f", about `{'`, `'.join(named)}`" if named else ""
-    return f"{quotation[1]}{about}. An operator's key shows the server's own words."
+    words = re.findall(r"\$?\w[\w./:@*-]*", quotation[2].lower())
+    kept: list[str] = []
+    for is_known, run in groupby((word.rstrip(".:") for word in words), _VOCABULARY.__contains__):
+        kept += run if is_known else ["\N{HORIZONTAL ELLIPSIS}"]
+    return f"{quotation[1]}: {' '.join(kept)} (an operator's key shows all of it)"
