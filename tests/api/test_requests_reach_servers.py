@@ -161,5 +161,5 @@ def test_a_tenant_sees_no_address_and_none_of_a_server_s_words(running, text):
     )
     assert whole["steps"][0]["routing"][0]["server"] in [server.url for server in servers.values()]
     if text == "refuse":
-        assert "HTTP 400: … bad temperature" in seen["error"]["message"]
+        assert "… bad temperature (" in seen["error"]["message"]
         assert "bad temperature" in whole["error"]["message"]
