@@ -24,6 +24,9 @@ sometimes nothing measurable. The low-level server was chosen for other reasons:
 the dispatcher and the OpenAPI schema, and we need our own connection class anyway, to count
 connections and to answer malformed HTTP as a problem. Most of what remains is aiohttp and the kernel.
 
+Later the dispatcher's own table of paths gave way to aiohttp's `UrlDispatcher`, used without `Application`. Timed
+alone on a crowded machine, it takes 3.1 µs for a fixed path and 6.8 µs for one with an id, against 0.6 and 4.1.
+
 ## llhttp without aiohttp: built, and dropped
 
 At ten times capacity a busy reply took 407 ms at p99, against a target of 25. So we built a server of our
