@@ -34,6 +34,9 @@ waits its turn, and reads the job again when it has room.
 Counting the replies was not enough. A stream also kept the last version of its job alive while it
 waited for the next, and a chat kept its messages, so both now hold only an id and a version.
 
+With 200 unread reads or streams of a 7 MiB job, one node now grows from 84 to 274 MiB, and another tenant's
+slowest submission meanwhile took 0.2 s (one run of each).
+
 ## A server's words
 
 A server's error quoted the ends of the model's key, and the tenant read them in its job. Jobs that are
