@@ -55,7 +55,7 @@ budget of eight failures. The count lives in the executor, so a job that moves s
   all ten servers. A request that died on a reused connection was sent again, could not connect, and was
   reported as never seen.
 - **Blaming the take-over for refusals after a restart.** With 30,000 patient jobs on 30 servers, a third
-  of the urgent ones were refused, in two of six runs. A dump showed 1,790 patient steps in the queue of a
+  of the urgent ones were refused, in two of seven runs. A dump showed 1,790 patient steps in the queue of a
   model with 32 slots. Admission let a new job pass only the steps in the lobby, and after slots moved,
   steps left the lobby for one model's queue. It now passes later steps in every queue. In six runs
   after that, no urgent job was refused for queueing.

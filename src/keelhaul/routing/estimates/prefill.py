@@ -71,7 +71,9 @@ class Prefill(msgspec.Struct):
         self.hit_samples[age] = samples = min(self.hit_samples[age] + 1, HIT_MEMORY)
         rate = self.hit_rates[age] + (share - self.hit_rates[age]) / (samples + 1)
         self.hit_rates[age] = min(max(rate, 0.0), 1.0)
-        usual = self.usual_hit_rate + (share - self.usual_hit_rate) / HIT_MEMORY
+        usual = self.usual_hit_rate + (share - self.usual_hit_rate) / min(
+            sum(self.hit_samples) + 1, HIT_MEMORY
+        )
         self.usual_hit_rate = min(max(usual, 0.0), 1.0)
 
     def expect_hits(self) -> None:
