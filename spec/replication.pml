@@ -45,6 +45,9 @@
 #define OLD_DISKS 1
 #endif
 
+#ifndef FILLERS
+#define FILLERS 1   /* 0 allows ordinary entries only after the change of membership */
+#endif
 #ifndef STOPS
 #define STOPS 0     /* 1 lets one of the crashes be a planned stop */
 #endif
@@ -290,6 +293,8 @@ inline append(n, new_stage) {
 
 inline commit_through(n, p) {
     node[n].commit = p;
+    /* An ack that can commit nothing more is as good as none, which makes for fewer states. */
+    for (j : 0 .. N - 1) { node[n].tally[j] = node[n].tally[j] * (node[n].tally[j] > 1 + p) }
     for (j : node[n].term + 1 .. TERMS) {
         if :: newest[j] -> assert_log_holds(base[j], p) :: else fi
     }
@@ -333,9 +338,7 @@ inline restart(n) {
     forget_replies(n);
     node[n].term = node[n].disk_term;
     node[n].position = node[n].disk_position;
-#ifndef WITNESS_ON_DISK
     node[n].successor = 0;
-#endif
 #ifdef OWN_MEMBERSHIP
     node[n].stage_at_start = stage(n);
 #endif
@@ -352,9 +355,6 @@ inline roll_back(n, kind, t, p) {
     node[n].disk_term = t;
     node[n].disk_position = p;
     node[n].as_stopped = false;
-#ifdef WITNESS_ON_DISK
-    node[n].successor = (kind == OLD && has(stop_witnesses, n)) * UNBOUND;
-#endif
     for (i : 0 .. N - 1) { known(n, i) = 0 }
 }
 
@@ -492,7 +492,7 @@ inline finish_recovery(n) {
 
 #define GET_ACK(x) node[me].role == LEADER && x < N && hears(me, x) && may_ack(x) && \
     ack_counts(me, x) -> \
-    merge_vector(me, x); node[me].tally[x] = 1 + node[x].position
+    merge_vector(me, x); node[me].tally[x] = (1 + node[x].position) * (node[x].position > node[me].commit)
 
 #define BEGIN_READ(x) READS && me == 0 && !read_term && 0 < x && x <= TERMS && may_be_stale(x) -> \
     read_term = x; read_floor = committed
@@ -539,7 +539,7 @@ end:
         if :: is_quorum(set, stage(me)) -> take_office(me) :: else fi
     }
 
-    :: d_step { may_append(me) -> append(me, stage(me)) }
+    :: d_step { may_append(me) && (FILLERS || stage(me) == AFTER) -> append(me, stage(me)) }
     :: d_step { CHANGES && may_append(me) && may_change(me) -> append(me, next_stage(me)) }
     :: each(GET_ACK)
     :: each_position(COMMIT)

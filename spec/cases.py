@@ -1,0 +1,122 @@
+"""What to search, and what must come of it."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    switches: str
+    # Part of the assertion that must fail. None if all must hold.
+    breaks: str | None = None
+    # The test suite runs the others.
+    large: bool = False
+    model: str = "replication.pml"
+
+
+LOST = "committed_entry_is_in_every_later_log"
+THIN = "committed_entry_is_on_a_quorum"
+STALE = "read_is_stale"
+TWO_LEADERS = "newest["
+
+HARM = "ONLY_VISIBLE_HARM"
+LEAN = "UNSYNCED=0 READS=0"
+THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
+STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
+
+
+def bits(nodes):
+    return sum(1 << int(node) for node in nodes)
+
+
+def change(before, after, extra="", *, terms=1, crashes=1, victims="01234", fillers=0, reads=0):
+    """The switches for a change of voters, each set given as digits. Node 0 leads at first."""
+    nodes = f"N={1 + int(max(before + after))} FROM={bits(before)} TO={bits(after)} ELECTED=2"
+    entries = f"TERMS={terms} ENTRIES={4 if terms == 1 else 3} FILLERS={fillers} READS={reads}"
+    return f"{nodes} {entries} CRASHES={crashes} VICTIMS={bits(victims)} UNSYNCED=0 {extra}"
+
+
+def large(name, switches, breaks=None):
+    return Case(name, switches, breaks, large=True)
+
+
+def executors(name, switches="", breaks=None):
+    return Case(name, switches, breaks, model="executors.pml")
+
+
+MUST_HOLD = [
+    Case("3 nodes", "N=3 TERMS=2 CRASHES=1"),
+    Case("5 nodes", f"N=5 TERMS=1 CRASHES=1 {LEAN}"),
+    large("2 nodes", "N=2 TERMS=2 ENTRIES=2 CRASHES=2"),
+    large("3 nodes, 2 crashes", f"N=3 TERMS=2 CRASHES=2 {LEAN}"),
+    large("3 nodes, 3 terms", f"N=3 TERMS=3 CRASHES=1 {LEAN}"),
+    large("3 nodes, 2 entries", "N=3 TERMS=2 ENTRIES=2 CRASHES=1 UNSYNCED=0"),
+    large("4 nodes, reads", "N=4 TERMS=2 CRASHES=1 UNSYNCED=0"),
+    large("4 nodes, 2 crashes", f"N=4 TERMS=1 CRASHES=2 {LEAN}"),
+    large("3 nodes, 2 crashes, reads", "N=3 TERMS=2 CRASHES=2"),
+    large("4 nodes, 3 crashes", THREE_CRASHES),
+    large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
+    Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
+    large("planned stop, any node", f"{STOP} CRASHES=2"),
+    large("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
+    large("planned stop in a change", change("012", "023", "STOPS=1", crashes=2, victims="2")),
+    Case("2 to 2 others", change("01", "12")),
+    Case("2 to 2 others, reads", change("01", "12", terms=2, crashes=0, reads=1)),
+    large("2 to 2 others, other entries", change("01", "12", fillers=1)),
+    large("2 to 2 others, 2 crashes", change("01", "12", crashes=2)),
+    large("1 to 3, 2 terms", change("0", "012", terms=2)),
+    large("3 to 1, 2 terms", change("012", "2", terms=2)),
+    large("2 to 3, 2 terms", change("01", "012", terms=2)),
+    large("3 to 3, one replaced", change("012", "123")),
+    large("3 to 3, one replaced, 2 terms", change("012", "123", terms=2, crashes=0)),
+    large("1 to 4, 2 crashes", change("0", "0123", crashes=2, victims="3")),
+    large("3 to 3, two replaced", change("012", "234")),
+    large("4 to 5", change("0123", "01234", victims="014")),
+    executors("two executors"),
+]
+
+# Each removes one safeguard, but for the last, which shows a stated limit.
+MUST_FAIL = [
+    Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
+    Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),
+    large("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
+    Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_LEADERS),
+    Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
+    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES}", THIN),
+    Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
+    Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
+    Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
+    Case("no read round", "NO_READ_ROUND N=3 CRASHES=0", STALE),
+    Case("read before the no-op", "READ_BEFORE_NO_OP N=3 CRASHES=0", STALE),
+    Case("no witnesses", f"NO_WITNESSES {STOP} CRASHES=2 VICTIMS=4", THIN),
+    Case("any one witness", f"ANY_WITNESS {STOP} CRASHES=3 VICTIMS=4", THIN),
+    Case("a witness tells all", f"WITNESS_TELLS_EVERY_START {STOP} CRASHES=2 VICTIMS=4", THIN),
+    large(
+        "a witness outlives a change",
+        change("012", "023", "WITNESS_OUTLIVES_CHANGE STOPS=1", crashes=2, victims="2"),
+        THIN,
+    ),
+    large("one server at a time", change("0123", "01234", "NO_JOINT_STAGE", victims="1"), THIN),
+    Case("recovery by its own membership", change("01", "02", "OWN_MEMBERSHIP"), THIN),
+    Case(
+        "a learner hears only half",
+        change("01", "12", "HALF_FOR_LEARNERS", crashes=2, victims="2"),
+        THIN,
+    ),
+    large(
+        "incarnations ignore membership",
+        change("0", "0123", "NO_ERAS OLD_DISKS=0", crashes=2, victims="3"),
+        THIN,
+    ),
+    Case(
+        "a change before the last commits",
+        change("012", "0", f"CHANGE_BEFORE_COMMIT {HARM}", terms=2, crashes=0),
+        LOST,
+    ),
+    executors("a result names no job", "NO_JOB_IN_RECORD", "output_is_for_this_job"),
+    executors("a result names no step", "NO_STEP_IN_RECORD", "step_is_committed_once"),
+    executors("a loser goes on", "ASSUME_OWN_RESULT_WON", "step_saw_the_committed_output"),
+    large("limit: old and lost disks", f"OLD_DISK_OVERLAPS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
+]
+
+CASES = MUST_HOLD + MUST_FAIL
