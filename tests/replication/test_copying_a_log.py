@@ -33,9 +33,9 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
 
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
     shard = Shard(0, FIVE, Coverage(), Outbox())
-    shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, 0.1), sent_after=99.9)
+    shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, {}), confirmed_at=99.8)
     # The new owner's clock resumed from the last entry, 30 s behind the old one's.
-    shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, math.inf), sent_after=100.9)
+    shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, {}), confirmed_at=-math.inf)
     assert 110.0 - shard.current_at == pytest.approx(10.2)
 
 

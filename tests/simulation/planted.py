@@ -50,13 +50,17 @@ BUGS = {
     ),
     "no read round": Bug("replication.replica", "return self.roster.stamp", "return -math.inf"),
     "reads need no majority": Bug(
-        "replication.reading", "shard.membership.is_quorum({me, *witnesses})", "witnesses", size=5
+        "replication.read_index",
+        "unconfirmed[0][0] <= echoed",
+        "unconfirmed[0][0] <= stamp",
+        size=5,
     ),
     "a read does not wait for the commit": Bug(
-        "replication.reading", "a.commit <= shard.commit", "True"
+        "replication.shard", "if self.commit >= append.commit:", "if True:"
     ),
-    "a read trusts a new owner": Bug(
-        "replication.reading", "shard.log.at(shard.commit).term != term", "False"
+    "a read trusts a new leader": Bug("replication.ownership", "if self.is_open else {}", ""),
+    "a stamp outlives its clock": Bug(
+        "replication.ownership", "self.read_index.forget(node)", "pass"
     ),
     "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
     "no pre-vote": Bug("replication.elections", "if not frame.following[shard.number]]", "]"),
@@ -83,7 +87,9 @@ BUGS = {
     "a clock outlives a reboot": Bug(
         "replication.writes", "last.clock_id == self._clock_id", "True"
     ),
-    "freshness ignores delay": Bug("replication.shard", "sent_after - append", "now - append"),
+    "freshness ignores delay": Bug(
+        "replication.shard", "self.current_at, confirmed_at", "self.current_at, now"
+    ),
     "rows are dropped before they are archived": Bug(
         "replication.shard",
         "min(self.archived.through, self.log.base_index)",

@@ -4,7 +4,6 @@ from itertools import count
 
 from keelhaul.jobs.ledger import steps_done
 from keelhaul.jobs.records import Accepted, Deleted, Failed, RetrySpent, StepDone
-from keelhaul.replication.reading import is_current
 
 
 class RecordWorkload:
@@ -76,14 +75,14 @@ class _Reads:
         self._waiting = {}
 
     def read(self, shard):
-        stamp = self._process.replica.ask_confirmation()
+        stamp = self._process.replica.begin_read(shard)
         self._waiting.setdefault(shard, []).append((stamp, len(self._checks.committed[shard])))
         self._process.settle()
 
     def pump(self):
         replica = self._process.replica
         for shard, waiting in self._waiting.items():
-            while waiting and is_current(replica, shard, waiting[0][0]):
+            while waiting and replica.is_current(shard, waiting[0][0]):
                 self._checks.check_read(replica.shards[shard], waiting.pop(0)[1])
 
     def _ignore(self, *_):

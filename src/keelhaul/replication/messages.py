@@ -41,8 +41,8 @@ class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
     entries: list[Entry]
     commit: int
     clock_s: float
-    # `commit` covers all that was committed this long before the frame was sent.
-    age_s: float
+    # By node: one of its stamps. `commit` covers all that was committed before it sent that frame.
+    confirmed: dict[int, float]
 
 
 class Stopped(msgspec.Struct, frozen=True, array_like=True, tag=8):
@@ -82,6 +82,8 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     # How long its disk takes over a write.
     sync_s: float
     wants_reply: bool
+    # The sender has a read that waits for the leader's read index.
+    wants_read_index: bool
     # By shard: the index through which its archive has every row.
     archived: list[int]
     backfilling: bool

@@ -71,5 +71,6 @@ class Outbox:
     # Who is owed a frame now, and who will be once the changes are on disk.
     tell_all: bool = False
     wants_reply: bool = False
+    wants_read_index: bool = False
     tell: set[int] = field(default_factory=set)
     tell_after_sync: set[int] = field(default_factory=set)

@@ -1,10 +1,9 @@
 """The owner's side of one shard, for one term: proposing, committing and confirming."""
 
-import math
-
 from keelhaul.jobs.records import Record
 from keelhaul.replication.messages import Append, Standing
 from keelhaul.replication.outbox import Gained, Outbox
+from keelhaul.replication.read_index import ReadIndex
 from keelhaul.replication.shard import Shard
 
 
@@ -13,15 +12,19 @@ class Ownership:
         self.shard = shard
         # True from the commit of this term's first entry until a hand-over begins.
         self.serving = False
-        self.confirmed_stamp = -math.inf
+        self.read_index = ReadIndex(me, outbox)
         self._outbox = outbox
         self._cause = cause
-        # By node: the last index of this term on its disk, and the newest stamp that it echoed.
+        # By node: the last index of this term on its disk.
         self._matched: dict[int, int] = {}
-        self._echoed = {me: math.inf}
         self._sent = shard.log.last_index
         self._first = self._sent + 1
         self.propose(now, None)
+
+    @property
+    def is_open(self) -> bool:
+        """Until an entry of its own term commits, a leader does not know how far others got."""
+        return self.shard.commit >= self._first
 
     def propose(self, now: float, record: Record | None) -> None:
         shard = self.shard
@@ -29,7 +32,9 @@ class Ownership:
         shard.extend(shard.log.last_index, [shard.ledger.new_entry(shard.term, time_s, record)])
         self._outbox.tell_all = True
 
-    def next_append(self, now: float) -> Append:
+    def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
+        """For the frame with this stamp and these echoes."""
+        self.read_index.sent(stamp, heard)
         shard, sent = self.shard, self._sent
         self._sent = shard.log.last_index
         return Append(
@@ -40,7 +45,7 @@ class Ownership:
             shard.log.after(sent),
             shard.commit,
             shard.clock(now),
-            now - shard.current_at,
+            self.read_index.confirmed if self.is_open else {},
         )
 
     def acknowledged(self, node: int, standing: Standing) -> None:
@@ -56,27 +61,22 @@ class Ownership:
         # Never past what was sent, because the next Append is cut from the untrimmed log.
         durable = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
         if durable > shard.commit and durable >= self._first:
-            opened = shard.commit < self._first
+            was_open = self.is_open
             shard.commit_through(durable)
             self._outbox.tell_all = True
-            if opened:
+            if not was_open:
+                shard.current_at = self.read_index.confirmed_stamp
                 self.serving = True
                 self._outbox.events.append(Gained(number, self._cause))
 
-    def echoed(self, node: int, stamp: float, newest_stamp: float) -> bool:
-        """Note that `node` followed this term after the frame `stamp`. True on a new majority."""
-        self._echoed[node] = max(self._echoed.get(node, stamp), stamp)
-        if stamp <= self.confirmed_stamp:
-            return False
-        echoed = self.shard.membership.reached_by_quorum(self._echoed, -math.inf)
-        confirmed = min(echoed, newest_stamp)
-        if confirmed <= self.confirmed_stamp:
-            return False
-        self.confirmed_stamp = confirmed
-        if self.serving:
-            self.shard.current_at = confirmed
-        return True
+    def echoed(self, node: int, stamp: float) -> bool:
+        """Note that `node` followed this term after the frame `stamp`. True on a new quorum."""
+        is_confirmed = self.read_index.echoed(node, stamp, self.shard.membership)
+        if is_confirmed and self.is_open:
+            self.shard.current_at = self.read_index.confirmed_stamp
+        return is_confirmed
 
     def forget(self, node: int) -> None:
         """The node restarted, and may have lost what it acknowledged."""
         self._matched.pop(node, None)
+        self.read_index.forget(node)

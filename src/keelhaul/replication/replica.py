@@ -159,10 +159,20 @@ class Replica:
         self.elections.owned[shard].propose(now, record)
         self.has_new_job |= isinstance(record, Accepted)
 
-    def ask_confirmation(self) -> float:
-        """Have every peer echo a stamp above the one returned. See `reading.is_current`."""
-        self._outbox.wants_reply = self._outbox.tell_all = True
+    def begin_read(self, shard: int) -> float:
+        """Ask for a read index. Returns a stamp to pass to `is_current`."""
+        outbox, leader = self._outbox, self.owner_of(shard)
+        if leader == self.roster.me:
+            outbox.wants_reply = outbox.tell_all = True
+        elif leader is not None:
+            outbox.wants_read_index = True
+            outbox.tell.add(leader)
+        # With no leader there is nobody to ask, and the next one's heartbeats will confirm it.
         return self.roster.stamp
+
+    def is_current(self, shard: int, stamp: float) -> bool:
+        """Whether the shard has all that was committed when `begin_read` returned `stamp`."""
+        return self.shards[shard].current_at > stamp and self.up
 
     def beat(self) -> None:
         """Make the next frame go to every peer, news or no news."""
@@ -243,10 +253,11 @@ class Replica:
         self._learn_from_logs()
         self._terms = [shard.term for shard in self.shards]
         roster.stamp = max(now, math.nextafter(roster.stamp, math.inf))
+        heard = dict(roster.heard)
         frame = Frame(
             self.saved,
             roster.stamp,
-            dict(roster.heard),
+            heard,
             self._terms,
             list(self.elections.following),
             self._fitness.misses,
@@ -255,21 +266,22 @@ class Replica:
             self._fitness.saving,
             self._writes.sync_s,
             outbox.wants_reply,
+            outbox.wants_read_index,
             [shard.archived.whole_through for shard in self.shards],
             self.backfilling,
             roster.membership.version,
             self._witness.attestations,
-            [ownership.next_append(now) for ownership in owned.values()],
+            [ownership.next_append(now, roster.stamp, heard) for ownership in owned.values()],
         )
         nodes = roster.others if outbox.tell_all else [n for n in roster.others if n in outbox.tell]
         if outbox.tell_all:
             self._broadcast_at = now
-        self.has_new_job = outbox.wants_reply = outbox.tell_all = False
+        self.has_new_job = outbox.wants_reply = outbox.wants_read_index = outbox.tell_all = False
         outbox.tell.clear()
         for ownership in owned.values():
             if ownership.shard.membership.voters == {roster.me}:
                 ownership.acknowledged(roster.me, self.saved)
-                ownership.echoed(roster.me, roster.stamp, roster.stamp)
+                ownership.echoed(roster.me, roster.stamp)
         return frame, nodes
 
     def compact(self) -> None:
@@ -367,26 +379,10 @@ class Replica:
         if frame.terms != self._terms:
             for shard, term in zip(self.shards, frame.terms, strict=True):
                 elections.observe_term(shard, term)
-        sent_after = frame.heard[roster.me] if roster.hears_this_start(frame) else -math.inf
-        for append in frame.appends:
-            shard = self.shards[append.shard]
-            if append.term != shard.term or (self.congested and append.entries):
-                continue
-            if shard.follow(now, append, sent_after):
-                if append.entries:
-                    self._outbox.tell_after_sync.add(node)
-            elif not self.congested and (self.recovery is None or self.recovery.may_copy):
-                self._catch_up.pull(shard, node)
         if frame.wants_reply:
             self._outbox.tell.add(node)
-        for number, ownership in elections.owned.items():
-            ownership.acknowledged(node, standing)
-            if (
-                frame.following[number] == ownership.shard.term
-                and not standing.recovering
-                and ownership.echoed(node, sent_after, roster.stamp)
-            ):
-                elections.confirmed(number)
+        self._take_appends(now, node, frame)
+        self._take_acks(node, frame)
         if (
             before is None
             or before.following != frame.following
@@ -394,6 +390,33 @@ class Replica:
             or self._stop
         ):
             self._review(now)
+
+    def _take_appends(self, now: float, node: int, frame: Frame) -> None:
+        me, is_heard = self.roster.me, self.roster.hears_this_start(frame)
+        for append in frame.appends:
+            shard = self.shards[append.shard]
+            if append.term != shard.term or (self.congested and append.entries):
+                continue
+            confirmed_at = append.confirmed.get(me, -math.inf) if is_heard else -math.inf
+            if shard.follow(now, append, confirmed_at):
+                if append.entries:
+                    self._outbox.tell_after_sync.add(node)
+            elif not self.congested and (self.recovery is None or self.recovery.may_copy):
+                self._catch_up.pull(shard, node)
+
+    def _take_acks(self, node: int, frame: Frame) -> None:
+        roster, standing = self.roster, frame.standing
+        for number, ownership in self.elections.owned.items():
+            ownership.acknowledged(node, standing)
+            if frame.wants_read_index:
+                ownership.read_index.asked(node, frame.stamp)
+            if (
+                frame.following[number] == ownership.shard.term
+                and not standing.recovering
+                and roster.hears_this_start(frame)
+                and ownership.echoed(node, frame.heard[roster.me])
+            ):
+                self.elections.confirmed(number)
 
     def _review(self, now: float) -> None:
         roster = self.roster

@@ -86,8 +86,8 @@ class Shard:
             self.ledger.apply(self.commit, entry)
         self._outbox.events.append(Applied(self.number, entries))
 
-    def follow(self, now: float, append: Append, sent_after: float) -> bool:
-        """Take what the owner sent some time after `sent_after`. False if it does not chain."""
+    def follow(self, now: float, append: Append, confirmed_at: float) -> bool:
+        """Take an append and the stamp that it confirms here. False if it does not chain."""
         log = self.log
         if log.last.term == append.term:
             known = log.last_index - append.previous_index
@@ -103,7 +103,7 @@ class Shard:
             return False
         self.commit_through(min(append.commit, log.last_index))
         if self.commit >= append.commit:
-            self.current_at = max(self.current_at, sent_after - append.age_s)
+            self.current_at = max(self.current_at, confirmed_at)
         return True
 
     def transfer_after(self, index: int) -> Transfer:

@@ -86,10 +86,12 @@ class GroupCommit:
     def schedule(self, now: float) -> None:
         replica = self._replica
         self.show_life(now)
+        can_write = replica.wants_write and self._writing_since is None
         due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
-        if due_at < self._timer_at and (
-            replica.wants_frame or (replica.wants_write and self._writing_since is None)
-        ):
+        if can_write and not replica.elections.owned:
+            # The leader's frames set the pace, so a follower that waited would only add delay.
+            due_at = now
+        if due_at < self._timer_at and (replica.wants_frame or can_write):
             if self._timer is not None:
                 self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_at(due_at, self._cycle), due_at
@@ -121,10 +123,11 @@ class GroupCommit:
         self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
         self._early_at = max(now + _EARLIEST * cycle_s, self._paced_at - _BURST * cycle_s)
         if self._writing_since is None and (write := self._replica.take_write()) is not None:
-            # The frame follows the fsync, to carry its ack. If that is slow, the next cycle sends.
+            # A follower's frame waits for the fsync, to carry its ack. If that is slow, the next
+            # cycle sends. A leader's goes at once, so that all the disks work at the same time.
             self._writing_since = now
             self._start(write)
-            if len(write.payload) > _SLOW_WRITE_BYTES:
+            if self._replica.elections.owned or len(write.payload) > _SLOW_WRITE_BYTES:
                 self._send_frame(now)
         else:
             self._send_frame(now)
@@ -171,5 +174,6 @@ class GroupCommit:
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
-        self._send_frame(now)
+        if not self._replica.elections.owned:
+            self._send_frame(now)
         self._pump()

@@ -5,7 +5,6 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 
 from keelhaul.jobs.problem import unavailable
-from keelhaul.replication.reading import echoed_by_a_majority, is_current
 from keelhaul.replication.replica import Replica
 
 
@@ -16,13 +15,13 @@ class Confirmations:
         self._replica = replica
         self._unusable = unusable
         self._pump = pump
-        # By shard, oldest first: the stamp that each request waits to see echoed.
+        # By shard, oldest first: the stamp that each request waits to see confirmed.
         self._waiting = defaultdict[int, deque[tuple[float, asyncio.Future[str | None]]]](deque)
 
     async def catch_up(self, shard: int) -> None:
         """Return once this replica has all that was committed before the call."""
         outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
-        self._waiting[shard].append((self._replica.ask_confirmation(), outcome))
+        self._waiting[shard].append((self._replica.begin_read(shard), outcome))
         self._pump()
         if (cause := self._unusable() or await outcome) is not None:
             raise unavailable(cause)
@@ -31,17 +30,13 @@ class Confirmations:
         """Call whenever the replica may have heard something."""
         if not self._waiting:
             return
-        cause, echoed = self._unusable(), echoed_by_a_majority(self._replica.roster)
+        cause = self._unusable()
         for shard, waiting in list(self._waiting.items()):
-            # Requests that came between two frames share a stamp.
-            confirmed = None
             while waiting:
                 stamp, outcome = waiting[0]
                 if not outcome.done():
-                    if cause is None and stamp != confirmed:
-                        if stamp >= echoed or not is_current(self._replica, shard, stamp):
-                            break
-                        confirmed = stamp
+                    if cause is None and not self._replica.is_current(shard, stamp):
+                        break
                     outcome.set_result(cause)
                 waiting.popleft()
             else:
