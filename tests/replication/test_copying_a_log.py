@@ -8,9 +8,10 @@ from simulation.script import Script
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry, Failed
+from keelhaul.replication.encoding import encode_in_pieces
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import Membership
-from keelhaul.replication.messages import Append, Batch, Standing, Transfer
+from keelhaul.replication.messages import Append, Batch, Message, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.replica import Replica
 from keelhaul.replication.shard import Shard
@@ -80,3 +81,12 @@ def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archiv
     cluster.commit(0)
     cluster.wait(0.3)
     assert not any(process.replica.congested for process in cluster.running())
+
+
+def test_a_checkpoint_that_is_encoded_in_pieces_reads_back_the_same():
+    cluster = Script(3)
+    cluster.commit(0, count=30)
+    checkpoint = cluster.replica(0).shards[0].checkpoint(0)
+    assert checkpoint.ledger.live
+    assert checkpoint.ledger.rows
+    assert msgspec.msgpack.decode(encode_in_pieces(checkpoint), type=Message) == checkpoint

@@ -26,6 +26,7 @@ from keelhaul.node.job_path import JobPath
 from keelhaul.node.lane_peers import LanePeers
 from keelhaul.node.serving.condition import Condition
 from keelhaul.replication import limits
+from keelhaul.replication.encoding import encode_in_pieces
 from keelhaul.replication.messages import Message, Page, Transfer
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.runtime.bugs import log_job_bug, stop_process
@@ -206,6 +207,8 @@ class Partition:
 
     def _perform(self, event: Event) -> None:
         match event:
+            case SendTo(message=Transfer() as transfer):
+                self._spawn(self._send_transfer(event.node, transfer))
             case SendTo():
                 self._send(event.node, event.message)
             case ReadPage():
@@ -219,14 +222,17 @@ class Partition:
             case Lost():
                 _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
 
-    def _send(self, node: int, message: Message) -> None:
+    def _send(self, node: int, message: Message, encoded: bytes | None = None) -> None:
         if isinstance(message, Transfer | Page):
             self._strain.expect_a_rush()
         if node in self.peers.mesh.outgoing:
-            self.peers.mesh.send([node], _encode(message))
+            self.peers.mesh.send([node], encoded or _encode(message))
         else:
             # Otherwise the replica would wait out its patience for an answer.
             asyncio.get_running_loop().call_soon(self._disconnected, node)
+
+    async def _send_transfer(self, node: int, transfer: Transfer) -> None:
+        self._send(node, transfer, await asyncio.to_thread(encode_in_pieces, transfer))
 
     async def _send_page(self, wanted: ReadPage) -> None:
         page = await self._archiver.read_page(wanted.shard, wanted.after, wanted.max_bytes)

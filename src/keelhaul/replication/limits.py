@@ -27,6 +27,8 @@ class Limits:
     doubt_disk_s: float = 6.0
     # Timers stretch with the time that a quorum takes over a write, up to this much of it.
     most_sync_s: float = 3.0
+    # The memory of a slow write shrinks by this many seconds each second.
+    sync_fading: float = 1 / 3
     # How long checkpoints and the archive give way to an election.
     give_way_s: float = 8.0
     # A change of membership is called off if a node that it needs is out of reach for this long.

@@ -75,7 +75,7 @@ class Roster:
         speeds = {node: -frame.sync_s for node, frame in self.up_peers().items()}
         speeds[self.me] = -sync_s
         slowest_s = -self.membership.reached_by_quorum(speeds, -math.inf)
-        self.quorum_sync_s *= kept
+        self.quorum_sync_s = max(0.0, self.quorum_sync_s - limits.sync_fading * elapsed_s)
         if slowest_s < math.inf:
             self.quorum_sync_s = max(self.quorum_sync_s, min(slowest_s, limits.most_sync_s))
 

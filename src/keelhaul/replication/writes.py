@@ -3,12 +3,14 @@
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from operator import attrgetter
 
 import msgspec
 
+from keelhaul.replication.encoding import encode_in_pieces
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import NO_SERIAL, Batch, Standing
+from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.recovery import Recovery
 from keelhaul.replication.replay import replay
@@ -18,18 +20,29 @@ from keelhaul.replication.shard import Shard
 _encode = msgspec.msgpack.Encoder().encode
 # A write is no sign of a bad disk until it has taken this many times as long as a quorum's.
 _STUCK_FACTOR = 4
+_LARGE_BYTES = 512 << 10
 
 
-@dataclass(slots=True)
+@dataclass
 class Write:
     """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
 
-    payload: bytes
+    batch: Batch
+    # It holds a checkpoint or many entries, so it is slow to encode and to save.
+    is_large: bool
     starts_segment: bool
     # Once this is durable, no earlier segment is needed.
     frees_older: bool
-    standing: Standing
     tell: Iterable[int]
+
+    @property
+    def standing(self) -> Standing:
+        return self.batch.standing
+
+    @cached_property
+    def payload(self) -> bytes:
+        """Any thread may ask for this, since nothing in the batch changes."""
+        return encode_in_pieces(self.batch) if self.is_large else _encode(self.batch)
 
 
 class Writes:
@@ -39,7 +52,7 @@ class Writes:
         self._to_checkpoint: list[int] = []
         # On the waking clock: when the write that is under way began.
         self._writing_since = math.inf
-        self._last_sync_s = 0.0
+        self._last_sync_s = self._synced_at = 0.0
         # While this is set, checkpoints wait.
         self.gives_way = False
         self._shards = shards
@@ -67,7 +80,9 @@ class Writes:
     @property
     def sync_s(self) -> float:
         """How long the last write took, or the present one if that is longer."""
-        return max(self._last_sync_s, self._roster.waking_s - self._writing_since)
+        now = self._roster.waking_s
+        faded_s = self._limits.sync_fading * (now - self._synced_at)
+        return max(0.0, self._last_sync_s - faded_s, now - self._writing_since)
 
     @property
     def _checkpoints_next(self) -> bool:
@@ -100,13 +115,15 @@ class Writes:
         lacking = [shard.number for shard in shards if shard.has_skipped]
         batch = Batch(outbox.changes, standing, commits, offsets_s, self._clock_id, lacking)
         tell = roster.others if outbox.standing_changed else outbox.tell_after_sync
+        is_large = outbox.change_bytes > _LARGE_BYTES or Transfer in map(type, outbox.changes)
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
         outbox.standing_changed = False
         self._writing_since = roster.waking_s
-        return Write(_encode(batch), starts_segment, frees_older, standing, tell)
+        return Write(batch, is_large, starts_segment, frees_older, tell)
 
     def synced(self) -> None:
-        self._last_sync_s = max(0.0, self._roster.waking_s - self._writing_since)
+        self._synced_at = self._roster.waking_s
+        self._last_sync_s = self._synced_at - self._writing_since
         self._writing_since = math.inf
 
     def _resume(self, last: Batch) -> None:

@@ -28,8 +28,6 @@ _EARLIEST, _LEAST_MEAN, _BURST = 0.25, 0.7, 3.0
 # For a process that is short of CPU.
 _STRAINED_STRETCH = 2.5
 _OVERDUE_S = 0.12
-# A frame does not wait for the sync of a write this large, such as a checkpoint.
-_SLOW_WRITE_BYTES = 512 << 10
 _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
@@ -127,7 +125,7 @@ class GroupCommit:
             # cycle sends. A leader's goes at once, so that all the disks work at the same time.
             self._writing_since = now
             self._start(write)
-            if self._replica.elections.owned or len(write.payload) > _SLOW_WRITE_BYTES:
+            if self._replica.elections.owned or write.is_large:
                 self._send_frame(now)
         else:
             self._send_frame(now)
