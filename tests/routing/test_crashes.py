@@ -11,8 +11,8 @@ from keelhaul.routing.interface import TICK_S
 class FragilePool(ScriptedPool):
     """A server crashes once it has run a poisoned request for a while, and later restarts."""
 
-    def __init__(self, servers, seed, fuse_s=0.0, restart_s=1000.0, ailment="dead"):
-        super().__init__(models(servers, 8, names=("only",)), seed)
+    def __init__(self, servers, seed, fuse_s=0.0, restart_s=1000.0, ailment="dead", names="a"):
+        super().__init__(models(servers, 8, names), seed)
         self.fuse_s, self.restart_s, self.ailment = fuse_s, restart_s, ailment
         self.crashes, self._restarts = 0, {}
 
@@ -55,6 +55,19 @@ def test_a_job_is_stopped_within_four_crashes_and_its_neighbours_complete(
     assert "crashed" in pool.messages[poison]
     assert pool.crashes == 4
     assert not pool.router.cell.backlog.jobs
+
+
+@pytest.mark.parametrize("fuse_s", [0, 0.3])
+def test_the_crashes_of_its_side_requests_count_too(fuse_s):
+    with_sides = 0
+    for seed in range(60):
+        pool = FragilePool(5, seed, fuse_s, names="abc")
+        pool.go(0.3, 1)
+        poison = pool.submit(text="poison")
+        with_sides += sum(attempt.task is poison for attempt in pool.sent) > 1
+        pool.go(10)
+        assert (pool.failures, pool.crashes) == ({poison: "attempts_exhausted"}, 4)
+    assert with_sides
 
 
 def test_a_job_that_wedges_servers_is_stopped_too():

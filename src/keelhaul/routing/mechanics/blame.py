@@ -64,7 +64,7 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     for run in server.runs:
         if not run.has_crashed:
             run.has_crashed = True
-            losses[run.step] = _loss(run, run.last_heard_at or run.started_at)
+            losses[run.step.original or run.step] = _loss(run, run.last_heard_at or run.started_at)
     suspects = [step for step in losses if step.job.step is step]
     is_alone = sum(bool(step.crashes) for step in suspects) <= 1
     for step in suspects:
@@ -80,12 +80,14 @@ def silence(now: float, run: Run) -> Failure:
 
 
 def _note_loss(cell: Cell, now: float, run: Run) -> None:
-    step, server = run.step, run.host
+    # A side request carries its step's prompt, and can crash a server just as well.
+    step, server = run.step.original or run.step, run.host
     if run.has_crashed or server.url not in cell.servers:
         return
     if not server.lost and server.probed_at is None:
         probe(cell, now, server)
     server.lost[step] = _loss(run, now)
+    step.avoided.setdefault(server, now)
     step.suspected_until = max(step.suspected_until, now + CRASH_WINDOW_S)
 
 

@@ -6,7 +6,7 @@ from keelhaul.routing.cell import Cell
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.mechanics import attempts, blame, fitting, record
 from keelhaul.routing.mechanics.dispatch import TOO_LONG, Dispatcher
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, MAX_CRASHES, is_poison
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, ISOLATING_CRASHES, MAX_CRASHES, is_poison
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import TRIES_PER_MODEL, Run, Step
@@ -145,6 +145,7 @@ def _verdicts_at(now: float, step: Step) -> float:
     """A step that may be crashing servers waits to see what became of those that broke it off."""
     lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
     pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
-    if pending and len(pending) + len(step.crashes) >= MAX_CRASHES:
-        return max(pending) + CRASH_WINDOW_S
-    return now + VERDICT_S if pending and step.crashes else now
+    losses = len(pending) + len(step.crashes)
+    if not pending or losses < ISOLATING_CRASHES:
+        return now
+    return max(pending) + CRASH_WINDOW_S if losses >= MAX_CRASHES else now + VERDICT_S
