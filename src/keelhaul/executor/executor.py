@@ -86,7 +86,7 @@ class Executor:
     @property
     def is_idle(self) -> bool:
         """Whether stopping now would lose no work."""
-        return not self.attempts and not any(run.pending for run in self.runs.values())
+        return not any(run.requests or run.pending for run in self.runs.values())
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         self.holding.configure(now, models)
