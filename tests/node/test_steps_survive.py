@@ -39,7 +39,7 @@ def node_with(cluster, figure):
 
 def test_through_the_death_of_the_leader_and_a_reload(tmp_path):
     # Two routers' worth of slots, which a leader gives to other processes than its own.
-    with held_cluster(tmp_path, 3, slots=2000) as (cluster, server):
+    with held_cluster(tmp_path, 3, slots=4000) as (cluster, server):
         leader = eventually(lambda: node_with(cluster, "shards_owned"))
         time.sleep(1)
         ids = start_jobs(cluster, server)

@@ -10,8 +10,8 @@ from keelhaul.leader.protocol import Slots
 _POOLING_SLOTS = 16
 # A runner was started to be used, so it gets a share that is smaller than pooling would like.
 _LEAST_SLOTS_A_RUNNER = 4
-# Each is about half of what one process can run.
-_SLOTS_AN_EXECUTOR = 1024
+# Each is about half of what one process can run. Fewer and busier executors cost less CPU a step.
+_SLOTS_AN_EXECUTOR = 2048
 _STEPS_A_SECOND_AN_EXECUTOR = 400
 _SERVERS_A_WORKER = 50
 _MOST_DEFAULT_WORKERS = 8
