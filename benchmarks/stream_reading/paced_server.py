@@ -1,6 +1,6 @@
 """Many cheap model servers in one process, with vLLM's chunks. The last holds the time it was sent.
 
-A request gets exactly its `max_tokens`.
+A request gets half of its `max_tokens`, in words that do not repeat.
 """
 
 import heapq
@@ -13,7 +13,7 @@ import time
 
 TOKENS_PER_S = 70
 PREFILL_S = 0.1
-WORD = "word "
+WORDS = [f"{n:04} " for n in range(1024)]
 HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n"
 ENVELOPE = (
     'data: {"id":"chatcmpl-0123456789abcdef","object":"chat.completion.chunk",'
@@ -33,7 +33,7 @@ def content(text, reason="null"):
 
 
 def ending():
-    usage = ENVELOPE % ("", ',"usage":{"prompt_tokens":500,"completion_tokens":300}')
+    usage = ENVELOPE % ("", ',"usage":{"prompt_tokens":500,"completion_tokens":16}')
     last = content(repr(time.monotonic()), '"stop"')
     return last + framed(usage) + framed("data: [DONE]\n\n") + b"0\r\n\r\n"
 
@@ -47,7 +47,9 @@ def receive(peer):
 
 
 def serve(listeners, tokens_per_chunk, tls):
-    chunk, gap_s = content(WORD * tokens_per_chunk), tokens_per_chunk / TOKENS_PER_S
+    gap_s, starts = tokens_per_chunk / TOKENS_PER_S, range(0, len(WORDS), tokens_per_chunk)
+    # By how many chunks are left, so that every answer ends with the same words.
+    chunks_left = [content("".join(WORDS[n : n + tokens_per_chunk])) for n in reversed(starts)]
     poller, order, due = select.epoll(), itertools.count(), []
     sockets = {listener.fileno(): listener for listener in listeners}
     accepting, requests = set(sockets), {}
@@ -65,7 +67,8 @@ def serve(listeners, tokens_per_chunk, tls):
             del requests[peer]
             closing = b"Connection: close" in request[:500]
             peer.send(HEAD + (b"Connection: close\r\n\r\n" if closing else b"\r\n"))
-            chunks = int(re.search(rb'"max_tokens":(\d+)', request[-200:])[1]) // tokens_per_chunk
+            chunks = int(re.search(rb'"max_tokens":(\d+)', request[-200:])[1])
+            chunks //= 2 * tokens_per_chunk
             heapq.heappush(due, (time.monotonic() + PREFILL_S, next(order), peer, chunks, closing))
 
     while True:
@@ -88,6 +91,7 @@ def serve(listeners, tokens_per_chunk, tls):
             moment, _, peer, chunks, closing = heapq.heappop(due)
             if peer.fileno() < 0:
                 continue
+            chunk = chunks_left[chunks - 1]
             peer.send(chunk if chunks > 1 else chunk + ending())
             if chunks > 1:
                 heapq.heappush(due, (moment + gap_s, next(order), peer, chunks - 1, closing))

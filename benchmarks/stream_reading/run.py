@@ -18,7 +18,7 @@ import tempfile
 import time
 
 import uvloop
-from paced_server import WORD, serve
+from paced_server import WORDS, serve
 
 SERVERS = 50
 # Long enough for the streams to build up, and for the client to learn each server's pace.
@@ -45,10 +45,10 @@ async def measure(source, urls, options):
     from keelhaul.jobs.request import JobRequest, StepRequest
     from keelhaul.routing.interface import Attempt, Task
 
-    lags, wrong = [], []
+    lags, wrong, every_word = [], [], "".join(WORDS)
 
     def finished(attempt, completion):
-        text = WORD * attempt.max_tokens
+        text = every_word[-5 * attempt.max_tokens // 2 :]
         if not completion.text.startswith(text):
             wrong.append(completion.text)
         lags.append(time.monotonic() - float(completion.text[len(text) :]))
@@ -63,7 +63,7 @@ async def measure(source, urls, options):
         nonlocal next_at
         time.sleep(NAP_S)
         while next_at <= loop.time():
-            client.send(Attempt(task, "small", draws.choice(urls), draw_tokens(draws)), model)
+            client.send(Attempt(task, "small", draws.choice(urls), 2 * draw_tokens(draws)), model)
             next_at += draws.expovariate(options.rate)
         loop.call_soon(turn)
 
@@ -90,7 +90,7 @@ def run_alone(*arguments):
 
 
 def run_server(*arguments):
-    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {max(os.sched_getaffinity(0))})
     with contextlib.suppress(ConnectionError, ssl.SSLEOFError):  # the reader leaves in mid-stream
         serve(*arguments)
 
@@ -106,6 +106,17 @@ def trusted_context(folder):
     return context
 
 
+def start(source, options, tls):
+    fork = multiprocessing.get_context("fork")
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(SERVERS)]
+    urls = [f"{options.scheme}://127.0.0.1:{s.getsockname()[1]}/v1" for s in listeners]
+    server = fork.Process(target=run_server, args=(listeners, options.tokens_per_chunk, tls))
+    reader = fork.Process(target=run_alone, args=(source, urls, options))
+    server.start()
+    reader.start()
+    return reader, server
+
+
 def main(folder):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sources", nargs="+", help="folders that hold the keelhaul package")
@@ -115,18 +126,16 @@ def main(folder):
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--scheme", default="http", choices=["http", "https"])
+    parser.add_argument(
+        "--together", action="store_true", help="run the sources at once, so that they share noise"
+    )
     options = parser.parse_args()
     tls = trusted_context(folder) if options.scheme == "https" else None
-    fork = multiprocessing.get_context("fork")
-    for source in options.sources * options.rounds:
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(SERVERS)]
-        urls = [f"{options.scheme}://127.0.0.1:{s.getsockname()[1]}/v1" for s in listeners]
-        server = fork.Process(target=run_server, args=(listeners, options.tokens_per_chunk, tls))
-        reader = fork.Process(target=run_alone, args=(source, urls, options))
-        server.start()
-        reader.start()
-        reader.join()
-        server.kill()
+    groups = [options.sources] if options.together else [[each] for each in options.sources]
+    for group in groups * options.rounds:
+        for reader, server in [start(source, options, tls) for source in group]:
+            reader.join()
+            server.kill()
 
 
 if __name__ == "__main__":
