@@ -178,3 +178,11 @@ async def test_a_burst_past_the_low_water_mark_is_whole(harness, batched):
 async def test_a_death_is_seen_without_a_sweep(harness, batched, monkeypatch, death):
     monkeypatch.setattr(client, "SWEEP_S", 3600)
     assert (await harness.play([CLOSING_HEAD, *tokens(20), death]))[0] is Fault.DISCONNECTED
+
+
+async def test_the_next_connection_is_made_before_it_is_needed(harness, batched):
+    async with ScriptedServer([CLOSING_HEAD, *tokens(3), ENDING, CLOSE]) as server:
+        for requests in (1, 2, 3):
+            assert (await harness.run(server.url)).text == text(3)
+            await until(lambda requests=requests: server.accepted > requests)
+        assert (len(server.requests), server.accepted) == (3, 4)

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.backends import checks
-from keelhaul.backends.chunks import Chunk, Logprobs, decode_events, take_events
+from keelhaul.backends.chunks import Chunk, Logprobs, NamedChunk, decode_events, take_events
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import has_own_limit
@@ -19,7 +19,7 @@ CHARS_PER_TOKEN = 4
 _MAX_COUNT = 1 << 31
 _MAX_NAME_CHARS = 256
 # The text is searched for a loop each time it has grown by this factor, so the cost is linear.
-_LOOP_CHECK_GROWTH = 1.25
+_LOOP_CHECK_GROWTH = 1.5
 
 
 class Answer:
@@ -57,10 +57,16 @@ class Answer:
         events = take_events(buffer)
         if len(buffer) > MAX_EVENT_BYTES:
             raise AttemptError(Fault.UNUSABLE, f"one event passed {MAX_EVENT_BYTES >> 20} MiB")
-        if events and not self.done:
-            chunks, self.done = decode_events(events)
-            self.chunk_count += len(chunks)
-            self._add(chunks)
+        if not events or self.done:
+            return
+        chunks, self.done = decode_events(events, Chunk if self._model_id else NamedChunk)
+        self.chunk_count += len(chunks)
+        if not self._model_id:
+            self._read_names(chunks)
+        self._add(chunks)
+        # Once the model has ended the text, the check at its end decides.
+        if self.chars >= self._loop_check_at and self.chars != self._chars_at_first_finish:
+            self._stop_if_looping()
 
     def read_last(self, buffer: bytearray) -> None:
         """As `read`, at the end of the stream, where the last event may lack its blank line."""
@@ -69,16 +75,18 @@ class Answer:
             buffer += b"\n\n"
             self.read(buffer)
 
-    def stop_if_looping(self) -> None:
-        """Raises AttemptError if a stream that is still open has been repeating itself."""
-        if (
-            self.chars >= self._loop_check_at
-            and self.chars != self._chars_at_first_finish
-            and not self.done
-        ):
-            self._loop_check_at = self.chars * _LOOP_CHECK_GROWTH
-            if ends_in_loop("".join(self._pieces or self._reasoning), RUNAWAY_CHARS):
-                raise AttemptError(Fault.LOOPING, "the output was stopped in a repeating loop")
+    def _read_names(self, chunks: list[Chunk]) -> None:
+        for chunk in chunks:
+            if isinstance(chunk, NamedChunk):
+                self.fingerprint = self.fingerprint or chunk.system_fingerprint
+                if chunk.model and isinstance(chunk.model, str):
+                    self._model_id = _storable(chunk.model[:_MAX_NAME_CHARS])
+                    return
+
+    def _stop_if_looping(self) -> None:
+        self._loop_check_at = self.chars * _LOOP_CHECK_GROWTH
+        if not self.done and ends_in_loop("".join(self._pieces or self._reasoning), RUNAWAY_CHARS):
+            raise AttemptError(Fault.LOOPING, "the output was stopped in a repeating loop")
 
     def _add(self, chunks: list[Chunk]) -> None:
         pieces, chars = self._pieces, self.chars
@@ -108,11 +116,6 @@ class Answer:
             if chunk.error or (chunk.message and not chunk.choices):
                 error = chunk.error or {"message": chunk.message, "code": chunk.code}
                 raise stream_error(error, after_tokens=chars > 0)
-        if chunks and not self._model_id:
-            first = next((chunk for chunk in chunks if chunk.model), chunks[0])
-            self.fingerprint = first.system_fingerprint
-            if isinstance(first.model, str):
-                self._model_id = _storable(first.model[:_MAX_NAME_CHARS])
         self.chars = chars
         if chars > MAX_OUTPUT_BYTES:
             self._check_size(chars - self._reasoning_chars)

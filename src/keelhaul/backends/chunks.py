@@ -50,12 +50,17 @@ class Chunk(msgspec.Struct, gc=False):
     # Older versions of vLLM and SGLang send an error's members with nothing around them.
     message: Any = None
     code: Any = None
-    model: Any = None
-    system_fingerprint: Any = None
     timings: Any = None
 
 
-_decode_lines = msgspec.json.Decoder(Chunk).decode_lines
+class NamedChunk(Chunk, gc=False):
+    """Every chunk repeats these, so only a stream's first ones are decoded with them."""
+
+    model: Any = None
+    system_fingerprint: Any = None
+
+
+_DECODERS = {shape: msgspec.json.Decoder(shape) for shape in (Chunk, NamedChunk)}
 _MALFORMED = (msgspec.DecodeError, ValueError, RecursionError)
 _LINE_END = re.compile(rb"\r\n|\r(?!\Z)")
 _DONE = b"data: [DONE]\n\n"
@@ -73,7 +78,7 @@ def take_events(buffer: bytearray) -> bytearray:
     return events
 
 
-def decode_events(events: bytearray) -> tuple[list[Chunk], bool]:
+def decode_events(events: bytearray, shape: type[Chunk]) -> tuple[list[Chunk], bool]:
     """The chunks, and whether `[DONE]` followed them."""
     if events.startswith(b"data:"):
         # Nearly every batch is plain `data:` lines, which one call decodes. JSON holds no raw
@@ -81,7 +86,7 @@ def decode_events(events: bytearray) -> tuple[list[Chunk], bool]:
         done = events.endswith(_DONE)
         lines = events[5 : -len(_DONE)] if done else events[5:]
         try:
-            return _decode_lines(lines.replace(b"\ndata:", b"\n     ")), done
+            return _DECODERS[shape].decode_lines(lines.replace(b"\ndata:", b"\n     ")), done
         except _MALFORMED:
             pass
     return _decode_each(events)
@@ -109,7 +114,7 @@ def _decode_each(events: bytearray) -> tuple[list[Chunk], bool]:
 def _decode_leniently(data: bytes) -> Chunk:
     """Unlike msgspec, `json` takes NaN, and half of a surrogate pair whose rest comes later."""
     try:
-        return msgspec.convert(json.loads(data, object_hook=_with_plain_content), Chunk)
+        return msgspec.convert(json.loads(data, object_hook=_with_plain_content), NamedChunk)
     except _MALFORMED:
         # Skipping it could leave a hole in the text.
         raise AttemptError(Fault.BROKEN, "the stream held a malformed chunk") from None

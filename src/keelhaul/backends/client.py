@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import logging
-from collections import OrderedDict
+from collections import deque
 from collections.abc import Callable
 
 import msgspec
@@ -39,8 +39,9 @@ class ModelClient:
     ) -> None:
         self._on_finished = on_finished
         self._on_failed = on_failed
-        # In the order in which they are due to be swept.
-        self._streams: OrderedDict[Attempt, Stream] = OrderedDict()
+        self._streams: dict[Attempt, Stream] = {}
+        # In the order in which they are due to be swept. One that has ended is dropped in its turn.
+        self._sweep_order: deque[Stream] = deque()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
         # By server, for those that need an unusual one. It holds while the model's settings do.
@@ -58,9 +59,9 @@ class ModelClient:
         self._open(attempt, model, dialect if learned_for is model else USUAL)
 
     def _open(self, attempt: Attempt, model: Model, dialect: Dialect) -> None:
-        self._streams[attempt] = Stream(
-            self._pool, self._batching, attempt, model, dialect, self._on_outcome
-        )
+        stream = Stream(self._pool, self._batching, attempt, model, dialect, self._on_outcome)
+        self._streams[attempt] = stream
+        self._sweep_order.append(stream)
         if self._sweeper is None:
             self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
 
@@ -100,14 +101,15 @@ class ModelClient:
         await asyncio.sleep(0.01)  # transports close on later turns of the loop
 
     def _sweep(self) -> None:
-        now = self._pool.loop.time()
-        while self._streams:
-            attempt, stream = next(iter(self._streams.items()))
-            if (due_in_s := stream.swept_at + SWEEP_S - now) > 0:
+        now, order = self._pool.loop.time(), self._sweep_order
+        while order:
+            if (due_in_s := order[0].swept_at + SWEEP_S - now) > 0:
                 self._sweeper = self._pool.loop.call_later(due_in_s + SWEEP_GRAIN_S, self._sweep)
                 return
-            self._streams.move_to_end(attempt)
-            stream.sweep(now)
+            stream = order.popleft()
+            if stream.is_open:
+                order.append(stream)
+                stream.sweep(now)
         self._sweeper = None
 
     def _on_outcome(self, stream: Stream, outcome: Outcome) -> None:

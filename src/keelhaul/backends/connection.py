@@ -123,7 +123,7 @@ class Connection(asyncio.Protocol):
             self._reader = None
             unsent = self._transport.get_write_buffer_size()
             reader.on_end(reusable=self._keep_alive and not unsent, cause=None)
-        elif self.eager or came_at or len(self.body) > HIGH_WATER_BYTES:
+        elif len(self.body) > (0 if self.eager or came_at else HIGH_WATER_BYTES):
             reader.on_body()
 
     def eof_received(self) -> None:

@@ -21,6 +21,7 @@ class Exchange(abc.ABC):
         self._pool = pool
         self._origin = origin
         self._request = request
+        self.is_open = True
         self._stale_until = 0.0
         # The idle connection that failed under the request, and how.
         self._broken: tuple[Connection, str | None] | None = None
@@ -46,6 +47,7 @@ class Exchange(abc.ABC):
         self._pool.keep(self._origin, connection)
 
     def close(self) -> None:
+        self.is_open = False
         if self._connecting is not None:
             self._connecting.cancel()
             self._connecting = None

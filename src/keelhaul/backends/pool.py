@@ -1,6 +1,7 @@
 """Where requests go, and the idle connections that lead there."""
 
 import asyncio
+import contextlib
 import functools
 import ssl
 from typing import NamedTuple
@@ -58,6 +59,7 @@ class Pool:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
         self._addresses: dict[Origin, tuple[float, str]] = {}
+        self._connecting_ahead: dict[Origin, asyncio.Task[None]] = {}
         self._expiry: asyncio.TimerHandle | None = None
 
     @functools.cached_property
@@ -95,6 +97,18 @@ class Pool:
                 self._addresses[origin] = (now + ADDRESS_KEPT_S, peer[0])
         return connection
 
+    def connect_ahead(self, origin: Origin) -> None:
+        """Have a connection ready, so that the next request need not wait for a handshake."""
+        if not self._idle.get(origin) and origin not in self._connecting_ahead:
+            self._connecting_ahead[origin] = self.loop.create_task(self._connect_idle(origin))
+
+    async def _connect_idle(self, origin: Origin) -> None:
+        # A failure is left for the next request to meet and report.
+        with contextlib.suppress(OSError, ValueError):
+            async with asyncio.timeout(IDLE_S):
+                self.keep(origin, await self.connect(origin))
+        del self._connecting_ahead[origin]
+
     def keep(self, origin: Origin, connection: Connection) -> None:
         idle = self._idle.setdefault(origin, [])
         if len(idle) >= MAX_IDLE_PER_ORIGIN:
@@ -105,6 +119,8 @@ class Pool:
             self._expiry = self.loop.call_later(1, self._expire)
 
     def close(self) -> None:
+        for connecting in self._connecting_ahead.values():
+            connecting.cancel()
         if self._expiry is not None:
             self._expiry.cancel()
         self._drop_older_than(float("inf"))

@@ -20,6 +20,16 @@ _USAGE = {"include_usage": True}
 _encode = msgspec.json.Encoder().encode
 
 
+class _Text(msgspec.Struct, frozen=True, gc=False):
+    """A message of our own. Every step makes one, and it needs none of a client's validation."""
+
+    role: str
+    text: str = msgspec.field(name="content")
+
+
+Turn = Message | _Text
+
+
 def current_step(task: Task) -> StepRequest:
     return task.request.steps[len(task.results)]
 
@@ -57,37 +67,40 @@ def system_positions(task: Task) -> list[int]:
     return [n for n, message in enumerate(messages) if message.role in _SYSTEM_ROLES]
 
 
-def step_messages(task: Task, dialect: Dialect) -> list[Message]:
+def step_messages(task: Task, dialect: Dialect) -> list[Turn]:
     """The job's own text comes first and unchanged, so that prefix caches serve every step."""
     request, step = task.request, current_step(task)
     added = [*[result.output for result in task.results], step.instruction]
+    messages: list[Turn]
     if request.messages is None:
-        messages = [Message("user", _GAP.join(filter(None, [request.input, *added])))]
+        messages = [_Text("user", _GAP.join(filter(None, [request.input, *added])))]
     else:
         messages = list(request.messages)
         # Many chat templates refuse two user turns in a row.
         if (text := _GAP.join(filter(None, added))) and messages[-1].role == "user":
             messages[-1] = _extended(messages[-1], after=text)
         elif text:
-            messages.append(Message("user", text))
+            messages.append(_Text("user", text))
     if step.system and messages[0].role in _SYSTEM_ROLES:
         messages[0] = _extended(messages[0], before=step.system)
     elif step.system:
-        messages.insert(0, Message("system", step.system))
+        messages.insert(0, _Text("system", step.system))
     return messages if dialect.takes_system else _without_system(messages)
 
 
-def _without_system(messages: list[Message]) -> list[Message]:
+def _without_system(messages: list[Turn]) -> list[Turn]:
     system = _GAP.join(message.text for message in messages if message.role in _SYSTEM_ROLES)
     turns = [message for message in messages if message.role not in _SYSTEM_ROLES]
     first = next((n for n, turn in enumerate(turns) if turn.role == "user"), None)
     if first is None:
-        return [Message("user", system), *turns] if system else turns
+        return [_Text("user", system), *turns] if system else turns
     turns[first] = _extended(turns[first], before=system)
     return turns
 
 
-def _extended(message: Message, before: str = "", after: str = "", gap: str = _GAP) -> Message:
+def _extended(message: Turn, before: str = "", after: str = "", gap: str = _GAP) -> Turn:
+    if isinstance(message, _Text):
+        return _Text(message.role, gap.join(filter(None, [before, message.text, after])))
     content = message.content
     if not isinstance(content, tuple):
         return replace(message, content=gap.join(filter(None, [before, content, after])))
@@ -96,7 +109,7 @@ def _extended(message: Message, before: str = "", after: str = "", gap: str = _G
     return replace(message, content=head + content + tail)
 
 
-def _body(attempt: Attempt, model: Model, messages: list[Message]) -> dict[str, Any]:
+def _body(attempt: Attempt, model: Model, messages: list[Turn]) -> dict[str, Any]:
     step = current_step(attempt.task)
     body: dict[str, Any] = {"model": model.model or model.name, "messages": messages}
     # A job may be older than the settings, so the API's check of its options is not enough.

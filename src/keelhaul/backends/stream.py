@@ -42,6 +42,8 @@ class Stream(Exchange):
         self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
         request = chat.request(chat_body(attempt, model, dialect), closing=self._asks_to_close)
         super().__init__(pool, chat.origin, request)
+        if self._asks_to_close:
+            pool.connect_ahead(chat.origin)
 
     @property
     def fingerprint(self) -> object:
@@ -49,11 +51,15 @@ class Stream(Exchange):
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
-        came_at, self.swept_at = (self.swept_at + now) / 2, now  # on average
-        if self.connection is not None:
-            self.connection.collect(came_at)
-        if self.connection is not None and self.connection.body:
-            self.on_body()
+        swept_at, self.swept_at = self.swept_at, now
+        if (connection := self.connection) is not None:
+            chars = self._answer.chars
+            if connection.is_batched:
+                connection.collect((swept_at + now) / 2)  # when it came, on average
+            elif connection.body:
+                self.on_body()
+            if self._answer.chars > chars and not self._answer.done:
+                return
         connection, answer = self.connection, self._answer
         if connection is None:
             if self._connecting is not None and now - self._sent_at > CONNECT_TIMEOUT_S:
@@ -73,7 +79,6 @@ class Stream(Exchange):
         if connection.status == 200:
             try:
                 self._answer.read(connection.body)
-                self._answer.stop_if_looping()
             except AttemptError as error:
                 self._end(error)
             else:
