@@ -18,10 +18,16 @@ class Confirmations:
         # By shard, oldest first: the stamp that each request waits to see confirmed.
         self._waiting = defaultdict[int, deque[tuple[float, asyncio.Future[str | None]]]](deque)
 
-    async def catch_up(self, shard: int) -> None:
-        """Return once this replica has all that was committed before the call."""
+    async def catch_up(self, shard: int, since: float | None = None) -> None:
+        """Return once this replica has all that was committed before the call.
+
+        With `since`, an earlier `Roster.stamp`, all that was committed before then will do.
+        """
+        if since is not None and self._replica.is_current(shard, since) and not self._unusable():
+            return
         outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
-        self._waiting[shard].append((self._replica.begin_read(shard), outcome))
+        stamp = self._replica.begin_read(shard)
+        self._waiting[shard].append((stamp if since is None else since, outcome))
         self._pump()
         if (cause := self._unusable() or await outcome) is not None:
             raise unavailable(cause)

@@ -64,12 +64,14 @@ class Owner:
                 await self._change(request, term)
             return None
         async with self._turn(request.record.slot):
+            began = self._replica.roster.stamp
             outcome = await self._accept(request, term)
         if isinstance(outcome, str):
             return outcome
         if request.may_exist:
-            # "Busy" promises that no job has this key, which a deposed owner cannot know.
-            await self._confirm(request.shard, term)
+            # "Busy" promises that no job has this key, which a deposed owner cannot know. A
+            # round that went by while an executor judged the job is proof enough.
+            await self._confirm(request.shard, term, began)
         raise busy(outcome.cause, outcome.retry_after_s, over_share=outcome.over_share)
 
     def review(self) -> None:
@@ -175,9 +177,9 @@ class Owner:
         if shard.term != term:
             raise Problem(503, code, _MOVED)
 
-    async def _confirm(self, shard: int, term: int) -> None:
+    async def _confirm(self, shard: int, term: int, since: float | None = None) -> None:
         try:
-            await self._confirmations.catch_up(shard)
+            await self._confirmations.catch_up(shard, since)
         except Problem as problem:
             # The caller's node may well reach a majority, and so the next owner.
             raise Problem(503, NOT_OWNER, problem.detail) from None
