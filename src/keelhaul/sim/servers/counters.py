@@ -18,6 +18,9 @@ class Counters(msgspec.Struct, frozen=True):
     open_streams: int
     peak_streams: int
     tokens: int
+    # Of the requests that were answered whole.
+    prompt_tokens: int
+    cached_tokens: int
     # Seconds with at least one slot in use, and the sum of that time over the slots.
     busy_s: float
     slot_s: float

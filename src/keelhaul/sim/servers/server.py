@@ -202,6 +202,8 @@ class ModelServer:
         self._counters.tokens += stream.sent_tokens
         if outcome in ("stop", "length"):
             self._counters.finished += 1
+            self._counters.prompt_tokens += count_tokens(stream.prompt)
+            self._counters.cached_tokens += stream.cached_tokens
         elif outcome == "closed":
             self._counters.closed += 1
         if self._recorder:
