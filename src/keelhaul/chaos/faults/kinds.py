@@ -101,6 +101,30 @@ async def restart(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
         yield
 
 
+@asynccontextmanager
+async def lose_runner(stage: Stage, how: str) -> AsyncIterator[None]:
+    """Two runners join and take over the jobs. One is killed or paused, and then both are stopped.
+
+    This excuses nothing, since no promise may rest on a runner.
+    """
+    cluster = stage.cluster
+    lost, other = runners = [cluster.start_runner() for _ in range(2)]
+    await asyncio.to_thread(cluster.wait_ready, *runners)
+    await asyncio.sleep(3)
+    fault = Fault(f"{how}-runner")
+
+    def stop() -> None:
+        if how == "pause":
+            cluster.resume(lost)
+        fault.exit_codes = cluster.stop(*(runners if how == "pause" else [other]))
+
+    lose = cluster.pause if how == "pause" else cluster.kill
+    async with stage.applying(fault, lambda: lose(lost), lambda: asyncio.to_thread(stop)):
+        yield
+    for runner in runners:
+        del cluster.children[runner]
+
+
 def reload(stage: Stage, nodes: list[str]) -> InForce:
     """SIGHUP, which excuses nothing."""
     signal = partial(stage.cluster.reload, *nodes)

@@ -70,6 +70,8 @@ DRAWS: dict[str, Callable[[Stage], InForce]] = {
     "power-loss-all": partial(_all, kinds.power_loss),
     "restart-all": partial(_all, kinds.restart),
     "reload": partial(_all, kinds.reload),
+    "kill-runner": partial(kinds.lose_runner, how="kill"),
+    "pause-runner": partial(kinds.lose_runner, how="pause"),
     "clock-step": _clock_step,
     "dead-servers": partial(_servers, ["dead"]),
     "hung-servers": partial(_servers, ["frozen", "stuck"]),
