@@ -7,7 +7,7 @@ from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Hold, Slots
-from keelhaul.routing.interface import Probe, Router
+from keelhaul.routing.interface import Probe, Router, ServerLoad
 
 # With no sign of life from any server for this long, the fault is likelier this machine's.
 _BLIND_S = 4.0
@@ -22,6 +22,9 @@ class Holding:
         # Open requests by server.
         self.running = Counter[str]()
         self.down: list[str] = []
+        # Servers that have left or regained `up`, for the driver to log and clear.
+        self.changes: list[ServerLoad] = []
+        self._states: dict[str, str] = {}
         self.reached_at = -math.inf
         self._reached: Probe | None = None
         self._began_at = now
@@ -72,6 +75,8 @@ class Holding:
         self._surveyed_at, slots = now, self.hold.slots
         loads = self._router.server_loads(now)
         self.down = [s.url for s in loads if s.state in _TAKES_NO_WORK and s.url in slots]
+        self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
+        self._states = {server.url: server.state for server in loads}
         if now - self.reached_at < _SURVEY_S:
             return []
         known, self._reached = self._reached, None

@@ -79,6 +79,7 @@ class ExecutorHost:
                     self.core.economize(self._strain.is_felt)
                     self.core.tick(now)
                     self._pump()
+                    self._log_changes()
                     due_at = now + TICK_S
                     await asyncio.sleep(TICK_S)
         finally:
@@ -103,6 +104,14 @@ class ExecutorHost:
             self._will_send = True
             self._loop.call_soon(self._send)
         self._on_busy(now)
+
+    def _log_changes(self) -> None:
+        changes = self.core.holding.changes
+        for server in changes:
+            facts = {"server": server.url, "model": server.model, "cause": server.cause}
+            level = logging.INFO if server.state in ("up", "draining") else logging.WARNING
+            _log.log(level, "a server is %s", server.state, extra=facts)
+        changes.clear()
 
     def _send(self) -> None:
         self._will_send = False

@@ -1,6 +1,7 @@
 """Promises about when things happen."""
 
 from collections.abc import Iterator
+from itertools import chain, repeat
 
 from keelhaul.chaos.checks.history import History, Violation, describe
 from keelhaul.chaos.record import Call, Listing, PoolSample
@@ -110,8 +111,10 @@ def recovers_unaided(history: History) -> Iterator[Violation]:
 
 
 def exits_cleanly(history: History) -> Iterator[Violation]:
-    """SIGTERM ends a node with code 0."""
+    """SIGTERM ends a node or a runner with code 0."""
     for fault in history.timeline.faults:
-        for node, code in zip(fault.stopped, fault.exit_codes, strict=False):
+        for node, code in zip(
+            chain(fault.stopped, repeat("a runner")), fault.exit_codes, strict=False
+        ):
             if code != 0:
                 yield Violation(fault.start, node, f"ended with code {code}")
