@@ -60,12 +60,15 @@ def spoken(seconds: float) -> str:
 
 
 def _about_majority(status: ClusterStatus) -> Iterator[Alert]:
-    up = sum(node.state == "up" for node in status.nodes)
+    voters = [node for node in status.nodes if node.votes]
+    up = sum(node.state == "up" for node in voters)
     if not status.majority:
         message = f"Node {status.node} reaches no majority, so it reports only itself."
         yield Alert("no_majority", "page", message, (status.node,))
-    elif up < len(status.nodes) and up == len(status.nodes) // 2 + 1:
+    elif up < len(voters) and up == len(voters) // 2 + 1:
         message = "Only a bare majority of the nodes is up, so one more failure stops the cluster."
+        if len(voters) % 2:
+            message += " A node that crashes now cannot rejoin without an operator."
         yield Alert("bare_majority", "page", message)
     shards = sum(node.load.shards_owned for node in status.nodes if node.load)
     if status.recent.elections_won > _ELECTIONS_A_SHARD * max(shards, 1) and status.majority:

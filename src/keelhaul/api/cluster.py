@@ -32,10 +32,13 @@ async def members(call: Call) -> web.Response:
 
 
 async def pool(call: Call) -> web.Response:
-    reports = await _majority_reports(call.service)
-    config, heard = call.service.config, {report.node for report in reports}
-    missing = [node.name for node in config.nodes if node.name not in heard]
-    return replies.json(Pool(server_totals(config, reports), missing))
+    service = call.service
+    nodes, reports = await asyncio.gather(service.nodes(), service.reports(whole_cluster=True))
+    if not _is_majority(nodes, reports):
+        raise unavailable("No majority of the nodes answered.")
+    heard = {report.node for report in reports}
+    missing = [node.name for node in nodes if node.name not in heard]
+    return replies.json(Pool(server_totals(service.config, reports), missing))
 
 
 async def status(call: Call) -> web.Response:
@@ -44,13 +47,16 @@ async def status(call: Call) -> web.Response:
 
 async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     """The cluster as this node sees it, and the reports that this rests on."""
-    states, (reports, majority) = await asyncio.gather(service.nodes(), _best_reports(service))
+    states, reports = await asyncio.gather(service.nodes(), _reports_if_any(service))
+    # An operator needs the status most when the majority is gone.
+    if not (majority := _is_majority(states, reports)):
+        reports = await service.reports(whole_cluster=False)
     runners = {report.node for report in reports if report.is_runner}
     machines = []
     for state in [*states, *(NodeState(name, "up") for name in sorted(runners))]:
         workers = [report for report in reports if report.node == state.name]
         load = node_total(service.config, workers) if workers else None
-        machines.append(NodeStatus(state.name, state.state, state.detail, load))
+        machines.append(NodeStatus(state.name, state.state, state.detail, state.votes, load))
     summary = ClusterStatus(
         node=service.name,
         majority=majority,
@@ -67,17 +73,14 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     return summary, reports
 
 
-async def _majority_reports(service: Service) -> list[WorkerReport]:
-    reports = await service.reports(whole_cluster=True)
-    # Just after a cut, the node itself does not yet know that it is in a minority.
-    if 2 * len({r.node for r in reports if not r.is_runner}) <= len(service.config.nodes):
-        raise unavailable("No majority of the nodes answered.")
-    return reports
+def _is_majority(nodes: list[NodeState], reports: list[WorkerReport]) -> bool:
+    """Just after a cut, the node itself does not yet know that it is in a minority."""
+    voters = {node.name for node in nodes if node.votes}
+    return 2 * len(voters & {r.node for r in reports if not r.is_runner}) > len(voters)
 
 
-async def _best_reports(service: Service) -> tuple[list[WorkerReport], bool]:
-    """An operator needs the status most when the majority is gone."""
+async def _reports_if_any(service: Service) -> list[WorkerReport]:
     try:
-        return await _majority_reports(service), True
+        return await service.reports(whole_cluster=True)
     except Problem:
-        return await service.reports(whole_cluster=False), False
+        return []

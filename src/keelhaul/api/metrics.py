@@ -132,6 +132,9 @@ def _models(models: list[ModelLoad]) -> Iterator[Metric]:
 def _node(load: NodeLoad) -> Iterator[Metric]:
     yield _gauge("shards_owned", "Shards whose jobs this node runs.", load.shards_owned)
     yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
+    yield _gauge(
+        "backfill_jobs_left", "Ended jobs still to copy, roughly.", load.backfill_jobs_left
+    )
     yield _gauge("disk_free_bytes", "Free space under the data folder.", load.disk_free_bytes)
     full_in_s = float("inf") if load.disk_full_in_s is None else load.disk_full_in_s
     yield _gauge("disk_full_in_seconds", "When the disk fills at this rate.", full_in_s)
@@ -143,6 +146,12 @@ def _counters(reports: list[WorkerReport]) -> Iterator[Metric]:
     for report in reports:
         cpu.add_metric([str(report.worker)], report.cpu_s)
     yield cpu
+    copied = CounterMetricFamily(
+        "keelhaul_backfill_jobs_copied", "Ended jobs copied from other nodes.", labels=["worker"]
+    )
+    for report in reports:
+        copied.add_metric([str(report.worker)], report.backfill_jobs_copied)
+    yield copied
     for name, meaning in _COUNTERS.items():
         family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=["worker"])
         for report in reports:

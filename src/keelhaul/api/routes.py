@@ -5,12 +5,13 @@ import functools
 import msgspec
 from aiohttp import web
 
-from keelhaul.api import chat, cluster, dashboard, events, jobs, metrics, replies
+from keelhaul.api import chat, cluster, dashboard, events, jobs, membership, metrics, replies
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.openapi import describe
 from keelhaul.api.route import Route
+from keelhaul.api.service import MembershipChange, WantedNodes
 from keelhaul.api.shapes import (
     ClusterStatus,
     Feedback,
@@ -60,6 +61,8 @@ ROUTES = (
 
     Route("GET", "/v1/pool", cluster.pool, "operator", "Every model server's load", reply=Pool),
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
+    Route("PUT", "/v1/cluster/nodes", membership.reconfigure, "operator", "Change the nodes",
+          body=WantedNodes, reply=MembershipChange, refusals=(409, 504)),
     Route("GET", "/v1/status", cluster.status, "operator", "Nodes, models, servers and warnings",
           reply=ClusterStatus),
     Route("GET", "/metrics", metrics.scrape, "operator", "This node's Prometheus metrics",

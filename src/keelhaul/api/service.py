@@ -4,11 +4,11 @@ Every method raises `Problem` to refuse, and answers within 9 s plus its own wai
 None stands for an operator, who sees every job.
 """
 
-from typing import Literal, Protocol
+from typing import Annotated, Literal, Protocol
 
 import msgspec
 
-from keelhaul.config.schema import Config
+from keelhaul.config.schema import Config, Node
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import JobSummary, Rendered, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
@@ -22,6 +22,23 @@ class NodeState(msgspec.Struct):
     state: Literal["up", "down", "recovering"]
     # What a recovering node is waiting for, or why an up node takes no work. Often empty.
     detail: str = ""
+    # False while a change of membership is still bringing it in, or already seeing it out.
+    votes: bool = True
+
+
+class WantedNodes(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1, max_length=255)]
+    # From an earlier answer. A node of any other cluster then refuses.
+    cluster: str | None = None
+
+
+class MembershipChange(msgspec.Struct):
+    cluster: str
+    # While "waiting", the change has not begun. Once "done", removed machines may be destroyed.
+    state: Literal["waiting", "changing", "done"]
+    # Those that vote now.
+    nodes: list[str]
+    waiting_for: str
 
 
 class WorkerReport(msgspec.Struct):
@@ -84,6 +101,9 @@ class Service(Protocol):
         """From this node's workers, or from all that answer in a second (503 in a minority)."""
 
     async def nodes(self) -> list[NodeState]: ...
+
+    async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
+        """Begin the change unless it has begun, and say where it stands."""
 
     async def runners(self) -> list[str]:
         """The API address of each live runner, which is also its name in reports."""

@@ -83,6 +83,7 @@ class NodeLoad(msgspec.Struct):
     cpu_s: float
     disk_free_bytes: int
     disk_full_in_s: float | None
+    backfill_jobs_left: int
     tally: Tally
 
 

@@ -79,5 +79,6 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         disk_free_bytes=max(worker.disk_free_bytes for worker in workers),
         # Growth stops when old jobs start to expire, so a later date never comes.
         disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
+        backfill_jobs_left=sum(worker.backfill_jobs_left for worker in workers),
         tally=combine([worker.tally for worker in workers]),
     )

@@ -6,6 +6,7 @@ import click
 from rich.filesize import decimal
 
 from keelhaul.node.identity import read_identity, worker_folder
+from keelhaul.replication.membership import Stage
 from keelhaul.storage.backup import back_up
 from keelhaul.storage.errors import Damaged, StorageError
 
@@ -39,6 +40,9 @@ def command(data: Path, target: Path) -> None:
 
 def _require_every_worker(data: Path) -> None:
     if (identity := read_identity(data)) and identity.charter:
+        if identity.current.stage is not Stage.STABLE:
+            # Partitions that were copied at different stages of it could not be restored.
+            raise StorageError("A change of membership is under way")
         for lane in range(identity.charter.partitions):
             if not (folder := worker_folder(data, lane)).is_dir():
                 raise Damaged(f"{folder} is missing")

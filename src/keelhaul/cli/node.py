@@ -19,7 +19,8 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
 @click.option(
     "--vouch",
     is_flag=True,
-    help="Trust this disk as current, for this start. If it is not, jobs can be lost.",
+    help="Trust this disk as current, for this start. If it is not, jobs can be lost. "
+    "Older copies of it must never be started again.",
 )
 @worker_option
 @workers_option
@@ -32,6 +33,9 @@ def command(
     exits within 30 s.
     """
     with foreground():
-        from keelhaul.node.node_process import NodeProcess
+        from keelhaul.node.node_process import NodeProcess, Removed
 
-        NodeProcess(config, name, data, vouch=vouch, worker=worker, workers=workers).run()
+        try:
+            NodeProcess(config, name, data, vouch=vouch, worker=worker, workers=workers).run()
+        except Removed as notice:
+            click.echo(notice, err=True)

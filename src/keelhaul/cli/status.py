@@ -1,7 +1,7 @@
 import click
 
 from keelhaul.api.alerts import TURNED_AWAY, spoken
-from keelhaul.api.shapes import ClusterStatus, NodeStatus
+from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
 from keelhaul.cli._remote import harmless, print_json, print_table, remote
 from keelhaul.client import AsyncClient
 from keelhaul.routing.interface import ModelLoad
@@ -17,7 +17,7 @@ async def command(client: AsyncClient, as_json: bool) -> None:
         return
     print_table(
         "node, state, >in flight, >completed, >failed, >refused, >disk free, disk full in",
-        map(_node_row, status.nodes),
+        [*map(_node_row, status.nodes), *(_node_row(r, is_runner=True) for r in status.runners)],
     )
     click.echo()
     print_table(
@@ -31,20 +31,24 @@ async def command(client: AsyncClient, as_json: bool) -> None:
         click.echo("Nothing needs attention.")
 
 
-def _node_row(node: NodeStatus) -> tuple[object, ...]:
+def _node_row(node: NodeStatus, *, is_runner: bool = False) -> tuple[object, ...]:
     load = node.load
     if load is None:
         return node.name, node.state
     return (
         node.name,
-        node.state,
+        "runner" if is_runner else node.state,
         load.jobs_in_flight,
         load.tally.jobs_completed,
         sum(load.tally.jobs_failed.values()),
         sum(load.tally.requests_refused.get(code, 0) for code in TURNED_AWAY),
-        f"{load.disk_free_bytes / 2**30:.1f} GiB",
-        "not foreseen" if load.disk_full_in_s is None else spoken(load.disk_full_in_s),
+        *(() if is_runner else _disk_cells(load)),
     )
+
+
+def _disk_cells(load: NodeLoad) -> tuple[str, str]:
+    full_in = "not foreseen" if load.disk_full_in_s is None else spoken(load.disk_full_in_s)
+    return f"{load.disk_free_bytes / 2**30:.1f} GiB", full_in
 
 
 def _model_row(model: ModelLoad, status: ClusterStatus) -> tuple[object, ...]:

@@ -5,15 +5,17 @@ import os
 import ssl
 import time
 import uuid
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any, Self, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
 import msgspec
 
+from keelhaul.api.service import MembershipChange, WantedNodes
 from keelhaul.api.shapes import ClusterStatus, JobPage
 from keelhaul.client._errors import JobFailed, KeelhaulError, Unavailable, WaitTimeout
 from keelhaul.client._transport import Transport
+from keelhaul.config.schema import Node
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import Preference, StepRequest
 from keelhaul.jobs.view import Job, Status
@@ -158,6 +160,18 @@ class AsyncClient:
     async def status(self) -> ClusterStatus:
         """Nodes, models, servers and warnings. Needs an operator's key."""
         return _decode(await self._transport.request("GET", "/v1/status"), ClusterStatus)
+
+    async def reconfigure(
+        self, nodes: Sequence[Node], *, cluster: str | None = None
+    ) -> MembershipChange:
+        """Begin a change of the cluster's nodes, or ask how it stands. Repeat it until done."""
+        body = WantedNodes(tuple(nodes), cluster)
+        reply = await self._transport.request("PUT", "/v1/cluster/nodes", body=body)
+        return _decode(reply, MembershipChange)
+
+    def add_urls(self, urls: Iterable[str]) -> None:
+        """More nodes to fall back on."""
+        self._transport.add_urls(urls)
 
 
 def _path(job_id: str) -> str:

@@ -5,7 +5,7 @@ import logging
 import random
 import ssl
 import time
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -50,6 +50,9 @@ class Transport:
         self._tls = tls
         self._quiet_until = 0.0
         self._session: aiohttp.ClientSession | None = None
+
+    def add_urls(self, urls: Iterable[str]) -> None:
+        self.urls = list(dict.fromkeys([*self.urls, *map(_base_url, urls)]))
 
     async def close(self) -> None:
         if self._session is not None:

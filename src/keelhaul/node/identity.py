@@ -11,10 +11,15 @@ from keelhaul.config.tls import peer_client_context, peer_server_context
 from keelhaul.peers.mesh import Security, Unwelcome
 from keelhaul.replication.membership import Membership
 from keelhaul.storage.errors import UnknownFormat
-from keelhaul.storage.files import read_checked, write_atomically
+from keelhaul.storage.files import (
+    FORMAT_VERSION,
+    OLDEST_FORMAT_VERSION,
+    read_checked,
+    write_atomically,
+)
 
 # Covers the identity file and the records in every worker's log and archive.
-DISK_FORMAT = 1
+DISK_FORMAT = FORMAT_VERSION
 
 
 class CannotStart(Exception):
@@ -35,7 +40,8 @@ class Charter(msgspec.Struct, frozen=True):
 class Identity(msgspec.Struct, frozen=True):
     format: int
     name: str
-    # The founders' names. They are sorted, so their ids do not depend on the order of the file.
+    # The founders' names, or those of the file until the node has joined. They are sorted, so
+    # that their ids do not depend on the order of the file.
     nodes: tuple[str, ...]
     disk_id: bytes
     charter: Charter | None = None
@@ -44,6 +50,10 @@ class Identity(msgspec.Struct, frozen=True):
     # These are left out while they are those of the founding.
     id: int | None = None
     membership: Membership | None = None
+    # The id of the first cluster that this node was in touch with while it waited to join one.
+    met: bytes | None = None
+    # The peer addresses that files have given, by name, for when a later file leaves a member out.
+    addresses: dict[str, str] = {}
 
     @classmethod
     def blank(cls, name: str, config: Config) -> "Identity":
@@ -66,6 +76,25 @@ class Identity(msgspec.Struct, frozen=True):
         """The newest committed membership that this node has saved."""
         return self.membership or self.founding
 
+    @property
+    def member_names(self) -> tuple[str, ...]:
+        return tuple(self.current.names(self.current.members))
+
+    @property
+    def is_removed(self) -> bool:
+        return self.current.has_removed(self.number)
+
+    @property
+    def peers(self) -> dict[str, str]:
+        """The last known peer address of each member, by name. It may be empty."""
+        members = self.current.members.values()
+        return {m.name: m.peer or self.addresses.get(m.name, "") for m in members}
+
+    def emptied(self) -> "Identity":
+        """That of a node which waits to join this cluster afresh."""
+        met = self.met if self.charter is None else self.charter.id
+        return Identity(DISK_FORMAT, self.name, (self.name,), os.urandom(16), met=met)
+
     def save(self, data: Path) -> None:
         write_atomically(data / "identity", msgspec.msgpack.encode(self))
 
@@ -86,20 +115,15 @@ def node_names(config: Config) -> tuple[str, ...]:
 def read_identity(data: Path) -> Identity | None:
     if (saved := read_checked(data / "identity")) is None:
         return None
-    if (found := msgspec.msgpack.decode(saved, type=_Versioned).format) != DISK_FORMAT:
-        raise UnknownFormat(f"{data} is in format {found}; this release reads {DISK_FORMAT}")
+    if (found := msgspec.msgpack.decode(saved, type=_Versioned).format) not in range(
+        OLDEST_FORMAT_VERSION, DISK_FORMAT + 1
+    ):
+        raise UnknownFormat(f"{data} is in format {found}; this release reads up to {DISK_FORMAT}")
     return msgspec.msgpack.decode(saved, type=Identity)
 
 
 def check_settings(identity: Identity, config: Config) -> None:
     """Refuse a file that differs in what was fixed when the cluster formed."""
-    if (listed := node_names(config)) != identity.nodes:
-        raise CannotStart(
-            f"this cluster was formed with the nodes {', '.join(identity.nodes)}, but the file "
-            f"lists {', '.join(listed)}. To replace a machine, keep its name and change its "
-            "addresses. To change the number of nodes, form a new cluster on empty folders and "
-            "move clients to it"
-        )
     charter = identity.charter
     if charter is not None and config.cluster.partitions not in (None, charter.partitions):
         raise CannotStart(
@@ -107,14 +131,15 @@ def check_settings(identity: Identity, config: Config) -> None:
         )
 
 
-def read_greeting(encoded: bytes, own: Identity) -> Greeting:
+def encode_greeting(identity: Identity, lane: int) -> bytes:
+    return msgspec.msgpack.encode(Greeting(identity, lane))
+
+
+def read_greeting(encoded: bytes) -> Greeting:
     try:
-        greeting = msgspec.msgpack.decode(encoded, type=Greeting)
+        return msgspec.msgpack.decode(encoded, type=Greeting)
     except msgspec.ValidationError:
         raise Unwelcome("it is not a node") from None
-    if greeting.identity.nodes != own.nodes:
-        raise Unwelcome(f"it has another list of nodes: {', '.join(greeting.identity.nodes)}")
-    return greeting
 
 
 def describe_refusals(refusals: Mapping[int, str], names: Mapping[int, str]) -> str:

@@ -45,7 +45,7 @@ class JobPath:
         self._condition = condition
         self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
         self._jobs = jobs = LocalJobs(replica, self._archived)
-        self._confirmations = confirmations = Confirmations(replica, condition.unusable, pump)
+        self.confirmations = confirmations = Confirmations(replica, condition.unusable, pump)
         self._owner = Owner(replica, leader, jobs, confirmations, strain, disk_trouble, pump)
         self._owners = OwnerCalls(replica, self._owner, peers.mesh, peers.calls, condition.unusable)
         self.front = Front(replica, jobs, self._owners, condition, confirmations)
@@ -74,7 +74,7 @@ class JobPath:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                return await list_jobs(request, self._replica, self._archived, self._confirmations)
+                return await list_jobs(request, self._replica, self._archived, self.confirmations)
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:
@@ -87,7 +87,7 @@ class JobPath:
         """Wake the requests that what the replica has just heard may have settled."""
         self._owner.review()
         self._owners.notice_new_owners()
-        self._confirmations.review()
+        self.confirmations.review()
 
     def tick(self) -> None:
         if self._condition.tick():

@@ -8,13 +8,21 @@ import msgspec
 
 from keelhaul.config.schema import Config, split_address
 from keelhaul.leader.protocol import Notices
+from keelhaul.node.address_book import AddressBook
 from keelhaul.node.disk.troubles import DiskTrouble
 from keelhaul.node.guests import Guests, read_guest
-from keelhaul.node.identity import Greeting, Identity, peer_address, peer_security, read_greeting
+from keelhaul.node.identity import (
+    Identity,
+    encode_greeting,
+    peer_address,
+    peer_security,
+    read_greeting,
+)
 from keelhaul.node.requests import Request
 from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
+from keelhaul.replication.membership import Membership
 from keelhaul.replication.messages import Message
 from keelhaul.replication.roster import Roster
 
@@ -37,9 +45,10 @@ class LanePeers:
         serve: Callable[[Request], Awaitable[Any]],
         on_message: Callable[[int, Message | DiskTrouble], None],
         on_disconnect: Callable[[int], None],
+        on_membership: Callable[[Membership], None],
     ) -> None:
         self.calls = Calls(lambda request: serve(_decode_request(request)))
-        greeting = msgspec.msgpack.encode(Greeting(identity, lane))
+        greeting = encode_greeting(identity, lane)
         self.mesh = Mesh(self._addresses, greeting, peer_security(config), self)
         self._identity = identity
         self._lane = lane
@@ -48,15 +57,22 @@ class LanePeers:
         self._roster = roster
         self._on_message = on_message
         self._on_disconnect = on_disconnect
+        self._on_membership = on_membership
+        self._address_book = AddressBook(config)
 
     async def run(self) -> None:
         await self.mesh.run(*peer_address(self._config(), self._identity.name, self._lane))
 
     def members(self) -> dict[str, str]:
         """The peer address of every member of the cluster, by name."""
-        listed = {node.name: node.peer for node in self._config().nodes}
         members = self._roster.membership.members.values()
-        return {member.name: listed.get(member.name, member.peer) for member in members}
+        return self._address_book.addresses(
+            {m.name: m.peer or self._identity.addresses.get(m.name, "") for m in members}
+        )
+
+    def introduce(self, identity: Identity) -> None:
+        """Greet new connections with this, which tells a stale peer of the membership."""
+        self.mesh.greeting = encode_greeting(identity, self._lane)
 
     async def ask_all(self, request: Request) -> list[msgspec.Raw]:
         """The answers of the other nodes in reach, leaving out those that are slow."""
@@ -77,12 +93,17 @@ class LanePeers:
     def identify(self, greeting: bytes) -> int:
         if (guest := read_guest(greeting)) is not None:
             return self._guests.identify(guest)
-        own, hello = self._identity, read_greeting(greeting, self._identity)
+        own, hello = self._identity, read_greeting(greeting)
         peer = hello.identity
         if peer.charter is None:
             raise Unwelcome("")
         if peer.charter != own.charter:
             raise Unwelcome("its disk belongs to another cluster")
+        self._on_membership(peer.current)
+        if peer.number not in self._roster.membership.members or peer.is_removed:
+            raise Unwelcome("it was removed from the cluster")
+        if self._roster.membership.has_removed(own.number):
+            raise Unwelcome("")
         if peer.name != own.name and hello.lane == self._lane:
             return peer.number
         raise Unwelcome(f"it answers as partition {hello.lane} of node {peer.name}")
@@ -109,5 +130,6 @@ class LanePeers:
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
         by_name, members = self.members(), self._roster.membership.members
-        bases = {node: split_address(by_name[members[node].name]) for node in self._roster.others}
+        names = {node: members[node].name for node in self._roster.others}
+        bases = {node: split_address(by_name[n]) for node, n in names.items() if n in by_name}
         return {node: (host, port + self._lane) for node, (host, port) in bases.items()}

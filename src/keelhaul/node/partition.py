@@ -15,18 +15,22 @@ from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notice
 from keelhaul.node import requests
+from keelhaul.node.coordinator import Coordinator
 from keelhaul.node.disk.archiver import Archiver
 from keelhaul.node.disk.group_commit import GroupCommit
 from keelhaul.node.disk.keeper import DiskKeeper
 from keelhaul.node.disk.opening import WorkerDisk
 from keelhaul.node.disk.troubles import DiskTrouble, DiskTroubles
 from keelhaul.node.guests import Guests
-from keelhaul.node.identity import Charter, Identity
+from keelhaul.node.identity import Charter
 from keelhaul.node.job_path import JobPath
 from keelhaul.node.lane_peers import LanePeers
+from keelhaul.node.own_identity import OwnIdentity
 from keelhaul.node.serving.condition import Condition
 from keelhaul.replication import limits
+from keelhaul.replication.changes import Progress
 from keelhaul.replication.encoding import encode_in_pieces
+from keelhaul.replication.membership import Membership
 from keelhaul.replication.messages import Message, Page, Transfer
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.runtime.bugs import log_job_bug, stop_process
@@ -44,7 +48,7 @@ _SAVE_LEARNING_S = 30.0
 class Partition:
     def __init__(
         self,
-        identity: Identity,
+        own: OwnIdentity,
         charter: Charter,
         number: int,
         config: Callable[[], Config],
@@ -54,9 +58,10 @@ class Partition:
         executor: ExecutorHost,
         report: Callable[[], Awaitable[list[WorkerReport]]],
         on_busy: Callable[[float], None],
+        tell_partitions: Callable[[Membership], Awaitable[list[Progress] | None]],
     ) -> None:
         """`executor` is this partition's in the same process, and `report` is that process's."""
-        self._name, self._config = identity.name, config
+        self._own, self._name, self._config = own, own.identity.name, config
         self._executor, self._report, self._on_busy = executor, report, on_busy
         self._now = asyncio.get_running_loop().time
         self._tasks = asyncio.TaskGroup()
@@ -73,7 +78,7 @@ class Partition:
         )
         self.guests = Guests(charter.id, number, leader, self._now, self._pump)
         self.peers = peers = LanePeers(
-            identity,
+            own.identity,
             number,
             config,
             self.guests,
@@ -81,6 +86,7 @@ class Partition:
             serve=self.serve,
             on_message=self._received,
             on_disconnect=self._disconnected,
+            on_membership=self._learn,
         )
         self.condition = Condition(replica, peers.mesh.refusals)
         self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
@@ -99,6 +105,15 @@ class Partition:
             disk_trouble=self._disk_trouble,
             pump=self._pump,
         )
+        self._coordinator = Coordinator(
+            replica,
+            own,
+            config,
+            peers,
+            tell_partitions=tell_partitions,
+            confirm=self.path.confirmations.catch_up,
+            pump=self._pump,
+        )
 
     def configure(self) -> None:
         self.leader.executors.configure(self._config().models)
@@ -111,7 +126,7 @@ class Partition:
                 self.configure()
                 self._executor.senders[self._name] = self._hear_own_executor
                 self.leader.executors.connected(LOCAL)
-                for part in self.peers, self._archiver, self._keeper:
+                for part in self.peers, self._archiver, self._keeper, self._coordinator:
                     self._spawn(part.run())
                 for timer in self._tick, self._tell_state, self._keep_learning:
                     self._spawn(timer())
@@ -153,6 +168,11 @@ class Partition:
             case requests.Health():
                 nodes = self.condition.nodes(self._state(), self._troubles.current())
                 return self._unready(), nodes, self.guests.runners()
+            case requests.Reconfigure():
+                return await self._coordinator.serve(request)
+            case requests.LearnMembership():
+                self._learn(request.membership)
+                return self.replica.changes.progress()
             case requests.CopyRow():
                 return await self._archiver.copy_row(request)
             case _:
@@ -170,6 +190,10 @@ class Partition:
         else:
             self.replica.receive(self._now(), node, message)
             self._pump()
+
+    def _learn(self, membership: Membership) -> None:
+        self.replica.learn(membership)
+        self._pump()
 
     def _hear_own_executor(self, notices: list[Notice]) -> None:
         self.leader.receive(self._now(), LOCAL, notices)

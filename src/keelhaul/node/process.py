@@ -82,6 +82,10 @@ class Process(ABC):
         sys.setswitchinterval(0.001)
         uvloop.run(self._run())
 
+    def stop(self) -> None:
+        """As on SIGTERM."""
+        self._stop.set()
+
     async def _run(self) -> None:
         loop, service = asyncio.get_running_loop(), self.service
         loop.set_exception_handler(handle_loop_error)

@@ -8,6 +8,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import renew_certificates
+from keelhaul.node.identity import node_names
 
 _log = logging.getLogger(__name__)
 
@@ -39,6 +40,8 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
         renew_certificates(taken)
     if waiting := [setting for setting, differs in changed.items() if differs]:
         _log.warning("these settings change only at a restart", extra={"settings": waiting})
+    if node_names(read) != node_names(running):
+        _log.warning("the file lists other nodes; only `keelhaul reconfigure` changes who votes")
     return taken
 
 

@@ -2,8 +2,10 @@
 
 import msgspec
 
+from keelhaul.api.service import WantedNodes
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.view import Status
+from keelhaul.replication.membership import Membership
 
 
 class _Request(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -112,7 +114,20 @@ class IsTaken(_Request, frozen=True, tag=9):
     slot: bytes
 
 
+class Reconfigure(_Request, frozen=True, tag=40):
+    """For the first partition. A follower passes it on to the leader, once."""
+
+    wanted: WantedNodes
+    is_passed_on: bool = False
+
+
+class LearnMembership(_Request, frozen=True, tag=41):
+    """From the first partition to another on its node, which answers with its progress."""
+
+    membership: Membership
+
+
 JobsRequest = (
     OwnerRequest | Submit | IsTaken | Read | Stop | Delete | Feedback | ListJobs | ReadArchive
 )
-Request = JobsRequest | Report | Health | CopyRow
+Request = JobsRequest | Report | Health | CopyRow | Reconfigure | LearnMembership

@@ -10,16 +10,25 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from typing import TypeVar, cast
+
+import msgspec
 
 from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.node.disk.keeper import ArchiveDamaged
 from keelhaul.node.disk.opening import open_worker_disk
 from keelhaul.node.guests import Guest
-from keelhaul.node.identity import Charter, Identity, worker_folder
+from keelhaul.node.identity import Charter, worker_folder
+from keelhaul.node.own_identity import OwnIdentity
 from keelhaul.node.partition import Partition
+from keelhaul.node.requests import LearnMembership, Request
+from keelhaul.node.serving.owner_calls import in_time
 from keelhaul.node.uplink import Uplink
+from keelhaul.replication.changes import Progress
+from keelhaul.replication.membership import Membership
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.napping import Napping
 from keelhaul.storage.files import set_aside
@@ -27,7 +36,10 @@ from keelhaul.telemetry.tally import Tally
 from keelhaul.telemetry.vitals import VitalsRecorder
 
 _log = logging.getLogger(__name__)
+_T = TypeVar("_T")
 _POLL_S = 0.02
+# Beyond the time that a node gives a request, so that a second node can be tried.
+_RELAY_S = 2.5
 # An election is over by then. With no leader for longer, no output could be committed.
 _LEADERLESS_S = 1.5
 
@@ -81,15 +93,15 @@ class Worker:
                 self._vitals.observe(self._now(), self._config())
                 await asyncio.sleep(1.0)
 
-    async def keep(self, number: int, data: Path, identity: Identity, *, vouched: bool) -> None:
+    async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
         """Keep this node's copy of a partition until cancelled."""
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
             disk = await asyncio.to_thread(
-                open_worker_disk, folder, identity, number, self._now(), vouched=vouched
+                open_worker_disk, folder, own.identity, number, self._now(), vouched=vouched
             )
             self.partitions[number] = partition = Partition(
-                identity,
+                own,
                 self.charter,
                 number,
                 self._config,
@@ -98,6 +110,7 @@ class Worker:
                 executor=executor,
                 report=partial(self.report, number),
                 on_busy=self._napping.stir,
+                tell_partitions=self._tell_partitions,
             )
             try:
                 await partition.run()
@@ -106,6 +119,16 @@ class Worker:
             del self.partitions[number]
             vouched = False
             set_aside(folder / "archive")
+
+    async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
+        """Have a partition serve a request, in whichever process keeps it."""
+        if (partition := self.partitions.get(number)) is not None:
+            return cast(_T, await partition.serve(request))
+        if number in self.kept:
+            raise unavailable("This node is starting, and waits for its disk.")
+        async with in_time(wait_s + _RELAY_S) as doubt:
+            raw = await self.uplinks[number].relay.call(request, doubt)
+        return msgspec.msgpack.decode(raw, type=result)
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
@@ -149,6 +172,13 @@ class Worker:
             vitals=self._vitals.report(now),
         )
         return [report]
+
+    async def _tell_partitions(self, membership: Membership) -> list[Progress] | None:
+        news, others = LearnMembership(membership), range(1, self.charter.partitions)
+        try:
+            return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
+        except Problem:
+            return None
 
     def _uplink(self, number: int) -> Uplink:
         profile, executor = self._profile, self.executors.get(number)

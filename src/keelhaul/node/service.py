@@ -7,7 +7,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from keelhaul.admission.door import Door
-from keelhaul.api.service import NodeState, WorkerReport
+from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
@@ -17,12 +17,9 @@ from keelhaul.node.formation import Formation
 from keelhaul.node.roles import Worker
 from keelhaul.node.serving.listing import newest
 from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
-from keelhaul.node.serving.owner_calls import in_time
 from keelhaul.telemetry.tally import Tally
 
 _T = TypeVar("_T")
-# Beyond the time that a node gives a request, so that a second node can be tried.
-_RELAY_S = 2.5
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -106,8 +103,12 @@ class NodeService:
         return [report for lane in answered for report in lane]
 
     async def nodes(self) -> list[NodeState]:
-        order = [node.name for node in self.config.nodes]
-        return sorted((await self._health())[1], key=lambda node: order.index(node.name))
+        """In the order of the file, and then any that were added since it was read."""
+        order = {node.name: place for place, node in enumerate(self.config.nodes)}
+        return sorted((await self._health())[1], key=lambda node: order.get(node.name, len(order)))
+
+    async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
+        return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)
 
     async def runners(self) -> list[str]:
         return sorted((await self._health())[2])
@@ -131,16 +132,20 @@ class NodeService:
         if not views:
             unheard = [self._before_start(node.name) for node in self.config.nodes]
             return self._starting(), unheard, runners
+        # During a change of membership the partitions' lists differ, and the first one's is newest.
         nodes = [
-            min(states, key=lambda node: (_STATES_WORST_FIRST.index(node.state), not node.detail))
-            for states in zip(*views, strict=True)
+            min(
+                (state for view in views for state in view if state.name == node.name),
+                key=lambda state: (_STATES_WORST_FIRST.index(state.state), not state.detail),
+            )
+            for node in views[0]
         ]
         return cause, nodes, runners
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:
             return NodeState(name, "recovering", self._starting())
-        heard = self.formation is not None and name in self.formation.heard_from
+        heard = self.formation is not None and name in self.formation.introductions.heard
         return NodeState(name, "recovering" if heard else "down")
 
     def _starting(self) -> str:
@@ -183,11 +188,4 @@ class NodeService:
         *,
         wait_s: float = 0.0,
     ) -> _T:
-        worker = self._started()
-        if (partition := worker.partitions.get(lane)) is not None:
-            return cast(_T, await partition.serve(request))
-        if lane in worker.kept:
-            raise unavailable(self._starting())
-        async with in_time(wait_s + _RELAY_S) as doubt:
-            raw = await worker.uplinks[lane].relay.call(request, doubt)
-        return msgspec.msgpack.decode(raw, type=result)
+        return await self._started().ask(lane, request, result, wait_s)

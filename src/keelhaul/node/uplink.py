@@ -7,6 +7,7 @@ import msgspec
 
 from keelhaul.config.schema import Config, split_address
 from keelhaul.leader.protocol import Notice, Notices, Orders
+from keelhaul.node.address_book import AddressBook
 from keelhaul.node.guests import Guest, Members
 from keelhaul.node.identity import Charter, Greeting, peer_security
 from keelhaul.node.serving.relay import Relay
@@ -38,6 +39,7 @@ class Uplink:
         self._dials = dials
         self._executor = executor
         self._members: dict[str, str] = {}
+        self._address_book = AddressBook(config)
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
         is_runner = guest.profile.is_runner
@@ -85,13 +87,12 @@ class Uplink:
         return {n: link for n, link in links.items() if self._names[n] == profile.machine}
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
-        # The file's address for a node wins, since it is how this machine reaches that node.
         listed = {node.name: node.peer for node in self._config().nodes}
         addresses = {}
-        for name, peer in (self._members or listed).items():
+        for name, peer in (self._address_book.addresses(self._members) or listed).items():
             if self._dials(name):
                 if name not in self._names:
                     self._names.append(name)
-                host, port = split_address(listed.get(name, peer))
+                host, port = split_address(peer)
                 addresses[self._names.index(name)] = host, port + self._guest.partition
         return addresses

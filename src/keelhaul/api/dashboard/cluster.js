@@ -21,13 +21,13 @@ export function showCluster(status) {
   showNodes(status);
 }
 
-function showTiles({ nodes, models, servers }, recent) {
+function showTiles({ nodes, runners, models, servers }, recent) {
   const tile = (label, value, note, className = "") =>
     el("div", { className: "card" }, span("soft", label), el("b", { className }, value), span("soft", note));
   const up = (things) => things.filter((thing) => thing.state === "up").length;
   const onTime = recent.count("onTime") / (recent.count("completed") + recent.count("failed"));
   const refused = recent.count("refused") / (recent.count("refused") + recent.count("accepted"));
-  const inFlight = sum(nodes.map((node) => node.load?.jobs_in_flight ?? 0));
+  const inFlight = sum([...nodes, ...runners].map((node) => node.load?.jobs_in_flight ?? 0));
   byId("tiles").replaceChildren(
     tile("Accepted a minute", whole(60 * recent.rate("accepted")), `over the last ${whole(recent.span_s)} s`),
     tile("On time", percent(onTime), `${whole(recent.count("failed"))} failed`, onTime < 0.9 ? "warn" : ""),
@@ -99,14 +99,15 @@ function showHeat({ models, servers }) {
   );
 }
 
-function showNodes({ nodes }) {
+function showNodes({ nodes, runners }) {
   const lately = history.window(SMOOTHING_S);
-  const rows = nodes.map(({ name, state, detail, load }) => [
+  const machines = [...nodes, ...runners.map((runner) => ({ ...runner, state: "runner" }))];
+  const rows = machines.map(({ name, state, detail, load }) => [
     name,
     el("span", { className: state, title: detail }, `● ${state}`),
     whole(load?.jobs_in_flight),
     load && lately.span_s ? lately.rate(`cpu_s ${name}`).toFixed(2) : "–",
-    load ? `${compact(load.disk_free_bytes / 2 ** 30)} GiB` : "–",
+    load && state !== "runner" ? `${compact(load.disk_free_bytes / 2 ** 30)} GiB` : "–",
     seconds(load?.disk_full_in_s),
   ]);
   byId("nodes").replaceChildren(table(["node", "state", ">jobs", ">cores", ">disk free", ">full in"], rows));

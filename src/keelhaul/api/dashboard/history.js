@@ -31,7 +31,7 @@ export class History {
 
   record(status, at) {
     const gained = {};
-    for (const { name, load } of status.nodes.filter((node) => node.load)) {
+    for (const { name, load } of [...status.nodes, ...status.runners].filter((node) => node.load)) {
       const now = countersOf(load);
       const before = this.#last.get(name);
       this.#last.set(name, { workers: load.workers, at, counters: now });

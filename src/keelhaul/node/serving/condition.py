@@ -102,6 +102,7 @@ class Condition:
                 recovering = reached[node].standing.recovering
                 detail = troubles.get(node, BACKFILLING if reached[node].backfilling else "")
                 states.append(NodeState(name, "recovering" if recovering else "up", detail))
+            states[-1].votes = node in replica.roster.membership.voters
         return states
 
     def _stretched(self, limit_s: float) -> float:

@@ -1,0 +1,22 @@
+"""Changing which nodes make up the cluster."""
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from keelhaul.api import replies
+from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_body, invalid
+from keelhaul.api.service import WantedNodes
+from keelhaul.config.error import ConfigError
+from keelhaul.config.rules import check_rules
+
+
+async def reconfigure(call: Call) -> web.Response:
+    """Begin the change, or say how far it has got. The caller repeats this until it is done."""
+    wanted = decode_body(await call.body(), WantedNodes)
+    try:
+        # This also refuses an address on the network for a cluster that has no secret or keys.
+        check_rules(replace(call.service.config, nodes=wanted.nodes))
+    except ConfigError as error:
+        raise invalid(f"These nodes do not suit the running settings: {error}.") from None
+    return replies.json(await call.service.reconfigure(wanted))

@@ -1,0 +1,66 @@
+"""`keelhaul reconfigure`."""
+
+import asyncio
+import time
+from pathlib import Path
+
+import click
+
+from keelhaul.api.service import MembershipChange
+from keelhaul.cli._remote import harmless, print_json, remote
+from keelhaul.client import AsyncClient, KeelhaulError
+from keelhaul.config.error import ConfigError
+from keelhaul.config.load import load_config
+from keelhaul.config.schema import Config
+from keelhaul.local.cluster import api_url
+
+_POLL_S = 0.25
+# For new nodes that are still starting.
+_BEGIN_WITHIN_S = 20.0
+
+
+@click.command()
+@click.option(
+    "--config",
+    "path",
+    required=True,
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="The new TOML file.",
+)
+@remote(patience_s=25.0)
+async def command(client: AsyncClient, path: Path, as_json: bool) -> None:
+    """Change a running cluster's nodes to those of a file.
+
+    Start the new nodes first, on empty folders and with the new file. Once this exits 0, the
+    removed machines may be destroyed. If it is interrupted the change goes on, and running it again
+    waits for the end.
+    """
+    try:
+        config = load_config(path)
+    except ConfigError as error:
+        raise click.ClickException(str(error)) from None
+    change = await _see_through(client, config)
+    if as_json:
+        print_json(change)
+    else:
+        click.echo(harmless(f"Done. The nodes are {', '.join(change.nodes)}."))
+
+
+async def _see_through(client: AsyncClient, config: Config) -> MembershipChange:
+    change = await client.reconfigure(config.nodes)
+    # The node that was asked exits if it is removed. The others must be of the same cluster.
+    cluster = change.cluster
+    client.add_urls(api_url(config, node) for node in config.nodes)
+    give_up_at, said = time.monotonic() + _BEGIN_WITHIN_S, ""
+    while change.state != "done":
+        if change.state == "waiting" and time.monotonic() > give_up_at:
+            nodes = ", ".join(change.nodes)
+            raise KeelhaulError(
+                f"The nodes are still {nodes}. The change needs {change.waiting_for}."
+            )
+        if change.waiting_for not in (said, ""):
+            said = change.waiting_for
+            click.echo(harmless(f"Waiting for {said}."), err=True)
+        await asyncio.sleep(_POLL_S)
+        change = await client.reconfigure(config.nodes, cluster=cluster)
+    return change
