@@ -106,13 +106,11 @@ def test_an_ended_job_is_kept_for_its_retention_and_no_longer(tmp_path):
         assert time.monotonic() - before > 2
 
 
-@pytest.mark.parametrize("change", ["nodes", "partitions"])
-def test_a_change_that_could_split_the_cluster_is_refused(tmp_path, change):
+def test_another_number_of_partitions_is_refused(tmp_path):
     with running_cluster(tmp_path, nodes=2) as (cluster, _):
         cluster.kill()
-        fields = {"nodes": cluster.config.nodes[:1], "partitions": Cluster(partitions=3)}
-        changed = {"nodes" if change == "nodes" else "cluster": fields[change]}
-        write_config(cluster.config_path, msgspec.structs.replace(cluster.config, **changed))
+        changed = msgspec.structs.replace(cluster.config, cluster=Cluster(partitions=3))
+        write_config(cluster.config_path, changed)
         cluster.start("n1")
         eventually(lambda: not cluster.children["n1"].alive)
         assert "formed" in cluster.log("n1").read_text().splitlines()[-1]

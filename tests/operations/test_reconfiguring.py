@@ -174,7 +174,9 @@ def test_editing_the_file_changes_no_vote(machines):
     machines.kill()
     machines.launch("n1")
     eventually(lambda: "but its file lists n1" in machines.log("n1").read_text())
-    eventually(lambda: b"recovering" in fetch(f"{machines.url('n1')}/readyz")[1])
+    eventually(lambda: b"with intact disks" in fetch(f"{machines.url('n1')}/readyz")[1])
+    job = json.dumps({"input": "Hello", "steps": STEPS}).encode()
+    assert fetch(f"{machines.url('n1')}/v1/jobs", job, timeout_s=10)[0] == 503
     machines.launch("n2 n3", file="n1 n2 n3 n4")
     machines.wait_ready("n1", "n2", "n3")
     assert {machines.members(name) for name in ("n1", "n2", "n3")} == {"n1 n2 n3"}
