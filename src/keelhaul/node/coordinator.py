@@ -41,7 +41,7 @@ class Coordinator:
         pump: Callable[[], None],
     ) -> None:
         """`tell_partitions` passes a membership to this node's other partitions, and returns their
-        progress if all answer. `confirm` returns once a shard's replica here is known to be current.
+        progress if all answer. `confirm` returns once this replica of a shard is current.
         """
         self._replica = replica
         self._own = own
