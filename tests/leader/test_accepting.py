@@ -75,6 +75,7 @@ async def test_one_tenant_cannot_take_all_the_room_for_text(alone, monkeypatch, 
 
 async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone):
     alone.router.admit.return_value = Refusal("Full.", 1.0)
+    await alone.accept("This shows the executor to have no room.")
     alone.trouble = "No majority."
     with pytest.raises(Problem) as refusal:
         await alone.accept("Why?", may_exist=True)
@@ -101,6 +102,7 @@ async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
 
 async def test_a_job_whose_caller_gave_up_before_the_verdict_is_never_saved(alone):
     alone.pause(alone.executor)
+    alone.run(1)
     accepting = asyncio.create_task(alone.accept("Why?"))
     await asyncio.sleep(0)
     accepting.cancel()

@@ -6,6 +6,8 @@ import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.leader.job import Stage
+from keelhaul.leader.protocol import Offer
+from keelhaul.routing.interface import Refusal
 
 
 @pytest.fixture
@@ -81,11 +83,26 @@ def test_a_dead_executors_jobs_and_slots_go_to_another_and_the_rest_run_on(parti
 def test_an_offer_that_a_paused_executor_sits_on_goes_to_another(partition):
     paused, other = partition.add_executor(), partition.add_executor()
     partition.pause(paused)
+    partition.run(0.8)
     jobs = [partition.submit() for _ in range(2)]
+    assert Stage.OFFERED in [job.stage for job in jobs]
     partition.run(0.6)
     assert [job.stage for job in jobs] == [Stage.ACCEPTED] * 2
     partition.resume(paused)
     assert (len(paused.runs), len(other.runs)) == (0, 2)
+
+
+def test_an_executor_is_asked_only_when_it_is_full_or_has_lately_refused(partition):
+    executor = partition.add_executor()
+    partition.pause(executor)
+    assert [partition.submit().stage for _ in range(17)] == [Stage.ACCEPTED] * 16 + [Stage.OFFERED]
+    partition.resume(executor)
+    partition.run(1, answering=True)
+    executor.router.admit = lambda now, task: Refusal("No.", 1.0)
+    jobs = [partition.submit() for _ in range(3)]
+    assert [job.stage for job in jobs] == [Stage.ACCEPTED, Stage.REFUSED, Stage.REFUSED]
+    partition.answer(executor)
+    assert partition.state(jobs[0]).status == "completed"
 
 
 def test_a_draining_executor_finishes_its_steps_and_no_slot_is_used_twice(partition):
@@ -170,8 +187,7 @@ def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(parti
         second._inherit(partition.now, history, 0.0)
     assert second.ready.lag(partition.now + 60) == 0
     urgent = partition.record(deadline_s=20)
-    second._judge(partition.now, urgent)
-    second.ready.add(partition.now, second.runs[urgent.slot])
+    second.receive(partition.now, "node", [Offer(urgent, is_binding=True)])
     assert second.ready.pop().slot == urgent.slot
 
 

@@ -91,7 +91,11 @@ def test_through_a_request_that_raises_an_error(tmp_path, module, owner, name):
     with held_cluster(tmp_path, 3, command=command) as (cluster, server):
         ids = start_jobs(cluster, server)
         poison = json.dumps({"input": "Why?", "steps": STEPS, "tenant": "poisoner"}).encode()
-        assert [fetch(f"{url}/v1/jobs", poison)[0] for url in cluster.urls] == [500] * 3
+        for url in cluster.urls:
+            status, body = fetch(f"{url}/v1/jobs", poison)
+            if status != 500:
+                job = json.loads(fetch(f"{url}/v1/jobs/{json.loads(body)['id']}?wait=5")[1])
+                assert job["error"]["code"] == "internal_error"
         assert cluster.running() == cluster.names
         server.released.set()
         assert_each_step_ran_once(cluster, server, ids)

@@ -39,6 +39,7 @@ from keelhaul.routing.interface import (
 )
 
 _STATUS_S = 0.5
+_ASKED_AFTER_REFUSAL_S = 10.0
 # By then its jobs have long been handed to others, if there is a leader at all.
 _LEADERLESS_S = 20.0
 _RELEASED_A_TICK = 500
@@ -78,6 +79,7 @@ class Executor:
         self._requests: list[Send | Close | Probe] = []
         self._status = Status()
         self._status_at = self._led_at = now
+        self._refused_at = -math.inf
         self._replace_router_at: float | None = None
         self._saved: bytes | None = None
         self._is_cold = True
@@ -225,8 +227,8 @@ class Executor:
         match order:
             case protocol.Committed():
                 self._committed(now, order)
-            case protocol.Offer(record):
-                self.attachment.send(self._judge(now, record))
+            case protocol.Offer():
+                self._judge(now, order)
             case protocol.Assign(history, age_s):
                 self._inherit(now, history, now - age_s)
             case protocol.Drop(slot, nonce):
@@ -266,17 +268,27 @@ class Executor:
         self._on_bug(error)
         if (run := self.runs.get(named.slot)) is not None:
             self._forget(now, run)
-        if isinstance(order, protocol.Offer):
+        if isinstance(order, protocol.Offer) and not order.is_binding:
             self.attachment.send(protocol.Verdict(named.slot, named.nonce, raised=True))
         else:
             self.attachment.send(Setback(Failed(named.slot, *_BUG, named.nonce)))
 
-    def _judge(self, now: float, record: Accepted) -> protocol.Verdict:
-        if (refusal := self._overload(record.tenant)) is None:
+    def _judge(self, now: float, offer: protocol.Offer) -> None:
+        record = offer.record
+        if (refusal := self._overload(record.tenant)) is None or offer.is_binding:
             self._enter(now, run := Run.from_history([Entry(0, 0.0, record)], now))
-            if (refusal := self.router.admit(now, run)) is not None:
+            refusal = refusal or self.router.admit(now, run)
+            if offer.is_binding:
+                run.accepted = True
+                self.ready.add(now, run)
+            elif refusal is not None:
                 self._forget(now, run)
-        return protocol.Verdict(record.slot, record.nonce, refusal)
+        if not offer.is_binding:
+            self.attachment.send(protocol.Verdict(record.slot, record.nonce, refusal))
+        if refusal is not None:
+            self._refused_at = now
+            if self._status.has_room:
+                self._report(now)
 
     def _inherit(self, now: float, history: list[Entry], accepted_at: float) -> None:
         run = Run.from_history(history, accepted_at)
@@ -380,6 +392,7 @@ class Executor:
             holding.reaches_servers(now),
             self._is_draining,
             self._is_strained,
+            now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._is_strained,
             learned,
         )
         return self._status

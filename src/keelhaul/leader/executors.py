@@ -29,7 +29,8 @@ from keelhaul.leader.slots import assign, partition_slots
 # The connection of the executor in the leader's own process. All others are negative.
 LOCAL = 0
 
-_SILENCE_S = 2.0
+# An executor speaks at least twice a second.
+_CURRENT_S, _SILENCE_S = 0.75, 2.0
 # How long a new leader waits for executors to say what they run, if some do not answer.
 _SETTLE_S = 1.0
 # An executor with this many times its due of the jobs, and a queue, gives the excess back.
@@ -59,6 +60,10 @@ class Attached:
     # For stride scheduling: the executor with the least `turn` gets the next new job.
     turn: float = 0.0
     stride: float = 1.0
+
+    def has_room(self, now: float) -> bool:
+        is_current = now - self.heard_at < _CURRENT_S
+        return is_current and self.status.has_room and len(self.jobs) < self.working_slots
 
 
 class Executors:

@@ -26,13 +26,19 @@ class Handout:
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
 
     def offer(self, job: LiveJob) -> bool:
-        """Ask an executor to admit the job, in place of any that was asked before."""
+        """Choose an executor for a new job, in place of any that was asked before.
+
+        Asking costs the client a round trip, so one that has room is not asked.
+        """
         if (executor := self.executors.next_in_turn(job.affinity)) is None:
             return False
         self.take_back(job, tell=True)
+        now = self._replica.roster.waking_s
+        job.is_unasked = executor.has_room(now)
         self._give(job, executor)
-        self.offers[job] = self._replica.roster.waking_s
-        self.executors.outbox[executor.connection].append(Offer(job.record))
+        if not job.is_unasked:
+            self.offers[job] = now
+            self.executors.outbox[executor.connection].append(Offer(job.record))
         return True
 
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
@@ -53,6 +59,9 @@ class Handout:
     def tell_committed(self, job: LiveJob, attempt: int) -> None:
         if job.executor is None:
             self.queue(job)
+        elif job.is_unasked:
+            self.executors.outbox[job.executor].append(Offer(job.record, is_binding=True))
+            job.is_unasked = False
         else:
             committed = Committed(job.record.slot, job.nonce, attempt)
             self.executors.outbox[job.executor].append(committed)
@@ -62,7 +71,7 @@ class Handout:
             del self.executors.attached[job.executor].jobs[job.record.slot]
             if tell:
                 self.executors.outbox[job.executor].append(Drop(job.record.slot, job.nonce))
-            job.executor = None
+            job.executor, job.is_unasked = None, False
 
     def queue(self, job: LiveJob) -> None:
         if _needs_executor(job):
@@ -96,7 +105,7 @@ class Handout:
 
     def _take_back_all(self, executor: Attached) -> None:
         for job in executor.jobs.values():
-            job.executor = None
+            job.executor, job.is_unasked = None, False
             self.queue(job)
 
     def _history(self, job: LiveJob) -> list[Entry]:

@@ -35,6 +35,8 @@ class LiveJob:
     refusal: Refusal | None = None
     # The connection of the executor that has it.
     executor: int | None = None
+    # That executor was not asked, and hears of the job only once it is committed.
+    is_unasked: bool = False
     steps: int = 0
     # Failed attempts at the next step, as far as they have been proposed.
     failures: int = 0

@@ -39,8 +39,8 @@ _SWEEP_S = 0.5
 _OFFER_S = 0.4
 # A partition's shards change leader one by one. Executors are invited once all are here, or then.
 _GATHER_S = 1.0
-# While no executor can be asked, as just after an election, this many jobs are taken unasked.
-_MOST_UNASKED = 1024
+# While no executor can be asked, as just after an election, this many jobs are still taken.
+_MOST_UNPLACED = 1024
 _BUG = "internal_error", "Handling this job raised an error."
 
 
@@ -70,7 +70,7 @@ class Leader:
         self._tally = tally
         self._on_bug = on_bug
         self._learned = learned
-        self._unasked = 0
+        self._unplaced = 0
         self._shards_changed_at = self._sweep_at = 0.0
         # Or earlier. It spares most sweeps a look at every job.
         self._first_time_out_at = math.inf
@@ -132,7 +132,8 @@ class Leader:
                 self._ask(now, job)
             elif waking_s - offered_at > _OFFER_S:
                 self.executors.attached[job.executor].is_suspect = True
-                self._handout.offer(job)
+                if self._handout.offer(job) and job.is_unasked:
+                    self._propose_acceptance(now, job)
         if now < self._sweep_at:
             return
         self._sweep_at = now + _SWEEP_S
@@ -154,9 +155,11 @@ class Leader:
 
     def _ask(self, now: float, job: LiveJob) -> None:
         if self._handout.offer(job):
-            self._unasked = 0
-        elif self._unasked < _MOST_UNASKED:
-            self._unasked += 1
+            self._unplaced = 0
+            if job.is_unasked:
+                self._propose_acceptance(now, job)
+        elif self._unplaced < _MOST_UNPLACED:
+            self._unplaced += 1
             self._propose_acceptance(now, job)
         else:
             self._refuse(job, Refusal("No executor answers.", 1.0))

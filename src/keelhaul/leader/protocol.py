@@ -39,6 +39,8 @@ class Offer(_Message, frozen=True, tag=4):
     """Asks for a `Verdict` on a new job. If it is admitted, `Committed` or `Drop` follows."""
 
     record: Accepted
+    # The executor had said that it has room, so the job is committed already and needs no verdict.
+    is_binding: bool = False
 
 
 class Assign(_Message, frozen=True, tag=5):
@@ -95,6 +97,8 @@ class Status(_Message, frozen=True, tag=1):
     draining: bool = False
     # Its process is short of CPU.
     strained: bool = False
+    # It has refused no job lately, so it need not be asked while it has fewer jobs than slots.
+    has_room: bool = False
     learned: bytes | None = None
 
 
