@@ -64,4 +64,14 @@ that has just started takes each server's first id on trust.
 
 Replacing the key and the addresses in a server's text misses masked keys, encoded ones, and machines behind a gateway.
 Dropping the text leaves a tenant guessing why its schema was refused. So plain words and numbers pass, and nothing else.
-A host whose name is an ordinary word, is not in the file and does not follow "host" would still pass.
+That is enough for what is stored and logged, but not for tenants. A host whose name is an ordinary word would pass, and a
+tenant could have a server repeat guesses at the key and see which come back hidden. So the API also reduces the quotation to
+a fixed vocabulary when a tenant reads it.
+
+## A cache that is full for a moment
+
+Real `llama-server -c 2048` with four slots and eight prompts that each fit only alone. Treating the error as overload, with
+back-off, was not enough: the server aborts every running request at once, so they came back together and met it 33 times
+in 70 s, and 1 job of 8 finished. Now each such error also caps the server's requests at those still running, and every
+finished request raises the cap by an eighth. The same 70 s then had 5 such errors and finished 2 jobs, one at a time on a
+loaded machine. With shorter outputs and no time limit, all 8 finished whole, in at most two attempts.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 
+import aiohttp
 import pytest
 from support.scripted_server import DONE, ScriptedServer, delta, finish, reply, streamed, usage
 
@@ -47,12 +48,17 @@ class Pool:
 
 
 @pytest.fixture
-async def pool(tmp_path):
+def quality():
+    return 'quality = "none"'
+
+
+@pytest.fixture
+async def pool(tmp_path, quality):
     api, peer = free_ports(17)[:2]
     async with ScriptedServer(saying(GOOD)) as first, ScriptedServer(saying(GOOD)) as second:
         (tmp_path / "keelhaul.toml").write_text(
             f'[[nodes]]\nname = "a"\napi = "127.0.0.1:{api}"\npeer = "127.0.0.1:{peer}"\n'
-            f'[[models]]\nname = "small"\napi_key = "{KEY}"\nquality = "none"\n'
+            f'[[models]]\nname = "small"\napi_key = "{KEY}"\n{quality}\n'
             f'servers = ["{first.url}", "{second.url}"]\n'
         )
         with LocalCluster(tmp_path / "keelhaul.toml", tmp_path / "data") as cluster:
@@ -91,3 +97,34 @@ async def test_a_jobs_error_quotes_neither_key_nor_address(pool):
     (job,) = await pool.run(1)
     assert job.error.code == "rejected"
     assert job.error.message.endswith("Key [hidden] is bad at [hidden]")
+
+
+async def test_a_tool_call_is_committed_and_the_trace_is_passed_on(pool):
+    call = {"id": "a", "type": "function", "function": {"name": "add", "arguments": "{}"}}
+    for number in range(2):
+        pool.play(number, streamed(delta(tool_calls=[call]), finish("tool_calls"), DONE))
+    body = {
+        "input": "Add.",
+        "steps": [{"tools": [{"type": "function", "function": {"name": "add"}}]}],
+    }
+    traces = [f"00-{'a' * 32}-{digit * 16}-01" for digit in "12"]
+    async with aiohttp.ClientSession(pool.cluster.urls[0]) as http:
+        for trace in traces:
+            headers = {"traceparent": trace, "Idempotency-Key": "k"}
+            job = await (await http.post("/v1/jobs", json=body, headers=headers)).json()
+        (step,) = (await (await http.get(f"/v1/jobs/{job['id']}?wait=30")).json())["steps"]
+    assert (step["tool_calls"], step["finish_reason"]) == ([call], "tool_calls")
+    chats = [request for server in pool.servers for request in server.requests if request.body]
+    assert {request.headers["traceparent"] for request in chats} == {traces[0]}
+
+
+class TestSlowScorer:
+    @pytest.fixture
+    async def quality(self):
+        async with ScriptedServer([5.0, *reply(200, {"quality_score": 1})]) as scorer:
+            yield f'quality = "url"\nquality_url = "{scorer.url}"\nquality_timeout_s = 30'
+
+    async def test_its_time_is_not_taken_for_a_servers_silence(self, pool):
+        (job,) = await pool.run(1)
+        assert job.steps[0].quality_score == 1
+        assert "stalled" not in {decision.reason for decision in job.steps[0].routing}

@@ -29,6 +29,7 @@ from support.scripted_server import (
 
 from keelhaul.backends.answer import MAX_EVENT_BYTES, MAX_OUTPUT_BYTES, Answer
 from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.prompt import Prompt
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -147,7 +148,7 @@ async def test_cached_tokens_and_the_model_id_are_read(harness, fields, cached):
         (streamed(HI, b"event: error\n\n", finish(), DONE), Fault.BROKEN, "unexplained"),
         (streamed(delta(refusal="I cannot."), finish(), DONE), Fault.UNUSABLE, "refusal"),
         (streamed(HI, finish("insufficient_system_resource")), Fault.BROKEN, "insufficient"),
-        (streamed(delta(tool_calls=[{}]), finish("tool_calls")), Fault.UNUSABLE, "blank"),
+        (streamed(delta(tool_calls=[{}]), finish("tool_calls")), Fault.UNUSABLE, "no name"),
         (streamed(HI, HI[:30] + b"\n\n", finish(), DONE), Fault.BROKEN, "malformed"),
         (streamed(b"data: " + b"[" * 100_000 + b"\n\n"), Fault.BROKEN, "malformed"),
         ([HEAD, framed(HI), CLOSE], Fault.DISCONNECTED, "closed the connection"),
@@ -235,7 +236,7 @@ def test_text_is_unchanged_however_it_is_split(words, units, read_size, line_end
     cuts = [utf16[start : start + 2 * units] for start in range(0, len(utf16), 2 * units)]
     events = b"".join(delta(cut.decode("utf-16-le", "surrogatepass")) for cut in cuts)
     wire = (events + finish() + DONE).replace(b"\n", line_end)
-    answer, buffer = Answer(ATTEMPT, Model(name="small", servers=())), bytearray()
+    answer, buffer = Answer(Prompt.of(ATTEMPT), Model(name="small", servers=())), bytearray()
     for start in range(0, len(wire), read_size):
         buffer += wire[start : start + read_size]
         answer.read(buffer)
@@ -270,6 +271,7 @@ JUNK = st.recursive(
             "error",
             "delta",
             "model",
+            "arguments",
             "timings",
         ]
     ),
@@ -280,14 +282,15 @@ JUNK = st.recursive(
 def test_junk_in_any_field_gives_a_fault_or_a_storable_answer(field, junk, quality):
     """Any other exception would stop the node."""
     value = {"content": "Hi", "reason": "stop", "logprob": -1, field: junk}
+    calls = [{"function": {"name": "f", "arguments": junk}}] if field == "arguments" else None
     choice = {
-        "delta": value.get("delta", {"content": value["content"]}),
+        "delta": value.get("delta", {"content": value["content"], "tool_calls": calls}),
         "finish_reason": value["reason"],
         "logprobs": {"content": [{"logprob": value["logprob"]}]},
     }
     wire = event({"choices": [choice], field: junk})
     wire = re.sub(rb'"NESTED(\d+)"', lambda n: b"[" * int(n[1]) + b"]" * int(n[1]), wire)
-    answer = Answer(ATTEMPT, Model(name="small", servers=(), quality=quality))
+    answer = Answer(Prompt.of(ATTEMPT), Model(name="small", servers=(), quality=quality))
     try:
         answer.read(bytearray(wire))
         outcome = answer.completion()

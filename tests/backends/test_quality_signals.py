@@ -20,7 +20,6 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import scoring
 from keelhaul.routing.interface import Fault
 
 
@@ -64,10 +63,11 @@ async def test_a_scoring_url_sees_the_step_but_not_the_models_key(harness):
 @pytest.mark.parametrize(
     "script", [reply(500), reply(200, [1]), reply(200, {"quality_score": 7}), [CLOSE], [HANG]]
 )
-async def test_a_failing_scorer_costs_only_the_score(harness, script, monkeypatch, caplog):
-    monkeypatch.setattr(scoring, "SCORING_TIMEOUT_S", 0.2)
+async def test_a_failing_scorer_costs_only_the_score(harness, script, caplog):
     async with ScriptedServer(script) as scorer:
-        outcome = await harness.play(answering("Hi"), quality="url", quality_url=scorer.url)
+        outcome = await harness.play(
+            answering("Hi"), quality="url", quality_url=scorer.url, quality_timeout_s=0.2
+        )
     assert (outcome.text, outcome.quality_score) == ("Hi", None)
     assert "quality_url failed" in caplog.text
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -18,6 +19,8 @@ from keelhaul.api.service import Service
 from keelhaul.config.schema import Key
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.view import Rendered
+
+_TRACEPARENT = re.compile(r"[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}")
 
 
 @dataclass(slots=True)
@@ -48,6 +51,11 @@ class Call:
     _interruption: Exception | None = None
     _upload: Claim | None = None
     _reply: Claim | None = None
+
+    def traceparent(self) -> str | None:
+        """The caller's W3C trace context. As that standard asks, a malformed one is ignored."""
+        value = self.http.headers.get("traceparent")
+        return value if value and _TRACEPARENT.fullmatch(value) else None
 
     def idempotency_key(self) -> str | None:
         key = self.http.headers.get("Idempotency-Key")

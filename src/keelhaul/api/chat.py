@@ -73,6 +73,7 @@ async def _start(call: Call, key: str) -> _Chat:
     chat, sampling = decode_chat(await call.body(), config.models)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     request = to_job(chat, sampling, _workflow(config, chat.model), tenant)
+    request = msgspec.structs.replace(request, traceparent=call.traceparent())
     check_steps(request, config)
     call.need_room_to_wait()
     job = await _submit(call, request, key)

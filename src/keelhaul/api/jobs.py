@@ -22,7 +22,9 @@ async def submit(call: Call) -> web.Response:
     request = _decode_job(await call.body(), config)
     check_steps(request, config)
     tenant = acting_for(call.tenant, request.tenant) or DEFAULT_TENANT
-    request = replace(request, tenant=tenant, metadata=request.metadata or {})
+    request = replace(
+        request, tenant=tenant, metadata=request.metadata or {}, traceparent=call.traceparent()
+    )
     job, created = await call.service.submit(request, key)
     response = replies.encoded(call.shown(job).json, 202 if created else 200)
     response.headers["Location"] = f"/v1/jobs/{job.id}"

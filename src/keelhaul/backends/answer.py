@@ -3,12 +3,23 @@
 import math
 
 from keelhaul.backends import checks
-from keelhaul.backends.chunks import Chunk, Logprobs, NamedChunk, decode_events, take_events
+from keelhaul.backends.chunks import (
+    CallFragment,
+    Chunk,
+    Logprobs,
+    NamedChunk,
+    decode_events,
+    storable,
+    take_events,
+)
+from keelhaul.backends.drafts import Draft
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
-from keelhaul.backends.prompt import has_own_limit
+from keelhaul.backends.prompt import Prompt
+from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Attempt, Completion, Fault
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.routing.interface import Completion, Fault
 
 MAX_OUTPUT_BYTES = 1 << 20
 MAX_REASONING_CHARS = 16 << 20
@@ -23,14 +34,14 @@ _LOOP_CHECK_GROWTH = 1.5
 
 
 class Answer:
-    def __init__(self, attempt: Attempt, model: Model) -> None:
+    def __init__(self, prompt: Prompt, model: Model) -> None:
         self.chars = 0  # reasoning included
         self.chunk_count = 0
         # Whether `[DONE]` has come.
         self.done = False
         self._has_closing_usage = False
         self.fingerprint: object = None
-        self._attempt = attempt
+        self._prompt = prompt
         self._model = model
         self._model_id = ""
         self._pieces: list[str] = []
@@ -39,7 +50,8 @@ class Answer:
         # What the server's finish_reason comes to, and how much text had come by then.
         self._ending: str | None = None
         self._chars_at_finish = self._chars_at_first_finish = -1
-        self._loop_check_at = RUNAWAY_CHARS if attempt.stop_loops else math.inf
+        self._loop_check_at: float = RUNAWAY_CHARS
+        self._calls: ToolCalls | None = None
         self._refused = False
         self._usage: object = None
         self._timings: object = None
@@ -52,7 +64,7 @@ class Answer:
         """A finish_reason alone does not show it, since some servers put one on every chunk."""
         return self.done or (self._has_closing_usage and self.chars == self._chars_at_first_finish)
 
-    def read(self, buffer: bytearray) -> None:
+    def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
         events = take_events(buffer)
         if len(buffer) > MAX_EVENT_BYTES:
@@ -65,7 +77,7 @@ class Answer:
             self._read_names(chunks)
         self._add(chunks)
         # Once the model has ended the text, the check at its end decides.
-        if self.chars >= self._loop_check_at and self.chars != self._chars_at_first_finish:
+        if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
             self._stop_if_looping()
 
     def read_last(self, buffer: bytearray) -> None:
@@ -80,13 +92,26 @@ class Answer:
             if isinstance(chunk, NamedChunk):
                 self.fingerprint = self.fingerprint or chunk.system_fingerprint
                 if chunk.model and isinstance(chunk.model, str):
-                    self._model_id = _storable(chunk.model[:_MAX_NAME_CHARS])
+                    self._model_id = storable(chunk.model[:_MAX_NAME_CHARS])
                     return
 
     def _stop_if_looping(self) -> None:
         self._loop_check_at = self.chars * _LOOP_CHECK_GROWTH
-        if not self.done and ends_in_loop("".join(self._pieces or self._reasoning), RUNAWAY_CHARS):
+        if not self.done and ends_in_loop(self._latest_text(), RUNAWAY_CHARS):
             raise AttemptError(Fault.LOOPING, "the output was stopped in a repeating loop")
+
+    def _latest_text(self) -> str:
+        """What the model was writing last. Reasoning comes first, then content, then calls."""
+        if self._calls is not None:
+            return self._calls.latest_arguments()
+        return "".join(self._pieces or self._reasoning)
+
+    def show(self, draft: Draft) -> None:
+        draft.update(self._pieces, reasoned=bool(self._reasoning))
+
+    def _add_calls(self, fragments: list[CallFragment]) -> int:
+        self._calls = self._calls or ToolCalls()
+        return sum(map(self._calls.add, fragments))
 
     def _add(self, chunks: list[Chunk]) -> None:
         pieces, chars = self._pieces, self.chars
@@ -101,6 +126,8 @@ class Answer:
                             self._add_chances(choice.logprobs)
                     elif delta.refusal:
                         self._refused = True
+                    if delta.tool_calls:
+                        chars += self._add_calls(delta.tool_calls)
                     if reasoning := delta.reasoning or delta.reasoning_content:
                         self._reasoning.append(reasoning)
                         self._reasoning_chars += len(reasoning)
@@ -159,32 +186,41 @@ class Answer:
             cached = self._timings.get("cache_n")
         return Completion(
             self._checked_text(is_cut=is_cut),
-            "length" if is_cut else "stop",
+            "length" if is_cut else "stop" if self._calls is None else "tool_calls",
             counted or max(pieces, estimate_tokens(self.chars)),
             prompt_tokens if counted else None,
             self._quality(),
             _count(cached, least=0),
             self._model_id or None,
+            self._whole_calls(is_cut=is_cut),
         )
+
+    def _whole_calls(self, *, is_cut: bool) -> tuple[ToolCall, ...] | None:
+        prompt = self._prompt
+        if self._calls is None or (is_cut and not prompt.has_own_limit):
+            return None
+        return self._calls.whole(f"call_{prompt.job_id[-12:]}_{len(prompt.earlier)}_")
 
     def _count_shows_cut(self, counted: int | None, prompt_tokens: int | None, pieces: int) -> bool:
         if counted is None:
             # Most servers send a chunk for every token.
-            return pieces == self._attempt.max_tokens
+            return pieces == self._prompt.max_tokens
         fills_context = counted + (prompt_tokens or 0) == self._model.context_tokens
-        return counted >= self._attempt.max_tokens or fills_context
+        return counted >= self._prompt.max_tokens or fills_context
 
     def _checked_text(self, *, is_cut: bool) -> str:
         text = "".join(self._pieces)
         if not text.isascii():
-            text = _storable(text)
+            text = storable(text)
             self._check_size(len(text.encode()))
         if is_cut:
-            checks.require_no_loop(text or "".join(self._reasoning))
-            if not has_own_limit(self._attempt):
+            checks.require_no_loop(self._latest_text())
+            if not self._prompt.has_own_limit:
                 return text  # the router will discard it and look for more room
         tag, reasoned = self._model.reasoning_tag, bool(self._reasoning)
-        return checks.answer_in(text, tag, reasoned=reasoned, cut=is_cut)
+        return checks.answer_in(
+            text, tag, reasoned=reasoned, cut=is_cut, calls_tools=self._calls is not None
+        )
 
     def _quality(self) -> float | None:
         if self._model.quality == "field":
@@ -206,10 +242,3 @@ def valid_score(value: object) -> float | None:
 
 def _count(value: object, least: int = 1) -> int | None:
     return value if type(value) is int and least <= value < _MAX_COUNT else None
-
-
-def _storable(text: str) -> str:
-    """Join surrogate pairs that came in two chunks. A lone half cannot be stored."""
-    if text.isascii():
-        return text
-    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")

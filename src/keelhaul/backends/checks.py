@@ -18,7 +18,7 @@ _BROKEN_OFF = re.compile(
     r"|insufficient|incomplete|unfinished|overload|unload"
 )
 _WITHHELD = re.compile(
-    r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii|repetit|loop"
+    r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
 )
 _LIMITED = re.compile(r"length|max|limit|truncat|context")
 _VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
@@ -31,8 +31,14 @@ def standard_ending(finish_reason: str) -> str:
     if _BROKEN_OFF.search(name):
         raise AttemptError(Fault.BROKEN, "the server broke the stream off", finish_reason)
     if _WITHHELD.search(name):
-        raise AttemptError(Fault.UNUSABLE, "the server cut the output short", finish_reason)
+        raise AttemptError(Fault.UNUSABLE, "a content filter cut the output short", finish_reason)
+    if "repetit" in name or "loop" in name:
+        raise AttemptError(Fault.UNUSABLE, "the server cut the output short for repetition")
     return "length" if _LIMITED.search(name) else "stop"
+
+
+def is_blank(text: str) -> bool:
+    return not _VISIBLE.search(text)
 
 
 def require_no_loop(text: str) -> None:
@@ -41,8 +47,10 @@ def require_no_loop(text: str) -> None:
         raise AttemptError(Fault.UNUSABLE, "the output was a loop that repeated up to a limit")
 
 
-def answer_in(content: str, reasoning_tag: str | None, *, reasoned: bool, cut: bool) -> str:
-    """The content after any reasoning. Raises AttemptError if that is blank.
+def answer_in(
+    content: str, reasoning_tag: str | None, *, reasoned: bool, cut: bool, calls_tools: bool
+) -> str:
+    """The content after any reasoning. Raises AttemptError if that is blank and calls no tool.
 
     `reasoned` says that reasoning came in a field of its own.
     """
@@ -53,7 +61,7 @@ def answer_in(content: str, reasoning_tag: str | None, *, reasoned: bool, cut: b
         elif cut and not reasoned:
             # With the opening tag in the prompt, only the closing tag shows that an answer began.
             content, reasoned = "", True
-    if _VISIBLE.search(content):
+    if calls_tools or not is_blank(content):
         return content
     if reasoned:
         advice = "; raise max_tokens" if cut else ""

@@ -10,11 +10,24 @@ from keelhaul.backends.faults import AttemptError
 from keelhaul.routing.interface import Fault
 
 
+class FunctionFragment(msgspec.Struct, gc=False):
+    name: str | None = None
+    # Text, except from servers that send the whole object at once.
+    arguments: Any = None
+
+
+class CallFragment(msgspec.Struct, gc=False):
+    index: int | None = None
+    id: str | None = None
+    function: FunctionFragment | None = None
+
+
 class Delta(msgspec.Struct, gc=False):
     content: str | None = None
     reasoning: str | None = None
     reasoning_content: str | None = None
     refusal: Any = None
+    tool_calls: list[CallFragment] | None = None
 
 
 class _Part(msgspec.Struct):
@@ -64,6 +77,13 @@ _DECODERS = {shape: msgspec.json.Decoder(shape) for shape in (Chunk, NamedChunk)
 _MALFORMED = (msgspec.DecodeError, ValueError, RecursionError)
 _LINE_END = re.compile(rb"\r\n|\r(?!\Z)")
 _DONE = b"data: [DONE]\n\n"
+
+
+def storable(text: str) -> str:
+    """Join surrogate pairs that came in two chunks. A lone half cannot be stored."""
+    if text.isascii():
+        return text
+    return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
 
 
 def take_events(buffer: bytearray) -> bytearray:

@@ -11,11 +11,12 @@ import msgspec
 from keelhaul.backends import ollama
 from keelhaul.backends.batching import SWEEP_S, Batching
 from keelhaul.backends.dialect import USUAL, Dialect
+from keelhaul.backends.drafts import Draft, Watcher
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import require_format
 from keelhaul.backends.pool import MAX_ROUTES, Pool, route
-from keelhaul.backends.prompt import current_step, has_own_limit, system_positions
+from keelhaul.backends.prompt import Prompt, system_positions
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.config.schema import Model
@@ -56,10 +57,20 @@ class ModelClient:
 
     def send(self, attempt: Attempt, model: Model) -> None:
         learned_for, dialect = self._dialects.get(attempt.server, (None, USUAL))
-        self._open(attempt, model, dialect if learned_for is model else USUAL)
+        self._open(attempt, Prompt.of(attempt), model, dialect if learned_for is model else USUAL)
 
-    def _open(self, attempt: Attempt, model: Model, dialect: Dialect) -> None:
-        stream = Stream(self._pool, self._batching, attempt, model, dialect, self._on_outcome)
+    def watch(self, attempt: Attempt, watcher: Watcher) -> None:
+        """Give the watcher the answer's text so far, at once, and the rest as it comes.
+
+        It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
+        """
+        if (stream := self._streams.get(attempt)) is not None:
+            stream.watch(Draft(watcher, stream.model.reasoning_tag))
+
+    def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
+        stream = Stream(
+            self._pool, self._batching, attempt, prompt, model, dialect, self._on_outcome
+        )
         self._streams[attempt] = stream
         self._sweep_order.append(stream)
         if self._sweeper is None:
@@ -121,7 +132,7 @@ class ModelClient:
             return
         if stream.dialect is not USUAL:
             self._remember_dialect(stream)
-        has_format = current_step(attempt.task).response_format is not None
+        has_format = stream.prompt.step.response_format is not None
         if has_format or stream.fingerprint == ollama.FINGERPRINT or model.quality == "url":
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
@@ -131,15 +142,16 @@ class ModelClient:
         """If the server refused a choice of ours, the job must not pay for that."""
         if stream.attempt.streamed_chars or not error.wording:
             return False
-        has_system = bool(system_positions(stream.attempt.task))
+        has_system = bool(system_positions(stream.prompt))
         dialect = stream.dialect.amended(error, sent_system=has_system)
         if dialect is not None:
-            self._open(stream.attempt, stream.model, dialect)
+            self._open(stream.attempt, stream.prompt, stream.model, dialect)
+            self._streams[stream.attempt].draft = stream.draft
         return dialect is not None
 
     def _remember_dialect(self, stream: Stream) -> None:
         # A system message in mid-chat may be refused by a model that takes one at the start.
-        if system_positions(stream.attempt.task) in ([], [0]):
+        if system_positions(stream.prompt) in ([], [0]):
             if len(self._dialects) >= MAX_ROUTES:
                 self._dialects.clear()
             self._dialects[stream.attempt.server] = stream.model, stream.dialect
@@ -153,32 +165,32 @@ class ModelClient:
 
     async def _judge(self, stream: Stream, completion: Completion) -> None:
         """The checks and the scoring that may take a while."""
-        attempt, model = stream.attempt, stream.model
+        attempt, prompt = stream.attempt, stream.prompt
         outcome: Outcome = completion
         try:
             if stream.fingerprint == ollama.FINGERPRINT:
-                await ollama.require_whole_prompt(
-                    self._pool, attempt, model, stream.dialect, completion
-                )
-            if completion.finish_reason != "length" or has_own_limit(attempt):
-                await require_format(completion.text, current_step(attempt.task).response_format)
-                outcome = await self._scored(attempt, model, completion)
+                await ollama.require_whole_prompt(self._pool, stream, completion)
+            attempt.is_being_judged = True
+            if completion.finish_reason != "length" or prompt.has_own_limit:
+                if completion.tool_calls is None:
+                    await require_format(completion.text, prompt.step.response_format)
+                outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)
         del self._judging[attempt]
         self._report(stream, outcome)
 
-    async def _scored(self, attempt: Attempt, model: Model, completion: Completion) -> Completion:
+    async def _scored(self, prompt: Prompt, model: Model, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""
         if model.quality != "url" or model.quality_url is None:
             return completion
         try:
-            body = scoring_body(attempt, completion.text)
-            score = await fetch_score(self._pool, model.quality_url, body)
+            body = scoring_body(prompt, model.name, completion)
+            score = await fetch_score(self._pool, model.quality_url, body, model.quality_timeout_s)
         except FetchError as error:
             now = self._pool.loop.time()
             if now >= self._next_scoring_warning_at:
                 self._next_scoring_warning_at = now + SCORING_WARNING_GAP_S
-                logger.warning("quality_url failed: %s", error, extra={"model": attempt.model})
+                logger.warning("quality_url failed: %s", error, extra={"model": model.name})
             return completion
         return msgspec.structs.replace(completion, quality_score=score)

@@ -83,6 +83,12 @@ class Connection(asyncio.Protocol):
         self._set_low_water(LOW_WATER_BYTES)
         self.is_batched = True
 
+    def stop_batching(self) -> None:
+        self.eager = True
+        if self.is_batched:
+            self.is_batched = self.is_collecting = False
+            self._set_low_water(1)
+
     def collect(self, came_at: float) -> None:
         """Read what the kernel has held back. Ends and errors still come through the loop."""
         # Once the transport closes, the number may already belong to another file.
@@ -167,4 +173,5 @@ class SecureConnection(Connection):
             return
         super().data_received(data, self._came_at)
         self.is_collecting = False
-        self._set_low_water(LOW_WATER_BYTES)
+        if self.is_batched:
+            self._set_low_water(LOW_WATER_BYTES)

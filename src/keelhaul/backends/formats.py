@@ -71,7 +71,7 @@ def _check(text: str, response_format: dict[str, Any], cpu_s: float) -> None:
 
 
 def _invalid(cause: str) -> AttemptError:
-    return AttemptError(Fault.UNUSABLE, f"the output is invalid for response_format: it {cause}")
+    return AttemptError(Fault.UNUSABLE, f"the output is invalid for response_format, as it {cause}")
 
 
 def _refuse_constant(name: str) -> NoReturn:

@@ -6,13 +6,13 @@ says nothing. Its OpenAI endpoint has no way to forbid that.
 
 import msgspec
 
-from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.pool import Pool, route
 from keelhaul.backends.prompt import counting_body
+from keelhaul.backends.stream import Stream
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Attempt, Completion, Fault
+from keelhaul.routing.interface import Completion, Fault
 
 FINGERPRINT = "fp_ollama"
 
@@ -55,33 +55,29 @@ async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
     return sizes.get(name) or sizes.get(f"{name}:latest") or None
 
 
-async def require_whole_prompt(
-    pool: Pool, attempt: Attempt, model: Model, dialect: Dialect, completion: Completion
-) -> None:
+async def require_whole_prompt(pool: Pool, stream: Stream, completion: Completion) -> None:
     """Raises AttemptError, also when there is no telling."""
     read, written = completion.prompt_tokens, completion.output_tokens
     if read is None:
         raise AttemptError(Fault.BROKEN, "Ollama sent no usage, so a cut prompt would go unseen")
-    context = await loaded_context(pool, attempt.server, model)
+    context = await loaded_context(pool, stream.attempt.server, stream.model)
     if context is None:
-        whole = await _has_room(pool, attempt, model, dialect, read, written)
+        whole = await _has_room(pool, stream, read, written)
     elif read + written > context:
         whole = False
     else:
         # A cut prompt fills at least half of the context, but a chat may lose whole messages.
-        is_short = 2 * read < context and attempt.task.request.messages is None
-        whole = is_short or await _has_room(pool, attempt, model, dialect, read, 1)
+        is_short = 2 * read < context and stream.prompt.request.messages is None
+        whole = is_short or await _has_room(pool, stream, read, 1)
     if not whole:
         size = f" of {context} tokens" if context else ""
         raise AttemptError(Fault.CONTEXT, f"Ollama cut the prompt to its context{size}; {_ADVICE}")
 
 
-async def _has_room(
-    pool: Pool, attempt: Attempt, model: Model, dialect: Dialect, read: int, more: int
-) -> bool:
+async def _has_room(pool: Pool, stream: Stream, read: int, more: int) -> bool:
     """Have the prompt counted again with `more` tokens added. A count that is cut does not grow."""
-    target = route("POST", attempt.server, "/chat/completions", model.api_key)
-    request = counting_body(attempt, model, dialect, more + _JOINT_TOKENS)
+    target = route("POST", stream.attempt.server, "/chat/completions", stream.model.api_key)
+    request = counting_body(stream.prompt, stream.model, stream.dialect, more + _JOINT_TOKENS)
     try:
         status, body = await fetch(pool, target, request, _COUNTING_TIMEOUT_S)
         if status != 200:

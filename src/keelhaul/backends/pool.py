@@ -27,11 +27,15 @@ class Route(NamedTuple):
     origin: Origin
     head: bytes
 
-    def request(self, body: bytes | None, *, closing: bool = False) -> bytes:
+    def request(
+        self, body: bytes | None, *, closing: bool = False, traceparent: str | None = None
+    ) -> bytes:
         if body is None:
             return self.head + b"\r\n"
-        close = b"Connection: close\r\n" if closing else b""
-        return b"%b%bContent-Length: %d\r\n\r\n%b" % (self.head, close, len(body), body)
+        extra = b"Connection: close\r\n" if closing else b""
+        if traceparent is not None:
+            extra += b"traceparent: %b\r\n" % traceparent.encode()
+        return b"%b%bContent-Length: %d\r\n\r\n%b" % (self.head, extra, len(body), body)
 
 
 @functools.lru_cache(maxsize=MAX_ROUTES)

@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import Message, TextPart
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
-from keelhaul.routing.interface import Attempt, Task
+from keelhaul.routing.interface import Attempt
 
 _SYSTEM_ROLES = ("system", "developer")
 _GAP = "\n\n"
@@ -30,18 +31,30 @@ class _Text(msgspec.Struct, frozen=True, gc=False):
 Turn = Message | _Text
 
 
-def current_step(task: Task) -> StepRequest:
-    return task.request.steps[len(task.results)]
+class Prompt(msgspec.Struct, frozen=True, gc=False):
+    """An attempt's step as it stood when it was sent. An audit may outlast its step."""
+
+    job_id: str
+    request: JobRequest
+    earlier: tuple[StepResult, ...]
+    step: StepRequest
+    max_tokens: int
+
+    @classmethod
+    def of(cls, attempt: Attempt) -> "Prompt":
+        task = attempt.task
+        step = task.request.steps[len(task.results)]
+        return cls(task.id, task.request, tuple(task.results), step, attempt.max_tokens)
+
+    @property
+    def has_own_limit(self) -> bool:
+        """Whether `max_tokens` is the step's, and not one that the router chose."""
+        return self.max_tokens == self.step.max_tokens
 
 
-def has_own_limit(attempt: Attempt) -> bool:
-    """Whether the attempt's `max_tokens` is the step's, and not one that the router chose."""
-    return attempt.max_tokens == current_step(attempt.task).max_tokens
-
-
-def chat_body(attempt: Attempt, model: Model, dialect: Dialect) -> bytes:
-    body = _body(attempt, model, step_messages(attempt.task, dialect))
-    body[dialect.limit_name], body["stream"] = attempt.max_tokens, True
+def chat_body(prompt: Prompt, model: Model, dialect: Dialect) -> bytes:
+    body = _body(prompt, model, step_messages(prompt, dialect))
+    body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
     if model.quality == "logprobs":
@@ -50,27 +63,27 @@ def chat_body(attempt: Attempt, model: Model, dialect: Dialect) -> bytes:
     return _encode(body)
 
 
-def counting_body(attempt: Attempt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:
+def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:
     """The same prompt with filler in it, for the sake of the reply's token count alone.
 
     The filler ends the oldest turn, which is the first that a server drops to make room.
     """
-    messages = step_messages(attempt.task, dialect)
+    messages = step_messages(prompt, dialect)
     oldest = next((n for n, turn in enumerate(messages) if turn.role not in _SYSTEM_ROLES), 0)
     messages[oldest] = _extended(messages[oldest], after=_FILLER * filler_tokens, gap="")
-    return _encode(_body(attempt, model, messages) | {"max_tokens": 1})
+    return _encode(_body(prompt, model, messages) | {"max_tokens": 1})
 
 
-def system_positions(task: Task) -> list[int]:
+def system_positions(prompt: Prompt) -> list[int]:
     """Where the step's prompt has system messages."""
-    messages = step_messages(task, USUAL)
+    messages = step_messages(prompt, USUAL)
     return [n for n, message in enumerate(messages) if message.role in _SYSTEM_ROLES]
 
 
-def step_messages(task: Task, dialect: Dialect) -> list[Turn]:
+def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     """The job's own text comes first and unchanged, so that prefix caches serve every step."""
-    request, step = task.request, current_step(task)
-    added = [*[result.output for result in task.results], step.instruction]
+    request, step = prompt.request, prompt.step
+    added = [*[result.output for result in prompt.earlier], step.instruction]
     messages: list[Turn]
     if request.messages is None:
         messages = [_Text("user", _GAP.join(filter(None, [request.input, *added])))]
@@ -109,8 +122,8 @@ def _extended(message: Turn, before: str = "", after: str = "", gap: str = _GAP)
     return replace(message, content=head + content + tail)
 
 
-def _body(attempt: Attempt, model: Model, messages: list[Turn]) -> dict[str, Any]:
-    step = current_step(attempt.task)
+def _body(prompt: Prompt, model: Model, messages: list[Turn]) -> dict[str, Any]:
+    step = prompt.step
     body: dict[str, Any] = {"model": model.model or model.name, "messages": messages}
     # A job may be older than the settings, so the API's check of its options is not enough.
     for name, value in step.sampling.items() if step.sampling else ():
@@ -118,4 +131,11 @@ def _body(attempt: Attempt, model: Model, messages: list[Turn]) -> dict[str, Any
             body[name] = value
     if step.response_format is not None:
         body["response_format"] = step.response_format
+    # Servers refuse an empty list of tools, and a choice without any.
+    if step.tools:
+        body["tools"] = step.tools
+        if step.tool_choice is not None:
+            body["tool_choice"] = step.tool_choice
+        if step.parallel_tool_calls is not None:
+            body["parallel_tool_calls"] = step.parallel_tool_calls
     return body

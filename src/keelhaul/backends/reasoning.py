@@ -8,7 +8,7 @@ _MOST_MENTIONS = 64
 _QUOTES = (('"', '"'), ("`", "`"), ("\u201c", "\u201d"))
 
 
-def after_reasoning(text: str, tag: str) -> str | None:
+def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
     """The answer, or None if the text shows no reasoning block. It is empty if the block is open.
 
     The opening tag may be missing, because some chat templates put it in the prompt.
@@ -18,7 +18,8 @@ def after_reasoning(text: str, tag: str) -> str | None:
     closings = [match.span() for match in itertools.islice(found, _MOST_MENTIONS)]
     unquoted = (span for span in closings if not _is_quoted(text, *span))
     if text.lstrip().startswith(opening):
-        _, end = next(itertools.chain(unquoted, closings), (0, len(text)))
+        # Quotes may pair by chance, so in the end a quoted tag is better than none.
+        _, end = next(itertools.chain(unquoted, closings if is_whole else ()), (0, len(text)))
         return text[end:].lstrip("\r\n")
     for start, end in unquoted:
         if opening in text[:start]:

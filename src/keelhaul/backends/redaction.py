@@ -1,4 +1,4 @@
-"""Make a server's error safe to show to a tenant.
+"""Make a server's error safe to store and log. `api/privacy.py` shows tenants still less of it.
 
 An error may quote a key in part, masked or encoded, and may name machines and keys that are not in
 the configuration. So only plain words and numbers are let through, and of those only the ones that

@@ -7,35 +7,33 @@ import msgspec
 from keelhaul.backends.answer import valid_score
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.pool import Pool, route
-from keelhaul.backends.prompt import current_step
-from keelhaul.routing.interface import Attempt
-
-# The attempt is silent meanwhile, and a longer silence would look like a hung server.
-SCORING_TIMEOUT_S = 2.0
+from keelhaul.backends.prompt import Prompt
+from keelhaul.routing.interface import Completion
 
 
-def scoring_body(attempt: Attempt, output: str) -> bytes:
-    task = attempt.task
-    step = current_step(task)
+def scoring_body(prompt: Prompt, model_name: str, completion: Completion) -> bytes:
+    request = prompt.request
     return msgspec.json.encode(
         {
-            "job": task.id,
-            "tenant": task.request.tenant,
-            "workflow": task.request.workflow,
-            "kind": step.kind,
-            "model": attempt.model,
-            "input": task.request.input_text,
-            "messages": task.request.messages,
-            "earlier_outputs": [result.output for result in task.results],
-            "instruction": step.instruction,
-            "output": output,
+            "job": prompt.job_id,
+            "tenant": request.tenant,
+            "workflow": request.workflow,
+            "metadata": request.metadata,
+            "kind": prompt.step.kind,
+            "model": model_name,
+            "input": request.input_text,
+            "messages": request.messages,
+            "earlier_outputs": [result.output for result in prompt.earlier],
+            "instruction": prompt.step.instruction,
+            "output": completion.text,
+            "tool_calls": completion.tool_calls,
         }
     )
 
 
-async def fetch_score(pool: Pool, url: str, body: bytes) -> float:
+async def fetch_score(pool: Pool, url: str, body: bytes, timeout_s: float) -> float:
     """Raises FetchError."""
-    status, reply = await fetch(pool, route("POST", url, "", None), body, SCORING_TIMEOUT_S)
+    status, reply = await fetch(pool, route("POST", url, "", None), body, timeout_s)
     if status != 200:
         raise FetchError(f"HTTP {status}")
     try:

@@ -6,10 +6,11 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.dialect import Dialect
+from keelhaul.backends.drafts import Draft
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
 from keelhaul.backends.pool import Pool, route
-from keelhaul.backends.prompt import chat_body
+from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Fault
 
@@ -27,20 +28,27 @@ class Stream(Exchange):
         pool: Pool,
         batching: Batching,
         attempt: Attempt,
+        prompt: Prompt,
         model: Model,
         dialect: Dialect,
         on_outcome: Callable[["Stream", Outcome], None],
     ) -> None:
         self.attempt = attempt
+        self.prompt = prompt
         self.model = model
         self.dialect = dialect
         self._batching = batching
-        self._answer = Answer(attempt, model)
+        self._answer = Answer(prompt, model)
+        self.draft: Draft | None = None
         self._on_outcome = on_outcome
         self._sent_at = self.swept_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
         self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
-        request = chat.request(chat_body(attempt, model, dialect), closing=self._asks_to_close)
+        request = chat.request(
+            chat_body(prompt, model, dialect),
+            closing=self._asks_to_close,
+            traceparent=prompt.request.traceparent,
+        )
         super().__init__(pool, chat.origin, request)
         if self._asks_to_close:
             pool.connect_ahead(chat.origin)
@@ -48,6 +56,13 @@ class Stream(Exchange):
     @property
     def fingerprint(self) -> object:
         return self._answer.fingerprint
+
+    def watch(self, draft: Draft) -> None:
+        """From now on, read each token as it comes."""
+        self.draft = draft
+        if self.connection is not None:
+            self.connection.stop_batching()
+        self._answer.show(draft)
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
@@ -78,7 +93,7 @@ class Stream(Exchange):
         assert connection is not None
         if connection.status == 200:
             try:
-                self._answer.read(connection.body)
+                self._answer.read(connection.body, stop_loops=self.attempt.stop_loops)
             except AttemptError as error:
                 self._end(error)
             else:
@@ -133,10 +148,17 @@ class Stream(Exchange):
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
                 self._request = b""  # it can be megabytes, and will not be sent again
-                connection.eager = False  # only the first token needs an exact time
-                if self._asks_to_close and self.connection is not None:
-                    closes = self._batching.closed_promptly(attempt.server)
-                    connection.batch(known_to_close=closes and not self._origin.secure)
+                if self.draft is None:
+                    self._read_lazily(connection)
+            if self.draft is not None:
+                self._answer.show(self.draft)
+
+    def _read_lazily(self, connection: Connection) -> None:
+        """Only the first token needs an exact time."""
+        connection.eager = False
+        if self._asks_to_close and self.connection is not None:
+            closes = self._batching.closed_promptly(self.attempt.server)
+            connection.batch(known_to_close=closes and not self._origin.secure)
 
     def _observe_pace(self, connection: Connection) -> None:
         attempt = self.attempt
@@ -146,5 +168,7 @@ class Stream(Exchange):
             self._batching.observe_close(attempt.server, prompt=not connection.is_collecting)
 
     def _end(self, outcome: Outcome) -> None:
-        self.close()
-        self._on_outcome(self, outcome)
+        # A watcher may have closed the attempt on seeing its last text.
+        if self.is_open:
+            self.close()
+            self._on_outcome(self, outcome)

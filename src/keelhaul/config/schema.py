@@ -46,6 +46,7 @@ class Model(Section, frozen=True):
     api_key: str | None = None
     quality: Literal["field", "logprobs", "url", "none"] = "field"
     quality_url: str | None = None
+    quality_timeout_s: float = 2.0
     # Whether its spare slots may run audits, exploration and agreement drafts.
     side_requests: bool = True
     # Such as "think", for a server that leaves <think>...</think> in the content.

@@ -34,6 +34,14 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     max_model: Label | None = None
     # The start of the system message.
     system: str = ""
+    # These three are OpenAI's, and go to the server as they are.
+    tools: tuple[dict[str, Any], ...] | None = None
+    tool_choice: Literal["auto", "none", "required"] | dict[str, Any] | None = None
+    parallel_tool_calls: bool | None = None
+
+    def __post_init__(self) -> None:
+        if not self.tools and self.tool_choice not in (None, "auto", "none"):
+            raise ValueError("`tool_choice` needs `tools`")
 
     @property
     def is_restricted(self) -> bool:
@@ -73,7 +81,8 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     def prompt_chars(self, step_index: int) -> int:
         """The size of a step's prompt, apart from the earlier outputs."""
         step = self.steps[step_index]
-        return self.input_chars + len(step.system) + len(step.instruction)
+        tools_chars = len(msgspec.json.encode(step.tools)) if step.tools else 0
+        return self.input_chars + len(step.system) + len(step.instruction) + tools_chars
 
 
 class JobRequest(JobBody, frozen=True):
@@ -84,3 +93,5 @@ class JobRequest(JobBody, frozen=True):
     overrides_digest: bytes | None = None
     # Set for a chat: the `overrides_digest` that disk format 1 has for the same chat.
     format_1_digest: bytes | None = None
+    # The caller's W3C trace context, which model servers get as a header.
+    traceparent: str | None = None

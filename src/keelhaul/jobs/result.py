@@ -2,6 +2,8 @@
 
 import msgspec
 
+from keelhaul.jobs.messages import ToolCall
+
 
 class Option(msgspec.Struct, frozen=True, gc=False):
     """How one model looked when a step was routed."""
@@ -44,3 +46,6 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     finish_reason: str
     attempts: int
     routing: tuple[Decision, ...] = ()
+    tool_calls: tuple[ToolCall, ...] | None = None
+    # As the server counted them, if it did.
+    prompt_tokens: int | None = None

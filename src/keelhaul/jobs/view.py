@@ -4,6 +4,7 @@ from typing import Any, ClassVar, Literal
 
 import msgspec
 
+from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.result import Decision
 
 Status = Literal["accepted", "in_progress", "completed", "failed"]
@@ -15,7 +16,7 @@ class PendingStep(msgspec.Struct, tag_field="status", tag="pending"):
     status: ClassVar[Literal["pending"]] = "pending"
 
 
-class CompletedStep(msgspec.Struct, tag_field="status", tag="completed"):
+class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_defaults=True):
     kind: str
     output: str
     model: str
@@ -24,6 +25,8 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed"):
     finish_reason: str
     attempts: int
     routing: tuple[Decision, ...]
+    tool_calls: tuple[ToolCall, ...] | None = None
+    prompt_tokens: int | None = None
 
     status: ClassVar[Literal["completed"]] = "completed"
 

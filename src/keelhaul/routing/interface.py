@@ -13,6 +13,7 @@ from typing import Protocol
 import msgspec
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 
@@ -50,6 +51,8 @@ class Attempt:
     last_heard_at: float | None = None
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.
     stop_loops: bool = True
+    # Set by the driver once the server is done and the output is being checked or scored.
+    is_being_judged: bool = False
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):
@@ -64,6 +67,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     cached_tokens: int | None = None
     # What the server called the model in its reply, if anything.
     model_id: str | None = None
+    tool_calls: tuple[ToolCall, ...] | None = None
 
 
 class Fault(enum.Enum):

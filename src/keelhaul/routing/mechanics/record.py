@@ -43,6 +43,8 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         completion.finish_reason,
         step.attempts,
         tuple(routing),
+        completion.tool_calls,
+        completion.prompt_tokens,
     )
 
 

@@ -129,7 +129,8 @@ class Watch:
             else:
                 if heard_at > last_heard_at:
                     last_heard_at = heard_at
-                if now - heard_at > run.longest_pause_s and heard_at > self.woke_at:
+                is_pause = heard_at > self.woke_at and not run.is_being_judged
+                if is_pause and now - heard_at > run.longest_pause_s:
                     run.longest_pause_s = now - heard_at
             if now - heard_at >= SUSPECT_S or run.stalled or server.down_at is not None:
                 quiet.append(run)
@@ -146,7 +147,7 @@ class Watch:
                 now - started_at, first_at - started_at, decode_s, oldest.streamed_chars
             )
         for run in quiet:
-            if run.live:
+            if run.live and not run.is_being_judged:
                 self._inspect_silence(now, run)
 
     def _inspect_silence(self, now: float, run: Run) -> None:

@@ -1,0 +1,55 @@
+"""Hand an answer's text to a watcher while it streams."""
+
+from collections.abc import Callable
+
+from keelhaul.backends.checks import is_blank
+from keelhaul.backends.chunks import storable
+from keelhaul.backends.reasoning import after_reasoning
+
+# Called with an offset in code points, and the text that starts there.
+Watcher = Callable[[int, str], None]
+
+
+class Draft:
+    """What the watcher gets is the start of the output that the attempt would commit.
+
+    So text is held back while it may yet prove to be reasoning, a blank answer, or half of a
+    character. Whatever is still held at the end is only in the Completion.
+    """
+
+    def __init__(self, watcher: Watcher, reasoning_tag: str | None) -> None:
+        self._watcher = watcher
+        self._tag = reasoning_tag
+        self._offset = 0
+        self._pieces_seen = 0
+        self._held = ""
+        # Whether a closing tag has come since the text was last searched for an answer.
+        self._has_new_closing = False
+
+    def update(self, pieces: list[str], *, reasoned: bool) -> None:
+        """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
+        fresh = "".join(pieces[self._pieces_seen :])
+        self._pieces_seen = len(pieces)
+        self._held += fresh
+        text = self._held if self._offset else self._first_text(fresh, reasoned=reasoned)
+        if not text:
+            return
+        ends_in_half = "\ud800" <= text[-1] <= "\udbff"
+        text, self._held = (text[:-1], text[-1]) if ends_in_half else (text, "")
+        if text := storable(text):
+            self._offset += len(text)
+            self._watcher(self._offset - len(text), text)
+
+    def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
+        if is_blank(fresh):
+            return None
+        if self._tag is None or reasoned:
+            return self._held
+        # Only the end is searched, so that long reasoning is not read again for each token.
+        closing = f"</{self._tag}>"
+        self._has_new_closing |= closing in self._held[-len(fresh) - len(closing) :]
+        if not self._has_new_closing or is_blank(self._held.rpartition(closing)[2]):
+            return None
+        self._has_new_closing = False
+        text = after_reasoning(self._held, self._tag, is_whole=False)
+        return None if text is None or is_blank(text) else text

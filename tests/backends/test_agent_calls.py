@@ -1,0 +1,142 @@
+"""Tool calls, drafts for a watcher, and attempts that outlast their step."""
+
+import asyncio
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from support.scripted_server import (
+    DONE,
+    END,
+    HEAD,
+    ScriptedServer,
+    delta,
+    finish,
+    framed,
+    reply,
+    streamed,
+    until,
+)
+
+from keelhaul.backends import batching, client
+from keelhaul.backends.drafts import Draft
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.routing.interface import Task
+
+TOOLS = ({"type": "function", "function": {"name": "add", "parameters": {"type": "object"}}},)
+CLOSING_HEAD = HEAD[:-2] + b"Connection: close\r\n\r\n"
+
+
+def task(**step):
+    return Task("job_1", JobRequest("Question", (StepRequest("Answer.", **step),)), 0.0)
+
+
+def call(name=None, arguments=None, **fields):
+    return delta(tool_calls=[{"function": {"name": name, "arguments": arguments}, **fields}])
+
+
+@pytest.mark.parametrize(
+    ("step", "sent"),
+    [
+        ({"tools": TOOLS, "tool_choice": "required"}, {"tools", "tool_choice"}),
+        ({"tools": TOOLS, "parallel_tool_calls": False}, {"tools", "parallel_tool_calls"}),
+        ({"tools": (), "tool_choice": "auto"}, set()),
+    ],
+)
+async def test_tools_go_to_the_server_unless_there_are_none(harness, step, sent):
+    async with ScriptedServer(streamed(delta("Hi"), finish(), DONE)) as server:
+        await harness.run(server.url, task(**step))
+    assert server.requests[0].body.keys() & step.keys() == sent
+
+
+@pytest.mark.parametrize("reason", ["tool_calls", "stop"])
+@pytest.mark.parametrize(
+    ("fragments", "ids"),
+    [
+        (
+            [
+                call("add", "", index=0, id="a"),
+                call("now", index=1, id="b"),
+                call(None, '{"x"', index=0),
+                call(None, ": 1}", index=0),
+            ],
+            ["a", "b"],
+        ),
+        ([call("add", '{"x": 1}', index=0, id="a"), call("now", "", index=0, id="b")], ["a", "b"]),
+        (
+            [
+                call("add", '{"x"', index=0, id="a"),
+                call("add", ": 1}", index=0, id="a"),
+                call("now", "{}", index=1, id="a"),
+            ],
+            ["a", "call_job_1_0_1"],
+        ),
+        ([call("add", {"x": 1}), call("now", {})], ["call_job_1_0_0", "call_job_1_0_1"]),
+    ],
+)
+async def test_calls_are_put_together_however_they_come(harness, fragments, ids, reason):
+    """They are an answer with no text, and whatever the format."""
+    asked = task(tools=TOOLS, response_format={"type": "json_object"})
+    outcome = await harness.play(streamed(*fragments, finish(reason), DONE), task=asked)
+    assert (outcome.text, outcome.finish_reason) == ("", "tool_calls")
+    assert msgspec.to_builtins(outcome.tool_calls) == (
+        {"id": ids[0], "type": "function", "function": {"name": "add", "arguments": '{"x": 1}'}},
+        {"id": ids[1], "type": "function", "function": {"name": "now", "arguments": "{}"}},
+    )
+
+
+async def test_a_call_that_was_cut_is_not_passed_off_as_whole(harness):
+    script = streamed(call("add", '{"x', index=0, id="a"), finish("length"), DONE)
+    assert (await harness.play(script, task=task(max_tokens=100))).finish_reason == "length"
+
+
+@pytest.mark.parametrize("watches_from_start", [True, False])
+async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, watches_from_start):
+    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    monkeypatch.setattr(batching, "CONNECTION_COST_READS", -1000)
+    seen, more, last = [], asyncio.Event(), asyncio.Event()
+    first = framed(delta(reasoning="Hm") + delta("\n") + delta("One"))
+    script = [CLOSING_HEAD, first, more, framed(delta(" two")), last, framed(finish() + DONE), END]
+    async with ScriptedServer(script) as server:
+        attempt = harness.send(server.url)
+        if not watches_from_start:
+            await until(lambda: attempt.streamed_chars)
+        harness.client.watch(attempt, lambda *draft: seen.append(draft))
+        await until(lambda: seen == [(0, "\nOne")])
+        more.set()
+        await until(lambda: seen == [(0, "\nOne"), (4, " two")])
+        last.set()
+        assert (await harness.outcome(attempt)).text == "\nOne two"
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(
+    st.sampled_from(["<think>Hm.</think>", "Hm.\n</think>\n", '<think>A "</think>" tag.</think>']),
+    st.text("ab é😀\n").map(lambda rest: f"So{rest}"),
+    st.integers(1, 9),
+)
+def test_a_draft_is_the_answer_however_it_is_split(reasoning, answer, units):
+    utf16, pieces, seen = (reasoning + answer).encode("utf-16-le"), [], []
+    draft = Draft(
+        lambda offset, text: seen.append((offset - sum(len(t) for _, t in seen), text)), "think"
+    )
+    for start in range(0, len(utf16), 2 * units):
+        pieces.append(utf16[start : start + 2 * units].decode("utf-16-le", "surrogatepass"))
+        draft.update(pieces, reasoned=False)
+    assert {gap for gap, _ in seen} == {0}
+    assert "".join(text for _, text in seen) == answer
+
+
+async def test_an_attempt_that_outlasts_its_job_is_judged_as_its_own_step(harness):
+    asked, go = task(response_format={"type": "json_object"}), asyncio.Event()
+    async with (
+        ScriptedServer([go, *streamed(delta("{}"), finish(), DONE)]) as server,
+        ScriptedServer(reply(200, {"quality_score": 1})) as scorer,
+    ):
+        attempt = harness.send(server.url, asked, quality="url", quality_url=scorer.url)
+        asked.results.append(StepResult("{}", "small", None, 1, "stop", 1))
+        go.set()
+        assert (await harness.outcome(attempt)).quality_score == 1
+    assert scorer.requests[0].body["earlier_outputs"] == []
