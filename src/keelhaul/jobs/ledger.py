@@ -29,14 +29,29 @@ class LedgerImage(msgspec.Struct, array_like=True):
     last_expiry: Expired = Expired(-1.0)
 
 
+class History(list[Entry]):
+    """A live job's acceptance, then its committed steps and spent retries.
+
+    It keeps what the next record is checked against. A job's earlier entries have left the CPU's
+    caches by then, and every replica would pay to read them again.
+    """
+
+    __slots__ = ("nonce", "size", "steps")
+
+    def __init__(self, entries: list[Entry]) -> None:
+        super().__init__(entries)
+        self.nonce = acceptance(entries).nonce
+        self.steps = steps_done(entries)
+        self.size = sum([entry.size for entry in entries])
+
+
 class Ledger:
     """Live jobs, and the newest rows on their way to the archive."""
 
     def __init__(self, image: LedgerImage | None = None) -> None:
         image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
-        # A job's history: its acceptance, then its committed steps and spent retries.
-        self.live = {slot: list(history) for slot, history in image.live.items()}
-        self.live_bytes = sum(entry.size for history in self.live.values() for entry in history)
+        self.live = {slot: History(entries) for slot, entries in image.live.items()}
+        self.live_bytes = sum(history.size for history in self.live.values())
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
         self.row_bytes = 0
@@ -56,13 +71,15 @@ class Ledger:
             if not history or not _comes_next(record, history):
                 return
             history.append(entry)
-            self.live_bytes += entry.size
+            history.steps += isinstance(record, StepDone)
+            history.size += (size := entry.size)
+            self.live_bytes += size
             if ends_job(record):
                 self._end(index, record.slot)
         elif isinstance(record, Accepted):
             if record.slot not in self.live:
-                self.live[record.slot] = [entry]
-                self.live_bytes += entry.size
+                history = self.live[record.slot] = History([entry])
+                self.live_bytes += history.size
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.slot, entry.time_s))
         elif isinstance(record, Expired):
@@ -75,7 +92,7 @@ class Ledger:
         if isinstance(record, (StepDone, Failed)) and ends_job(record):
             history = self.live.get(record.slot)
             # The nonce ties the entry to this job, whose history can only grow.
-            is_named = history and record.nonce == acceptance(history).nonce
+            is_named = history and record.nonce == history.nonce
             if history and is_named and (repacked := repack_history([*history, entry])):
                 return Entry(term, time_s, record, repacked, len(history))
         return entry
@@ -104,7 +121,7 @@ class Ledger:
 
     def _end(self, index: int, slot: bytes) -> None:
         history = self.live.pop(slot)
-        self.live_bytes -= sum(entry.size for entry in history)
+        self.live_bytes -= history.size
         job, end = acceptance(history), history[-1]
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
@@ -147,12 +164,12 @@ def retries_spent(history: list[Entry]) -> int:
     return spent
 
 
-def _comes_next(record: StepDone | RetrySpent | Failed, history: list[Entry]) -> bool:
+def _comes_next(record: StepDone | RetrySpent | Failed, history: History) -> bool:
     """False for a record that is repeated, late or about another job."""
-    if record.nonce and record.nonce != acceptance(history).nonce:
+    if record.nonce and record.nonce != history.nonce:
         return False
     if isinstance(record, StepDone):
-        return record.step == steps_done(history)
+        return record.step == history.steps
     if isinstance(record, RetrySpent) and record.nonce:
-        return record.step == steps_done(history) and record.failures > retries_spent(history)
+        return record.step == history.steps and record.failures > retries_spent(history)
     return True
