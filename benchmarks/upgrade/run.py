@@ -11,17 +11,41 @@ import subprocess
 import sys
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import uvloop
 
 from keelhaul.chaos import report
 from keelhaul.chaos.checks import targets
+from keelhaul.chaos.clients import replies
 from keelhaul.chaos.faults import kinds, schedule
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.record import Fault
 from keelhaul.chaos.run import run
 from keelhaul.chaos.scenarios import Scenario
 from keelhaul.local.processes import KEELHAUL
+
+# Every field of a job in release 0.3.0, but for `server`, which tenants now see only as a hash.
+_FIELDS = """
+id status version tenant workflow steps output error code message metadata created_at deadline_s
+duration_s kind model quality_score output_tokens finish_reason attempts routing reason outcome
+started_s ended_s job_remaining_tokens options queued_s held_s confidence predicted_tokens
+predicted_s price
+"""
+
+
+def _in_both_releases(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {
+            name: each if name == "metadata" else _in_both_releases(each)
+            for name, each in value.items()
+            if name in _FIELDS.split()
+        }
+    return list(map(_in_both_releases, value)) if isinstance(value, list) else value
+
+
+# At import, so that the client processes do it too.
+replies._checksum = lambda value, whole=replies._checksum: whole(_in_both_releases(value))
 
 
 async def all_at_once(stop: schedule.NodeFault, stage: Stage) -> None:
@@ -61,12 +85,12 @@ def is_refused_by(earlier: str, folder: Path) -> bool:
     """The earlier release must say why it cannot run the upgraded folder, and leave it alone."""
 
     def contents() -> dict[Path, int]:
-        return {path: path.stat().st_mtime_ns for path in (folder / "nodes" / "n1").rglob("*")}
+        return {path: path.stat().st_mtime_ns for path in (folder / "nodes" / "n2").rglob("*")}
 
     before = contents()
-    node = ["node", "--config", folder / "cluster.toml", "--name", "n1"]
+    node = ["node", "--config", folder / "cluster.toml", "--name", "n2"]
     started = subprocess.run(
-        [earlier, *node, "--data", folder / "nodes" / "n1"],
+        [earlier, *node, "--data", folder / "nodes" / "n2"],
         capture_output=True,
         text=True,
         timeout=30,
