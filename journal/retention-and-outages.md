@@ -81,3 +81,29 @@ older than its newest at every reading from 30 s on, and the archive stayed betw
 The log did not: it rose to 50 MB and fell to 1 every two minutes. That is bounded, but it was most of the
 disk, and a median over a few such teeth moves with their phase. It is now cut after 4 MiB plus eight times
 its last checkpoint, if that is sooner. The soak itself was not rerun for this entry.
+
+## Lowering the retention of an old cluster
+
+That is the advised cure for a full disk, and it freed only 11,000 rows a second: 4,096 a shard, then a second's sleep. A file
+could go only once its rows had left the catalog. Meanwhile a list that paged to the end scanned every hidden row in one query, on the
+thread that all lists share, and went on after its caller had left. The others timed out and blamed a missing majority.
+
+Bigger batches would only have scaled the wait. Three things are now apart:
+
+1. *Hiding* is one bisection of the shard's rows by their end.
+2. *Freeing* follows in the same commit, from a table of each file's last row. Files are nine tenths of the disk.
+3. *Clearing the catalog* goes on in commits of 16,384 rows with no sleep, since new jobs can reuse that space anyway.
+
+A list stops at the creation time of the oldest kept job, so it usually meets no hidden row. One job that ran for hours defeats
+that, so it also scans in calls of 32,768 index entries, each of which queues behind other lists and can be cancelled.
+
+`benchmarks/storage/many_retained.py`, `fill 3000000` and `shrink`, one run each on three nodes of two workers:
+
+| | files freed | catalog cleared | slowest list |
+| --- | --- | --- | --- |
+| 0.3.0 | 139 s | 140 s | 1.2 s |
+| now | within 5 s, the first reading | 11 s | 1.3 s |
+
+At this size 0.3.0's lists did not time out, and the slowest list is no faster. We take that to be one sent in the few seconds
+before the archive hears of an expiry, when rows are hidden by their time and not yet by their id. In one archive with 3 million hidden rows and one old job behind them, a list
+took 0.76 s in 83 calls, the longest 27 ms. At 20 million that would pass the 6 s limit until the catalog has been cleared, and the 503 now says so.

@@ -34,6 +34,7 @@ class Replica:
             SimpleNamespace(number=n, ledger=ledger, has_skipped=False) for n in range(SHARDS)
         ]
         self.ended = 0
+        self.electing = False
         self.rows = [[] for _ in range(SHARDS)]
 
     def end_job(self):
@@ -74,7 +75,7 @@ async def measure(archive, jobs_per_s, seconds):
             last = now
         await asyncio.sleep(0)
     others_s = time.process_time() - time.thread_time() - others_s
-    running.cancel()
+    assert running.cancel(), running.exception()
     await archiver.close()
     print(
         f"archive threads: {1e6 * others_s / (jobs_per_s * seconds):.0f} µs of CPU a job, "

@@ -42,7 +42,7 @@ async def time_appends(folder, jobs_per_s, began, seconds):
         await asyncio.sleep(due_at - time.monotonic())
         await thread.run(partial(log.append, PAYLOAD))
         times.append(time.monotonic() - due_at)
-    running.cancel()
+    assert running.cancel(), running.exception()
     await archiver.close()
     return times
 
