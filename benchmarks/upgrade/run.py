@@ -96,7 +96,8 @@ def is_refused_by(earlier: str, folder: Path) -> bool:
         timeout=30,
     )
     print(f"The earlier release on an upgraded folder: {started.stderr.strip()}")
-    return started.returncode != 0 and "format 2" in started.stderr and contents() == before
+    is_clear = started.stderr.startswith("Error:") and "format 2" in started.stderr
+    return is_clear and contents() == before
 
 
 async def refill_one(stage: Stage) -> None:

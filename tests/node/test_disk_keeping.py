@@ -13,7 +13,7 @@ from keelhaul.jobs.coverage import Run
 from keelhaul.node.disk import archiver, space
 from keelhaul.node.disk.thread import DiskThread
 from keelhaul.replication.messages import Page
-from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive import Archive, row_files, writer
 
 GB = 1 << 30
 
@@ -82,7 +82,9 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
         number=0, has_skipped=False, ledger=SimpleNamespace(expired_through_s=5.0)
     )
     replica = SimpleNamespace(electing=False, shards=[shard], unarchived=list)
-    archive = SimpleNamespace(expire=expire, store=id, purge=bool, renew_filter=bool, close=list)
+    archive = SimpleNamespace(
+        expire=expire, give_way_with=id, store=id, purge=bool, renew_filter=bool, close=list
+    )
     keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: "No space left" in keeper.failure)
@@ -125,11 +127,35 @@ async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
     await keeper.close()
 
 
+async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, monkeypatch):
+    monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
+    monkeypatch.setattr(writer, "_SLICE_BYTES", 1)
+    replica, writes = Mock(shards=[], unarchived=list, electing=False), []
+
+    def write_and_lose_the_leader(*arguments, write=row_files._write_all):
+        writes.append(write(*arguments))
+        replica.electing = len(writes) == 1
+
+    monkeypatch.setattr(row_files, "_write_all", write_and_lose_the_leader)
+    keeper = archiver.Archiver(Archive(tmp_path), replica, pump=list, ask_lane=None)
+    running = asyncio.create_task(keeper.run())
+    keeper.store_page(Page(0, 0, 3, [job_row(0, index) for index in (1, 2, 3)]))
+    await until(lambda: writes)
+    await asyncio.sleep(0.05)
+    assert (len(writes), replica.archived.called) == (1, False)
+    replica.electing = False
+    await until(lambda: replica.archived.called)
+    running.cancel()
+    await keeper.close()
+
+
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive, rows = Archive(tmp_path), [job_row(0, 1), job_row(0, 2)]
     archive.store([Run(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
-    keeper = archiver.Archiver(archive, None, pump=None, ask_lane=AsyncMock(return_value=[]))
+    keeper = archiver.Archiver(
+        archive, Mock(electing=False), pump=None, ask_lane=AsyncMock(return_value=[])
+    )
     finds = map(keeper.find, [rows[0].slot, rows[1].slot, b"n" * 16])
     damaged, *others = await asyncio.gather(*finds, return_exceptions=True)
     assert (damaged.code, others) == ("unavailable", [rows[1], None])

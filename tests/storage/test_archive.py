@@ -277,7 +277,17 @@ def test_the_filter_stays_sharp_and_misses_no_row_as_rows_come_and_go(archive, m
 @pytest.mark.parametrize(("count", "writes"), [(1, 1), (30, 3), (3200, 16)])
 def test_rows_are_written_in_slices_but_never_many(archive, monkeypatch, count, writes):
     monkeypatch.setattr(writer, "_SLICE_BYTES", 10_000)
+    monkeypatch.setattr(writer, "_SLOW_SLICE_S", 1000)
     monkeypatch.setattr(row_files, "_write_all", write := Mock(wraps=row_files._write_all))
     rows = [job_row(0, index + 1, size=1000) for index in range(count)]
     archive.store([Run(0, rows, count)])
     assert (write.call_count, all_rows(archive, 0)) == (writes, rows)
+
+
+def test_after_a_slow_sync_the_rest_is_written_at_once(archive, monkeypatch):
+    monkeypatch.setattr(writer, "_SLICE_BYTES", 1000)
+    monkeypatch.setattr(writer, "_SLOW_SLICE_S", -1)
+    monkeypatch.setattr(row_files, "_write_all", write := Mock(wraps=row_files._write_all))
+    rows = [job_row(0, index + 1, size=1000) for index in range(50)]
+    archive.store([Run(0, rows, 50)])
+    assert (write.call_count, all_rows(archive, 0)) == (2, rows)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import threading
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -27,6 +28,8 @@ _ROUND_S = 1.0
 # A commit costs as much as 400 rows do, so rows are stored in batches. The log has them meanwhile.
 _STORE_EVERY_S = 4.0
 _STORE_BYTES = 8 << 20
+# More than one round of expiry covers, as when the retention has been lowered.
+_LARGE_EXPIRY_S = 60.0
 
 _T = TypeVar("_T")
 # A slot, and the rows found by the read that looked for it among others: None if that failed.
@@ -60,6 +63,8 @@ class Archiver:
         self.progress = BackfillProgress()
         self._paged = asyncio.Event()
         self._is_untidy = False
+        self._closing = threading.Event()
+        archive.give_way_with(self._await_election)
 
     @property
     def failure(self) -> str:
@@ -68,6 +73,7 @@ class Archiver:
     async def run(self) -> None:
         """Move ended jobs to the archive and expired ones out of it, until cancelled."""
         due_at = 0.0
+        times_s: dict[int, float] = {}
         while True:
             if not self._is_untidy:
                 with suppress(TimeoutError):
@@ -75,11 +81,12 @@ class Archiver:
                     async with asyncio.timeout(_ROUND_S * random.uniform(0.5, 1.5)):
                         await self._paged.wait()
             self._paged.clear()
-            while self._replica.electing:
-                await asyncio.sleep(_ROUND_S / 4)
             runs = self._replica.unarchived()
-            if self._loop.time() >= due_at or self._is_urgent(runs):
-                times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}
+            before_s = times_s
+            times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}
+            # Until the archive knows of an expiry, a listing must look at each row that it hides.
+            is_large_expiry = any(times_s[n] > s + _LARGE_EXPIRY_S for n, s in before_s.items())
+            if self._loop.time() >= due_at or is_large_expiry or self._is_urgent(runs):
                 await self._write("expiry", partial(self._expire, times_s))
                 await self._store("rows", runs)
                 due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
@@ -131,9 +138,15 @@ class Archiver:
         self._paged.set()
 
     async def close(self) -> None:
+        self._closing.set()
         for thread in self._finder, self._scanner, self._writer:
             await thread.close()
         await asyncio.to_thread(self._archive.close)
+
+    def _await_election(self) -> None:
+        """On the writer's thread, also within a commit, which takes many seconds on a slow disk."""
+        while self._replica.electing and not self._closing.wait(_ROUND_S / 10):
+            pass
 
     def _find_wanted(self) -> None:
         """On the finder's thread. If it fails, each slot is read alone and meets its own error."""

@@ -78,6 +78,10 @@ class Archive:
         """The part of `used_bytes` that new rows can use. Most freed space is given back."""
         return self._sizes[1]
 
+    def give_way_with(self, wait: Callable[[], None]) -> None:
+        """A commit calls `wait` before each of its syncs, and goes on when that returns."""
+        self._writer.give_way = wait
+
     def archived(self) -> dict[int, Coverage]:
         """For each shard, the rows that are durable."""
         return dict(self._writer.archived)

@@ -1,7 +1,8 @@
 """Every change to the archive. Rows reach their file first, then one commit makes them count."""
 
 import errno
-from collections.abc import Iterator, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, groupby
 from pathlib import Path
@@ -35,6 +36,7 @@ _RELOAD_ROWS = 4096
 _SLICE_BYTES = 256 << 10
 # Each costs a sync. Without a bound, a disk that syncs slowly could never catch up.
 _MOST_SLICES = 16
+_SLOW_SLICE_S = 0.2
 
 _Rows = dict[int, Row]
 
@@ -99,6 +101,8 @@ class Writer:
 
     def __init__(self, database: Database, folder: Path) -> None:
         self._database = database
+        # Called before each write that waits for the disk. It may block to let others go first.
+        self.give_way: Callable[[], None] = lambda: None
         self._state = state = catalog.decode_state(database.query(catalog.READ_STATE)[0][0])
         shards = database.query(catalog.READ_SHARDS)
         self.archived = {n: Coverage(through, state.gaps.get(n, ())) for n, through, _ in shards}
@@ -134,6 +138,7 @@ class Writer:
         try:
             if has_expiry:
                 self._files.keep_only(self._live_files(), self._state.file)
+            self.give_way()
             self._database.settle()
         finally:
             # On a full disk, this is what makes room.
@@ -170,8 +175,9 @@ class Writer:
         rows_are_written = False
         try:
             if batch.rows:
-                self._files.write(batch.file, batch.start, batch.lay_out())
+                self._files.write(batch.file, batch.start, self._paced(batch.lay_out()))
                 rows_are_written = True
+            self.give_way()
             with self._database.transaction():
                 state = self._update_catalog(batch, expired)
                 ((has_expired_rows,),) = self._database.execute(catalog.HAS_EXPIRED)
@@ -186,6 +192,16 @@ class Writer:
                     self._files.cut(batch.file, batch.start)
             raise
         self._strays = []
+
+    def _paced(self, slices: Iterator[bytes]) -> Iterator[bytes]:
+        """Where every sync is slow, many would delay the log for longer than one large write."""
+        for content in slices:
+            self.give_way()
+            started = time.monotonic()
+            yield content
+            if time.monotonic() - started > _SLOW_SLICE_S and (rest := b"".join(slices)):
+                self.give_way()
+                yield rest
 
     def _update_catalog(self, batch: _Batch, expired: Mapping[int, int]) -> State:
         database, archived = self._database, batch.archived
