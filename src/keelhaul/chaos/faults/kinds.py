@@ -14,7 +14,7 @@ from keelhaul.chaos.faults.machine import Machine
 from keelhaul.chaos.faults.network import SERVERS, Link
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.record import Fault
-from keelhaul.local.processes import StartError
+from keelhaul.local.processes import STOP_S, StartError
 from keelhaul.sim.servers.condition import Condition
 
 InForce = AbstractAsyncContextManager[None]
@@ -123,6 +123,28 @@ async def lose_runner(stage: Stage, how: str) -> AsyncIterator[None]:
         yield
     for runner in runners:
         del cluster.children[runner]
+
+
+@asynccontextmanager
+async def reconfigure(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
+    """These nodes are removed from the cluster, and later added again on empty disks."""
+    cluster, fault, kept = stage.cluster, Fault("reconfigure", stopped=nodes), stage.others(nodes)
+
+    def remove() -> None:
+        cluster.reconfigure(kept, at=kept[0])
+        fault.exit_codes = [cluster.children[node].wait(STOP_S) for node in nodes]
+
+    def add() -> None:
+        for node in nodes:
+            cluster.machines[node].empty(stage.rng)
+        # Otherwise the others would dial their real addresses, which no later partition could cut.
+        cluster.reload(*kept)
+        cluster.start(*nodes)
+        cluster.reconfigure(stage.nodes, at=kept[0])
+
+    async with stage.applying(fault, lambda: None, lambda: asyncio.to_thread(add)):
+        await asyncio.to_thread(remove)
+        yield
 
 
 def reload(stage: Stage, nodes: list[str]) -> InForce:

@@ -57,6 +57,7 @@ _ON_A_MINORITY: dict[str, NodeFault] = {
     "deaf": kinds.deaf,
     "partial-partition": kinds.partial_partition,
     "no-servers": kinds.no_servers,
+    "reconfigure": kinds.reconfigure,
 }
 DRAWS: dict[str, Callable[[Stage], InForce]] = {
     **{name: partial(_minority, fault) for name, fault in _ON_A_MINORITY.items()},

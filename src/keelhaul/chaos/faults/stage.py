@@ -2,12 +2,16 @@
 
 import asyncio
 import contextlib
+import os
 import random
+import subprocess
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
+
+from msgspec.structs import replace
 
 from keelhaul.chaos.checks.timing import READY_S
 from keelhaul.chaos.faults.machine import Machine
@@ -16,7 +20,7 @@ from keelhaul.chaos.record import Fault, Server, Writer
 from keelhaul.config.schema import Config
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.layout import write_config
-from keelhaul.local.processes import StartError
+from keelhaul.local.processes import KEELHAUL, StartError
 from keelhaul.sim.servers.control import PoolControl
 
 
@@ -36,6 +40,17 @@ class RiggedCluster(LocalCluster):
             self.machines[name].flush()
             self.config_path, self.env = self._config_paths[name], self.machines[name].environment
             super().start(name, vouch=vouch)
+
+    def reconfigure(self, names: list[str], at: str) -> None:
+        nodes = tuple(node for node in self.config.nodes if node.name in names)
+        file = write_config(self.data / "members.toml", replace(self.config, nodes=nodes))
+        operator = next(key.token for key in self.config.keys if key.tenant is None)
+        subprocess.run(
+            [*KEELHAUL, "reconfigure", "--config", file, "--url", self.url(at)],
+            env=os.environ | {"KEELHAUL_KEY": operator},
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
 
     def rig(self, names: list[str], **controls: Any) -> None:
         for name in names:
