@@ -72,6 +72,19 @@ def test_replacing_each_disk_in_turn_waits_once_too_few_archives_are_whole(size,
     assert [refill_slowly(cluster, n) for n in range(early + 1)] == [True] * early + [False]
 
 
+def test_a_crash_before_the_archive_records_a_gap_is_not_taken_for_a_lost_archive():
+    cluster = with_an_archive(3)
+    cluster.backfill_s = FOR_EVER_S
+    cluster.wipe(2)
+    node = cluster.nodes[2]
+    node.process._archiving = True
+    assert cluster.within(3, lambda: node.up)
+    assert cluster.replica(2).shards[0].has_skipped
+    position = cluster.replica(2).shards[0].log.position
+    cluster.restart(2)
+    assert cluster.replica(2).shards[0].log.position == position
+
+
 def test_a_gap_that_comes_back_with_an_old_disk_must_be_covered_again():
     cluster = with_an_archive(3)
     assert refill_slowly(cluster, 0)

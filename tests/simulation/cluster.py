@@ -87,6 +87,10 @@ class Cluster:
             self.network.extend()
             self._reboot(node)
 
+    def was_alone(self, node):
+        """A disk from a time when its node was the sole voter is trusted, however old it is."""
+        return any(membership.voters == {node.number} for membership in self.history)
+
     def destroy(self, node):
         self.cut_power(node)
         self.nodes.remove(node)

@@ -1,6 +1,7 @@
 """The liveness properties. Each schedule ends in one of these, once its storm is over."""
 
 import math
+from copy import copy
 from dataclasses import replace
 
 from keelhaul.replication.limits import Limits
@@ -123,6 +124,41 @@ def a_bare_majority_restarts_in_turn(cluster):
         cluster.start(node)
         _await(cluster, "a planned restart needs no operator", lambda n=node: n.up)
     _await_commits(cluster, "a bare majority commits")
+
+
+def a_stopped_disk_is_put_back(cluster):
+    """A copy from before or at a planned stop meets the peers that know least of what followed."""
+    _await(cluster, "every archive fills", lambda: _all_whole(cluster))
+    random, network = cluster.random, cluster.network
+    node, *others = random.sample(cluster.nodes, cluster.size)
+    if not others or cluster.was_alone(node):
+        return
+    near, far = others[: cluster.size // 2], others[cluster.size // 2 :]
+
+    def run_apart(some, rest, action=lambda: None):
+        links = cluster.links_between(some, rest)
+        for link in links:
+            network.cut(link, noticed=True)
+        action()
+        cluster.timeline.run(random.uniform(0.5, 1.5))
+        for link in links:
+            network.mend(link)
+
+    backup, unwitnessed = copy(node.disk), random.choice([[], near])
+    if is_older := random.random() < 0.3:
+        run_apart([node, *near], far)
+        for link in cluster.links_between(near, far):
+            network.cut(link, noticed=True)
+    run_apart([node], unwitnessed, node.process.replica.stop)
+    cluster.kill(node)
+    if not is_older:
+        backup = copy(node.disk)
+        if unwitnessed:
+            cluster.start(node)
+            cluster.timeline.run(1.0)
+        run_apart([node, *near], far, lambda: cluster.start(node))
+    cluster.restore_disk(node, backup)
+    run_apart([node, *far], near, lambda: cluster.start(node))
 
 
 def finish_change(cluster):

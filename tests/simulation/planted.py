@@ -56,7 +56,9 @@ BUGS = {
         size=5,
     ),
     "a read does not wait for the commit": Bug(
-        "replication.shard", "if self.commit >= append.commit:", "if True:"
+        "replication.shard",
+        "            if known < 0:\n",
+        "            if known < 0:\n                self.current_at = confirmed_at\n",
     ),
     "a read trusts a new leader": Bug("replication.ownership", "if self.is_open else {}", ""),
     "a stamp outlives its clock": Bug(
@@ -97,9 +99,6 @@ BUGS = {
     ),
     "one copy of an ended job is enough": Bug(
         "replication.catch_up", "max(2, math.ceil(len(voters) / 2))", "1"
-    ),
-    "a backfill is taken for a lost archive": Bug(
-        "replication.writes", " and number not in last.lacking_rows", ""
     ),
     "a gap goes unrecorded": Bug("replication.replica", ", after=s.head)", ")"),
     "a backfilling node archives no new jobs": Bug(

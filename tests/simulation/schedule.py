@@ -18,6 +18,7 @@ _ENDINGS = {
     endings.a_disk_refills_slowly: 2,
     endings.a_copy_outlasts_the_fault: 2,
     endings.a_bare_majority_restarts_in_turn: 2,
+    endings.a_stopped_disk_is_put_back: 2,
     endings.waits_rather_than_loses: 2,
 }
 

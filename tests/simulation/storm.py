@@ -30,7 +30,6 @@ class Storm:
             self._disable,
             self._ambush,
             self._ambush,
-            self._replay_stop,
         ]
         # A few kinds in each schedule meet each other more often than all kinds would.
         self._kinds = random.choices(every, k=random.choice([2, 4, 8]))
@@ -105,8 +104,7 @@ class Storm:
         return min(min(len(m.before), len(m.after)) for m in self._memberships())
 
     def _may_age(self, node):
-        """A disk from a time when its node was the sole voter would be trusted."""
-        was_alone = any(m.voters == {node.number} for m in self._cluster.history)
+        was_alone = self._cluster.was_alone(node)
         return not self._other_losses(node) and self._fewest_voters() > 1 and not was_alone
 
     def _lose_disk(self, node):
@@ -238,42 +236,6 @@ class Storm:
             self._cluster.kill(process.node)
             self._backups[process.me].append(copy(process.node.disk))
             self._restart(process.node)
-
-    def _replay_stop(self, node):
-        """Copy a disk at a planned stop, let its node run with some peers, and put the copy back.
-
-        The copy looks as clean as the disk did, and meets the other peers first.
-        """
-        cluster, random, process = self._cluster, self._random, node.process
-        if process is None or not process.running:
-            return
-        cluster.note("planned stop", node.number)
-        others = random.sample(cluster.nodes, len(cluster.nodes))
-        others.remove(node)
-        near, far = others[: len(others) // 2], others[len(others) // 2 :]
-        if random.random() < 0.5:
-            self._harm(cluster.links_between([node], near), "links cut", lasts_s=0.9)
-        process.replica.stop()
-
-        def run_again():
-            if self._raging and process.alive:
-                cluster.kill(node)
-                cluster.timeline.after(random.choice([0, 0.4]), part)
-                cluster.timeline.after(1.2, put_back, copy(node.disk))
-                cluster.start(node)
-
-        def part():
-            if self._raging:
-                self._harm(cluster.links_between([node, *near], far), "links cut", lasts_s=1.2)
-
-        def put_back(backup):
-            if self._raging and self._may_age(node):
-                cluster.restore_disk(node, backup)
-                self._harm(cluster.links_between([node], near), "links cut", lasts_s=1.0)
-                cluster.start(node)
-
-        self._until_later(self._finish_stop, process, lasts_s=1.0)
-        cluster.timeline.after(0.9, run_again)
 
     def _disable(self, node):
         """It reaches its peers but no model server."""
