@@ -42,8 +42,8 @@ from keelhaul.replication.writes import Write, Writes
 # that a wiped node repeats none.
 _NONCE_BITS = 32
 _VERSION_SHIFT = 50
-# On faster disks than this, an election does not notice other writes.
-_SLOW_SYNC_S = 0.1
+# On faster disks than this, neither elections nor requests are troubled by other writes.
+_SLOW_SYNC_S = 0.25
 
 
 class Replica:
@@ -123,6 +123,11 @@ class Replica:
     @property
     def has_stopped(self) -> bool:
         return self._stop is None or self._stop.is_done
+
+    @property
+    def has_slow_disks(self) -> bool:
+        """Whether this node's disk or a quorum's is slow, so that writes which can wait should."""
+        return max(self._writes.sync_s, self.roster.quorum_sync_s) > _SLOW_SYNC_S
 
     @property
     def electing(self) -> bool:
@@ -456,5 +461,5 @@ class Replica:
         self._writes.gives_way = (
             self.up
             and 0 < roster.waking_s - self._led_at < self.limits.give_way_s
-            and roster.quorum_sync_s > _SLOW_SYNC_S
+            and self.has_slow_disks
         )

@@ -32,6 +32,8 @@ _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
 _SEGMENT_S = 120.0
+# A new segment holds the log up for five syncs. If commits need a slow disk, requests time out.
+_SLOW_DEFERRAL = 16
 
 
 class GroupCommit:
@@ -99,9 +101,11 @@ class GroupCommit:
         # With few live jobs a checkpoint is cheap, and the log would be most of the disk in use.
         usual = min(_SEGMENT_BYTES // 16 + 8 * self._compacted_bytes, _SEGMENT_BYTES)
         least = _SEGMENT_BYTES // 64 if short_of_space else usual
+        can_wait = self._replica.has_slow_disks and not short_of_space
+        stretch = self._stagger * (_SLOW_DEFERRAL if can_wait else 1)
         if not self._compacting and (
-            grown > self._stagger * max(least, 3 * self._compacted_bytes)
-            or now - self._compacted_at > self._stagger * _SEGMENT_S
+            grown > stretch * max(least, 3 * self._compacted_bytes)
+            or now - self._compacted_at > stretch * _SEGMENT_S
         ):
             self._compacting = True
             self._replica.compact()

@@ -51,6 +51,8 @@ class DiskKeeper:
             await asyncio.sleep(_ROUND_S)
 
     async def save_learned(self, learned: bytes) -> None:
+        if self._disk.replica.has_slow_disks:
+            return
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_atomically, self._disk.folder / "learned", learned)
 
