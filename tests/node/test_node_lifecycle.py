@@ -67,6 +67,19 @@ def test_a_restart_with_a_bare_odd_majority_waits_until_the_disk_is_vouched_for(
         assert_kept(cluster.url("n2"), jobs)
 
 
+def test_planned_restarts_in_a_bare_odd_majority_need_no_operator(tmp_path):
+    settings = {"cluster": Cluster(workers=2, partitions=2)}
+    with running_cluster(tmp_path, settings=settings) as (cluster, _):
+        jobs = completed(cluster.urls[0], 3)
+        cluster.kill("n3")
+        for name in "n1", "n2":
+            assert cluster.stop(name) == [0]
+            cluster.start(name)
+            cluster.wait_ready("n1", "n2")
+            assert_kept(cluster.url(name), jobs)
+            jobs += completed(cluster.url(name), 2)
+
+
 def test_two_empty_nodes_do_not_form_a_cluster_beside_the_one_that_is_away(tmp_path):
     with running_cluster(tmp_path) as (cluster, _):
         cluster.kill()

@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
+import ssl
 import time
 from unittest.mock import Mock
 
 import msgspec
 import pytest
+from support.certificates import self_signed
 
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.local.ports import free_ports
@@ -123,14 +125,43 @@ async def test_a_stranger_gets_only_a_nonce(sent):
         assert len(heard) == 4 + len(FORMAT) + 16
 
 
-async def test_a_crowd_at_the_port_does_not_keep_a_worker_from_dialling_out(monkeypatch):
-    async with pair() as (first, _, _):
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_a_crowd_at_the_port_is_bounded_and_the_oldest_goes(has_tls, tmp_path, monkeypatch):
+    monkeypatch.setattr("keelhaul.peers.mesh._MAX_STRANGERS", 4)
+    tls = None
+    if has_tls:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(*self_signed(tmp_path))
+    (port,) = free_ports(1)
+    mesh = Mesh(dict, b"", Security(lambda: [SECRET], tls), Mock())
+    running = asyncio.create_task(mesh.run("127.0.0.1", port))
+    await asyncio.sleep(0.05)
+    crowd = [await asyncio.open_connection("127.0.0.1", port) for _ in range(10)]
+
+    async def is_hung_up(reader):
+        with contextlib.suppress(ConnectionError):
+            await reader.read()
+
+    ends = [asyncio.create_task(is_hung_up(reader)) for reader, _ in crowd]
+    await asyncio.wait(ends[:6])
+    assert not any(end.done() for end in ends[6:])
+    running.cancel()
+    await asyncio.gather(running, *ends, return_exceptions=True)
+    for _, writer in crowd:
+        writer.close()
+
+
+async def test_a_crowd_at_the_port_keeps_no_peer_out(monkeypatch):
+    monkeypatch.setattr("keelhaul.peers.mesh._MAX_STRANGERS", 4)
+    async with pair() as (first, _, ports):
         await first.ask("up")
-        monkeypatch.setattr(first.mesh, "_links", first.mesh._links | {Mock() for _ in range(999)})
+        crowd = [await asyncio.open_connection("127.0.0.1", ports[1]) for _ in range(10)]
         older = first.mesh.outgoing[1]
         older.close()
         await until(lambda: first.mesh.outgoing.get(1, older) is not older)
         assert await first.ask("again") == "AGAIN"
+        for _, writer in crowd:
+            writer.close()
 
 
 async def test_a_connection_that_was_shut_unannounced_is_dropped_and_dialled_again():

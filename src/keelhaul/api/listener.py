@@ -14,23 +14,8 @@ from collections.abc import Callable
 from keelhaul.api import limits
 from keelhaul.api.connection import Connection
 
-_BACKLOG = 4096
 _MOST_A_TURN = 256
 _OUT_OF_FILES_PAUSE_S = 0.1
-
-
-def bind(host: str, port: int, *, reuse_port: bool) -> list[socket.socket]:
-    """A listening socket for each of the host's addresses."""
-    found = dict.fromkeys(
-        (family, address)
-        for family, *_, address in socket.getaddrinfo(
-            host, port, type=socket.SOCK_STREAM, flags=socket.AI_ADDRCONFIG * (host == "localhost")
-        )
-    )
-    return [
-        socket.create_server(address, family=family, backlog=_BACKLOG, reuse_port=reuse_port)
-        for family, address in found
-    ]
 
 
 class Listener:

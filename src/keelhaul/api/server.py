@@ -13,10 +13,11 @@ from keelhaul.api.call import Shared
 from keelhaul.api.capacity import Capacity
 from keelhaul.api.connection import Connection
 from keelhaul.api.dispatch import Dispatcher
-from keelhaul.api.listener import Listener, bind
+from keelhaul.api.listener import Listener
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
 from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.runtime.sockets import bind
 
 _KEY_CHECK_S = 0.5
 # How long a stopping node at least goes on listening, for load balancers to see /readyz fail.

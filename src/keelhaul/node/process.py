@@ -11,7 +11,6 @@ from pathlib import Path
 
 import uvloop
 
-from keelhaul.api.listener import bind
 from keelhaul.api.server import ApiServer, start_api
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
@@ -25,6 +24,7 @@ from keelhaul.node.service import NodeService
 from keelhaul.node.siblings import Siblings, exit_with_parent
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.garbage import collect_garbage
+from keelhaul.runtime.sockets import bind
 from keelhaul.telemetry.logs import configure_logging
 
 _log = logging.getLogger(__name__)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from keelhaul.peers.link import ROUND_S, SILENCE_S, Link, framed
+from keelhaul.runtime.sockets import bind
 
 _log = logging.getLogger(__name__)
 _REDIAL_S = 0.15
@@ -61,22 +62,17 @@ class Mesh:
         self._listener = listener
         self._incoming: dict[int, Link] = {}
         self._links: set[Link] = set()
+        # The accepted connections that are not yet known peers, oldest first, and how to end each.
+        self._strangers: dict[Link, Callable[[], object]] = {}
 
     async def run(self, host: str, port: int) -> None:
         """Listen and dial until cancelled."""
-        loop = asyncio.get_running_loop()
-        tls = self._security.server_tls
-        server = await loop.create_server(
-            lambda: self._link(dialled=False, on_close=self._closed),
-            host,
-            port,
-            ssl=tls,
-            ssl_handshake_timeout=SILENCE_S if tls else None,
-        )
-        try:
-            await self.dial()
-        finally:
-            server.close()
+        with contextlib.ExitStack() as stack:
+            sockets = [stack.enter_context(each) for each in bind(host, port, reuse_port=False)]
+            async with asyncio.TaskGroup() as tasks:
+                for listening in sockets:
+                    tasks.create_task(self._keep_accepting(listening, tasks))
+                await self.dial()
 
     async def dial(self) -> None:
         """Keep a connection to each address until cancelled, without listening."""
@@ -120,6 +116,35 @@ class Mesh:
             on_greeting=self._greeted,
             on_close=on_close,
         )
+
+    async def _keep_accepting(self, listening: socket.socket, tasks: asyncio.TaskGroup) -> None:
+        """Anyone can connect, so the oldest that has proved nothing makes room for the next."""
+        listening.setblocking(False)
+        while True:
+            try:
+                accepted, _ = await asyncio.get_running_loop().sock_accept(listening)
+            except OSError:
+                # As when the process is out of file descriptors.
+                await asyncio.sleep(_REDIAL_S)
+                continue
+            if len(self._strangers) >= _MAX_STRANGERS:
+                self._strangers.pop(next(iter(self._strangers)))()
+            link = self._link(dialled=False, on_close=self._closed)
+            opening = tasks.create_task(self._open(accepted, link))
+            self._strangers[link] = opening.cancel
+            # The task must start before it can be cancelled, or nothing would close the socket.
+            await asyncio.sleep(0)
+
+    async def _open(self, accepted: socket.socket, link: Link) -> None:
+        tls = self._security.server_tls
+        try:
+            accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await asyncio.get_running_loop().connect_accepted_socket(
+                lambda: link, accepted, ssl=tls, ssl_handshake_timeout=SILENCE_S if tls else None
+            )
+        except OSError:
+            self._strangers.pop(link, None)
+            accepted.close()
 
     async def _keep_dialling(self, peer: int) -> None:
         while True:
@@ -166,9 +191,8 @@ class Mesh:
 
     def _opened(self, link: Link) -> None:
         self._links.add(link)
-        strangers = len(self._links) - len(self.outgoing) - len(self._incoming)
-        if strangers > _MAX_STRANGERS and not link.dialled:
-            link.close()
+        if link in self._strangers:
+            self._strangers[link] = link.close
 
     def _greeted(self, link: Link, greeting: bytes) -> None:
         try:
@@ -178,6 +202,7 @@ class Mesh:
             if link.dialled:
                 link.close(str(reason))
             return
+        self._strangers.pop(link, None)
         links = self.outgoing if link.dialled else self._incoming
         if (older := links.get(peer)) is not None:
             older.close()
@@ -189,6 +214,7 @@ class Mesh:
 
     def _closed(self, link: Link) -> None:
         self._links.discard(link)
+        self._strangers.pop(link, None)
         if link.peer is None:
             return
         links = self.outgoing if link.dialled else self._incoming

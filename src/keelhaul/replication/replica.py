@@ -14,6 +14,7 @@ from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.changes import Changes
 from keelhaul.replication.elections import Elections
 from keelhaul.replication.fitness import Fitness
+from keelhaul.replication.incarnations import least_incarnation, next_incarnation
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import Membership, leader_of_term
 from keelhaul.replication.messages import (
@@ -38,10 +39,6 @@ from keelhaul.replication.shard import Shard
 from keelhaul.replication.witnesses import Witness
 from keelhaul.replication.writes import Write, Writes
 
-# From the top, an incarnation holds a membership's version, a count of starts, and random bits so
-# that a wiped node repeats none.
-_NONCE_BITS = 32
-_VERSION_SHIFT = 50
 # On faster disks than this, neither elections nor requests are troubled by other writes.
 _SLOW_SYNC_S = 0.25
 
@@ -324,23 +321,15 @@ class Replica:
         self._catch_up.archived(shard)
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:
-        starts = (max(above, self._least_incarnation()) >> _NONCE_BITS) + 1
-        incarnation = starts << _NONCE_BITS | self._random.getrandbits(_NONCE_BITS)
-        self.roster.incarnations[self.roster.me] = incarnation
+        self.roster.incarnations[self.roster.me] = next_incarnation(
+            above, self.shards, self._random
+        )
         self._outbox.standing_changed = True
         self.recovery = Recovery(
             self.shards, self.roster, self.limits, self._writes.serial, vouched=vouched
         )
         self._witness, self._stop = Witness(), None
         self.elections.resign()
-
-    def _least_incarnation(self) -> int:
-        """The voters of a membership may not have heard of a start under an earlier one.
-
-        A later start must have the higher number all the same, or peers would keep the acks of the
-        earlier one.
-        """
-        return max(shard.membership.version for shard in self.shards) << _VERSION_SHIFT
 
     def _merge_incarnations(self, incarnations: dict[int, int]) -> None:
         roster = self.roster
@@ -429,7 +418,8 @@ class Replica:
         self.elections.watch_owners()
         if self.saved is None:
             return
-        if self.recovery is not None and roster.incarnations[roster.me] < self._least_incarnation():
+        incarnation = roster.incarnations[roster.me]
+        if self.recovery is not None and incarnation < least_incarnation(self.shards):
             self._reincarnate(0, vouched=self.recovery.vouched)
         if self.recovery is not None and self.recovery.finished(self._catch_up):
             self.recovery = None
