@@ -260,6 +260,5 @@ def test_a_step_that_shuns_the_only_free_server_keeps_no_other_from_it():
 
 def test_a_new_request_reserves_nothing_once_its_server_has_long_shown_no_life():
     run = Mock(last_heard_at=None, started_at=3.6, predicted_rest=200, reserved_tokens=200)
-    run.choice.tier.running_tokens = 200
     server = Server("only-0", Mock(), 0.0, runs={run: None}, alive_at=0.0, awaited_at=3.6)
     assert [server.reserve(now) for now in (3.7, 5.0)] == [200, 0]

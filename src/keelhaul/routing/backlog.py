@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
+from keelhaul.routing.estimates.speed import Speed
 from keelhaul.routing.interface import Task
 from keelhaul.routing.learning.predictor import Predictor
 from keelhaul.routing.pool.line import Line
@@ -37,7 +38,7 @@ class Backlog:
         self._steps = 0
         # As last gauged: the whole pool's pace, and one slot's.
         self.tokens_per_s = 0.0
-        self._token_s = 0.0
+        self.token_s = Speed().token_s
         # The outputs made for each that is committed.
         self.drafts_per_step = 1.0
         # Each job's tokens over its deadline.
@@ -137,11 +138,12 @@ class Backlog:
         self.tokens_per_s = sum(
             [t.slots * t.speed.tokens / t.speed.step_s / verbosity(t) for t in self._tiers]
         )
-        self._token_s = slots / self.tokens_per_s if slots else 0.0
+        if slots:
+            self.token_s = slots / self.tokens_per_s
 
     def run_s(self, job: Job) -> float:
         """The time that the rest of the job takes on the pool's usual mix of models."""
-        return job.remaining_tokens * self._token_s
+        return job.remaining_tokens * self.token_s
 
     def wait_s(self, priority: float = math.inf) -> float:
         """How long a new job that may use any model would queue in all, over its steps.
@@ -173,7 +175,7 @@ class Backlog:
         coming -= len(self._lobby.places) - self._lobby.ahead_of(priority)
         waits = [
             (
-                (tier.running + tier.line.ahead_of(priority) + 1) / tier.slots
+                (tier.taken + tier.line.ahead_of(priority) + 1) / tier.slots
                 + max(coming, 0) / slots
                 - 1
             )

@@ -29,7 +29,6 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         job_remaining_tokens=int(job.remaining_tokens),
         spread=cell.predictor.lengths.spread(job.forecast),
         predicted_rest=choice.tokens,
-        reserved_tokens=choice.tokens,
         revise_at_chars=REVISION_CHARS * choice.tokens,
     )
     if job.prefix is not None:
@@ -40,8 +39,7 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
     if now < server.awaited_at:
         server.awaited_at = now
     server.reserved_tokens += choice.tokens
-    tier.running += 1
-    tier.running_tokens += choice.tokens
+    tier.note_start(run)
     tier.recount(server)
     cell.actions.append(Send(run))
 
@@ -65,8 +63,7 @@ def release(now: float, run: Run) -> None:
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:
         server.awaited_at = math.inf
-    tier.running -= 1
-    tier.running_tokens = tier.running_tokens - rest if tier.running else 0.0
+    tier.note_end(run)
     server.tier.recount(server)
 
 

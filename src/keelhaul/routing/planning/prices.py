@@ -1,8 +1,8 @@
 """What a second of each model's time is worth, as a share of one job that is right and on time.
 
 A price settles where the model is just kept full: it creeps up while steps wait for the model and
-down while slots stand empty, and it also leans at once against the present backlog. On top comes
-the delay that one more request causes to the others on a server.
+down while slots stand empty, and it also leans at once against the predicted tokens in flight and
+waiting. On top comes the delay that one more request causes to the others on a server.
 """
 
 import math
@@ -42,9 +42,9 @@ class Prices:
 
     def quote(self, tier: Tier) -> float:
         """The price of a model that has slots."""
-        market, pressure = self._markets[tier.name], _pressure(tier)
+        market, pressure = self._markets[tier.name], _pressure(tier, tier.load)
         price = self._floor + market.level * math.exp(pressure if pressure < 8 else 8.0)
-        crowding = CROWDING * tier.running / tier.slots if tier.running < tier.slots else CROWDING
+        crowding = CROWDING * tier.taken / tier.slots
         price = price if price < MOST_PRICE else MOST_PRICE
         return price / market.step_s + market.haste * crowding / (1 - crowding)
 
@@ -63,11 +63,13 @@ class Prices:
             market = self._markets[tier.name]
             market.step_s = max(seconds, 0.001)
             rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
-            market.level *= math.exp(rate * min(max(_pressure(tier), -1.5), 1.5))
+            # Slots that are really taken correct any bias in the predicted tokens.
+            pressure = _pressure(tier, tier.taken + len(tier.waiting))
+            market.level *= math.exp(rate * min(max(pressure, -1.5), 1.5))
             market.level = min(max(market.level, LEAST_PRICE), MOST_PRICE)
 
 
-def _pressure(tier: Tier) -> float:
+def _pressure(tier: Tier, steps: float) -> float:
     """The model's backlog beyond its target, in widths."""
     width = WIDTH * tier.slots + ROOT_WIDTH * math.sqrt(tier.slots)
-    return (tier.running + len(tier.waiting) + 0.25 - tier.slots) / width - TARGET
+    return (steps + 0.25 - tier.slots) / width - TARGET

@@ -63,6 +63,7 @@ class Server:
     lost: dict[Step, Loss] = field(default_factory=dict)
     # What its tier last counted for it.
     counted_slots: int = 0
+    counted_runs: int = 0
     is_open: bool = False
 
     @property
@@ -127,8 +128,7 @@ class Server:
             rest = 0.0 if is_lifeless or now - heard_at >= SILENCE_S else run.predicted_rest
             tokens += rest
             if rest != run.reserved_tokens:
-                run.choice.tier.running_tokens += rest - run.reserved_tokens
-                run.reserved_tokens = rest
+                run.choice.tier.reserve(run, rest)
         self.reserved_tokens = tokens
         return math.ceil(tokens)
 

@@ -17,6 +17,8 @@ from keelhaul.routing.pool.work import Choice, Run, Step
 
 # Side requests start only below this load, so that few have to be closed for real steps.
 SPARE_BELOW = 0.9
+# The usual request's predicted length is a mean over about this many.
+USUAL_REQUESTS = 300
 
 
 class Tier:
@@ -45,10 +47,17 @@ class Tier:
         # Slots on healthy servers, and those servers that have one free.
         self.slots = 0
         self.open: list[Server] = []
+        # Its requests, and those of them that take up one of these slots. The others are on
+        # servers that are down, or whose slots have moved to another cell.
         self.running = 0
+        self.taken = 0
         self.waiting: dict[Step, Choice] = {}
         self.waiting_tokens = 0.0
         self.running_tokens = 0.0
+        # The sum of `Run.holding` over its requests.
+        self._holding = 0.0
+        self._usual_tokens = self.speed.tokens
+        self._started = 0
         self.line = Line()
         self.prefixes = PrefixIndex()
 
@@ -58,9 +67,21 @@ class Tier:
         return max(self.running_tokens + self.waiting_tokens, 0.0)
 
     @property
+    def load(self) -> float:
+        """The running and the waiting steps, each weighed by its predicted tokens.
+
+        A usual step counts as 1. One that is about to end counts as 0, and an endless one as 2,
+        since it can hold no more than its own slot.
+        """
+        load = self.taken * self._holding / self.running if self.running else 0.0
+        if waiting := len(self.waiting):
+            load += waiting * self._chance_of_holding(self.waiting_tokens / waiting)
+        return 2 * load
+
+    @property
     def has_spare_slot(self) -> bool:
         """Whether it would take a side request."""
-        is_quiet = self.running < SPARE_BELOW * self.slots and not self.waiting
+        is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
         return is_quiet and self.model.side_requests and bool(self.open)
 
     def recount(self, server: Server) -> None:
@@ -68,6 +89,9 @@ class Tier:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
+        taken = len(server.runs) if len(server.runs) < slots else slots
+        self.taken += taken - server.counted_runs
+        server.counted_runs = taken
         is_open = slots > 0 and server.has_free_slot
         if is_open != server.is_open:
             server.is_open = is_open
@@ -75,6 +99,24 @@ class Tier:
                 self.open.append(server)
             else:
                 self.open.remove(server)
+
+    def note_start(self, run: Run) -> None:
+        self.running += 1
+        self._started += self._started < USUAL_REQUESTS
+        self._usual_tokens += (run.predicted_rest - self._usual_tokens) / self._started
+        self.reserve(run, run.predicted_rest)
+
+    def reserve(self, run: Run, tokens: float) -> None:
+        """Revise what a request has still to write. A silent one counts as a usual one."""
+        holding = self._chance_of_holding(tokens or self._usual_tokens)
+        self._holding += holding - run.holding
+        self.running_tokens += tokens - run.reserved_tokens
+        run.holding, run.reserved_tokens = holding, tokens
+
+    def note_end(self, run: Run) -> None:
+        self.running -= 1
+        self._holding = self._holding - run.holding if self.running else 0.0
+        self.running_tokens = self.running_tokens - run.reserved_tokens if self.running else 0.0
 
     def has_server_for(self, now: float, step: Step) -> bool:
         """Whether it has a healthy server that has not lately let this step down."""
@@ -95,4 +137,23 @@ class Tier:
         """The predicted wait for a slot, by default from the back of the queue."""
         if self.open and not self.waiting:
             return 0.0
-        return (self.line.ahead_of(priority) + 1) * self.speed.step_s / self.slots
+        # The first steps in line get the slots of the running requests, as those end. The steps
+        # after them get the slots of those first steps.
+        place, speed = self.line.ahead_of(priority) + 1, self.speed
+        tokens = min(place, self.slots) * self._typical_rest()
+        if place > self.slots:
+            tokens += (place - self.slots) * self.waiting_tokens / len(self.waiting)
+        return (tokens * speed.token_s + place * speed.prefill_s) / self.slots
+
+    def _chance_of_holding(self, tokens: float) -> float:
+        """That a request outlasts a usual one, if both lengths are exponentially distributed."""
+        return tokens / (tokens + self._usual_tokens)
+
+    def _typical_rest(self) -> float:
+        """The tokens that would free slots as fast as now, if every request had that many left.
+
+        It is not the mean, because one endless request does not delay the other slots.
+        """
+        if not self.running:
+            return self._usual_tokens
+        return self._usual_tokens * self._holding / (self.running - self._holding)

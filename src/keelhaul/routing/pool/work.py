@@ -210,7 +210,9 @@ class Run(Attempt):
     predicted_rest: float
     revise_at_chars: float
     # What its server and model count for it, which is nothing while it is silent.
-    reserved_tokens: float
+    reserved_tokens: float = 0.0
+    # The chance, by those tokens, that it outlasts a usual request of its model that starts now.
+    holding: float = 0.0
     # The prompt's characters that its server was expected to have cached, out of how many that
     # it had read before, and how long before.
     cached_chars: float = 0.0
