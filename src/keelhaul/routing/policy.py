@@ -58,6 +58,13 @@ class Policy(ABC):
     def note_offer(self, job: Job) -> None:  # noqa: B027
         """Told of every job that is offered, before it is admitted or refused."""
 
+    def sheds(self, now: float, job: Job) -> bool:
+        """Whether to refuse a job that could bear its queueing, because an overload has lasted."""
+        return False
+
+    def note_verdict(self, now: float, job: Job, *, is_admitted: bool) -> None:  # noqa: B027
+        """Told what became of the job that was last offered."""
+
     def price(self, tier: Tier) -> float:
         """How dear the model is now, for the operator."""
         return 0.0

@@ -18,6 +18,7 @@ RESERVE = 0.25
 # While every server fails, a tenant's jobs are still taken for this long, and up to this many.
 OUTAGE_DOUBT_S = 1.0
 OUTAGE_JOBS = 32
+SHED_RETRY_S = 5.0
 
 
 def refusal(now: float, job: Job, cell: Cell, policy: Policy) -> Refusal | None:
@@ -31,11 +32,23 @@ def refusal(now: float, job: Job, cell: Cell, policy: Policy) -> Refusal | None:
     if backlog.parked[job.tenant] >= MAX_STRANDED_JOBS and _needs_absent_model(job, cell):
         return Refusal("No server of a model that the job needs is working.", 2.0, over_share)
     policy.note_offer(job)
+    verdict = _refusal_for_load(now, job, cell, policy, over_share)
+    policy.note_verdict(now, job, is_admitted=verdict is None)
+    return verdict
+
+
+def _refusal_for_load(
+    now: float, job: Job, cell: Cell, policy: Policy, over_share: bool
+) -> Refusal | None:
+    backlog = cell.backlog
     restricted_s = backlog.exposure(job.tenant) * _restricted_wait_s(job, cell)
     wait_s = max(policy.queueing_s(now, job), restricted_s)
     if wait_s and wait_s > (patience_s := policy.patience_s(job, backlog.run_s(job))):
         cause = f"The job would queue for about {wait_s:.0f} s."
         return Refusal(cause, min(max(wait_s - patience_s, 1.0), 30.0), over_share)
+    if policy.sheds(now, job):
+        cause = "The pool has been overloaded for some time, and takes shorter jobs first."
+        return Refusal(cause, SHED_RETRY_S, over_share)
     return None
 
 

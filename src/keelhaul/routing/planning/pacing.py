@@ -2,12 +2,14 @@
 
 A full pool serves jobs in the order of their deadlines, and admits one that can still be on time
 behind the work that is due sooner. As the queue grows, the longest jobs are the first that cannot.
+If the overload lasts, `shedding` takes over.
 """
 
 import math
 
 from keelhaul.routing.cell import Cell
 from keelhaul.routing.planning.prices import Prices
+from keelhaul.routing.planning.shedding import Shedding
 from keelhaul.routing.planning.tenants import Tenants
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.tier import Tier
@@ -39,6 +41,8 @@ MOST_PASSING = 0.5
 # What any step costs when the queue is half the usual deadline. It rises with the odds of that.
 HALF_FULL_PRICE = 0.08
 MOST_FILL = 0.9
+# The mean step and the mean job are taken over about this many.
+MEAN_OF = 300
 TENANTS_S = 0.45
 
 
@@ -49,20 +53,27 @@ class Pacing(Policy):
         super().__init__(cell)
         self.prices = Prices()
         self._tenants = Tenants()
+        self._shedding = Shedding(cell.backlog)
         self._ticked_at = self._counted_at = -math.inf
         # The mean step's predicted length.
         self._step_tokens = 100.0
         self._steps_seen = 0
+        # And the mean job's, of those offered.
+        self._job_tokens = 400.0
+        self._jobs_seen = 0
         # The slots taken up by work that is let past the queue.
         self._passing = 0.0
 
     def note_step(self, step: Step) -> None:
         self._steps_seen += 1
-        self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, 300)
+        self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, MEAN_OF)
 
     def note_offer(self, job: Job) -> None:
         tenants, backlog = self._tenants, self.cell.backlog
         tenants.count(job.tenant, job.remaining_tokens)
+        self._jobs_seen += 1
+        rate = 1 / min(self._jobs_seen, MEAN_OF)
+        self._job_tokens += rate * (job.remaining_tokens - self._job_tokens)
         job.weight = tenants.weight(job.tenant)
         if not tenants.is_over_part(job.tenant):
             job.pace = min(backlog.crowding(job.tenant) / (LIGHT * backlog.dominance), 1.0)
@@ -87,11 +98,36 @@ class Pacing(Policy):
     def patience_s(self, job: Job, service_s: float) -> float:
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
+        # A light tenant is not refused on a doubt about another's flood.
+        backlog = self.cell.backlog
+        doubt = 1 + COLD_DOUBT * backlog.crowding(job.tenant) * backlog.inexperience
+        return max(self._spare_s(job, service_s) / doubt, LEAST_PATIENCE * job.deadline_s)
+
+    def _spare_s(self, job: Job, service_s: float) -> float:
         caution = OVER_PART_CAUTION if self._tenants.is_over_part(job.tenant) else 1.0
         spread = self.cell.predictor.lengths.spread(job.forecast)
         margin_s = caution * (MARGIN * job.deadline_s + PADDING * spread * service_s)
-        doubt = 1 + COLD_DOUBT * self.cell.backlog.inexperience
-        return max((job.deadline_s - service_s - margin_s) / doubt, LEAST_PATIENCE * job.deadline_s)
+        return job.deadline_s - service_s - margin_s
+
+    def sheds(self, now: float, job: Job) -> bool:
+        shedding = self._shedding
+        if not shedding.applies_to(now, job):
+            return False
+        if not self._tenants.may_be_shed(job.tenant):
+            return False
+        # Its place can be filled, so a job that may well be late is not worth one.
+        return self._spare_s(job, self.cell.backlog.run_s(job)) < 0 or not shedding.lets_in(job)
+
+    def note_verdict(self, now: float, job: Job, *, is_admitted: bool) -> None:
+        backlog, shedding = self.cell.backlog, self._shedding
+        if not is_admitted:
+            shedding.note_refusal(now, job)
+            return
+        self._tenants.count_admitted(job.tenant, job.remaining_tokens)
+        if shedding.applies_to(now, job):
+            # No calm is coming in which to run it, so nothing is gained by keeping it waiting.
+            turn_s = shedding.turn_s + HEAD_START * backlog.run_s(job)
+            job.pace = min(job.pace, turn_s / (TURN * job.deadline_s))
 
     def price(self, tier: Tier) -> float:
         return self.prices.quote(tier) if tier.slots else 0.0
@@ -107,6 +143,8 @@ class Pacing(Policy):
         fill = min(backlog.wait_s() / backlog.deadline_s, MOST_FILL)
         # In a burst, the jobs that a step holds back are the bursting tenant's.
         floor = HALF_FULL_PRICE * fill / (1 - fill) * self._tenants.least_weight
+        self._shedding.update(now, elapsed_s, self._job_tokens)
+        floor = max(floor, self._shedding.price(self._step_tokens))
         self.prices.update(elapsed_s, step_s, floor)
         if now - self._counted_at >= TENANTS_S:
             elapsed_s, self._counted_at = min(now - self._counted_at, 1.0), now

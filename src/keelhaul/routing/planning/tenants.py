@@ -12,12 +12,15 @@ POOL_TOLERANCE = 1.1
 HABIT_TOLERANCE = 1.3
 LEAST_WEIGHT = 0.1
 MAX_TENANTS = 1000
+# While jobs are shed, each tenant is sure of this share of a part, however long its jobs are.
+ASSURED = 0.25
 
 
 @dataclass(slots=True)
 class _Tenant:
     tokens: float = 0.0
     jobs: float = 0.0
+    admitted_tokens: float = 0.0
     # Its usual share of the jobs offered.
     habit: float = 0.0
 
@@ -31,6 +34,7 @@ class Tenants:
         self._observed_s = 0.0
         # The most tokens that a tenant may have: an equal part, and what others leave unused.
         self._part = math.inf
+        self._over_part = 0
         self.least_weight = 1.0
 
     def count(self, name: str, tokens: float) -> None:
@@ -40,6 +44,17 @@ class Tenants:
         tenant.tokens += tokens
         tenant.jobs += 1
         self._jobs += 1
+
+    def count_admitted(self, name: str, tokens: float) -> None:
+        if tenant := self._tenants.get(name):
+            tenant.admitted_tokens += tokens
+
+    def may_be_shed(self, name: str) -> bool:
+        """Never once the pool can meet all offers, nor for the sake of one other tenant's flood."""
+        tenant, assured = self._tenants.get(name) or _Tenant(), ASSURED
+        if tenant.tokens <= self._part:
+            assured = max(1 / max(self._over_part, 1), ASSURED)
+        return tenant.admitted_tokens > assured * self._part
 
     def is_over_part(self, name: str) -> bool:
         return name in self._tenants and self._tenants[name].tokens > self._part
@@ -61,11 +76,13 @@ class Tenants:
             tenant.habit += rate * (tenant.jobs / self._jobs - tenant.habit)
             tenant.tokens *= kept
             tenant.jobs *= kept
+            tenant.admitted_tokens *= kept
         self._tenants = {name: t for name, t in self._tenants.items() if t.jobs > 0.01}
         self._jobs *= kept
         self._seconds = self._seconds * kept + elapsed_s
         self.least_weight = min(map(self.weight, self._tenants), default=1.0)
         self._part = self._divide(POOL_TOLERANCE * tokens_per_s * max(self._seconds, MEMORY_S))
+        self._over_part = sum(map(self.is_over_part, self._tenants))
 
     def _divide(self, tokens: float) -> float:
         for served, asked in enumerate(sorted([t.tokens for t in self._tenants.values()])):
