@@ -8,11 +8,9 @@ from collections.abc import Sequence
 
 from keelhaul.routing.estimates.forecast import HARM, REPAIR
 from keelhaul.routing.learning.lengths import Lengths
+from keelhaul.routing.planning import preferences
 from keelhaul.routing.pool.work import Choice, Plan, Step
 
-# What a right answer is worth when it is late, and what using up a whole deadline costs anyway.
-LATE_WORTH = 0.05
-TIME_COST = 0.02
 # What any further request must gain, for the work that it causes outside the model server.
 LEAST_GAIN = 0.004
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
@@ -24,16 +22,16 @@ TIME_VARIANCE = 0.05
 
 
 class Outlook:
-    def __init__(self, now: float, step: Step, choices: Sequence[Choice], lengths: Lengths) -> None:
+    def __init__(
+        self, now: float, step: Step, choices: Sequence[Choice], lengths: Lengths, time_cost: float
+    ) -> None:
         job = step.job
         later = len(job.task.request.steps) - step.index - 1
         unseen = lengths.variances.step * (0.3 if step.drafts else 1.0)
         variance = job.forecast.size.variance + unseen / (1 + 0.7 * later)
-        self.time_cost = TIME_COST / max(job.deadline_s, choices[0].seconds)
-        self._if_late, self._for_punctuality = (
-            LATE_WORTH * job.weight,
-            (1 - LATE_WORTH) * job.weight,
-        )
+        self.time_cost = time_cost
+        self._if_late = preferences.late_worth(job) * job.weight
+        self._for_punctuality = job.weight - self._if_late
         # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
         self._slack_s = (job.due_at - now) * math.exp(variance / 2)

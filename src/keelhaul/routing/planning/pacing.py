@@ -8,6 +8,7 @@ If the overload lasts, `shedding` takes over.
 import math
 
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.planning import preferences
 from keelhaul.routing.planning.prices import Prices
 from keelhaul.routing.planning.shedding import Shedding
 from keelhaul.routing.planning.tenants import Tenants
@@ -128,6 +129,9 @@ class Pacing(Policy):
             # No calm is coming in which to run it, so nothing is gained by keeping it waiting.
             turn_s = shedding.turn_s + HEAD_START * backlog.run_s(job)
             job.pace = min(job.pace, turn_s / (TURN * job.deadline_s))
+
+    def time_cost(self, job: Job) -> float:
+        return preferences.time_cost(job, self.cell.backlog.token_s, self._job_tokens)
 
     def price(self, tier: Tier) -> float:
         return self.prices.quote(tier) if tier.slots else 0.0

@@ -104,7 +104,7 @@ class Planner(Pacing):
             if tier.waiting and step.priority is None:
                 step.priority = self.priority(now, step)
             choice.wait_s = tier.wait_s(step.priority or 0.0)
-        outlook = Outlook(now, step, choices, self.cell.predictor.lengths)
+        outlook = Outlook(now, step, choices, self.cell.predictor.lengths, self.time_cost(step.job))
         for choice in choices:
             choice.cost = choice.price * (choice.seconds + choice.stall_s)
             choice.cost += outlook.time_cost * (choice.seconds + choice.wait_s)
