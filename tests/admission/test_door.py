@@ -4,7 +4,7 @@ from keelhaul.admission.door import Door
 from keelhaul.jobs.problem import busy
 
 
-def offer(door, start_s, tenant, room):
+def offer(door, start_s, tenant, room, wanted=3):
     """Offers 1,000 jobs in a second to leaders with room for some. Returns how many they saw."""
     seen, credit = 0, 0.0
     for number in range(1000):
@@ -15,7 +15,7 @@ def offer(door, start_s, tenant, room):
                 credit -= 1
                 door.admitted(tenant)
             else:
-                door.refused(tenant, busy("Full.", 2.0))
+                door.refused(tenant, busy("Full.", 2.0, offers_wanted=wanted))
     return seen
 
 
@@ -28,3 +28,11 @@ def test_leaders_see_only_part_of_a_flood_and_all_offers_once_they_have_room():
     assert door.refusal(3, "b") is None
     offer(door, 3, "a", room=1000)
     assert offer(door, 4, "a", room=1000) == 1000
+
+
+def test_a_leader_that_is_short_of_cpu_sees_few_offers_and_still_fills_its_room():
+    random.seed(0)
+    door = Door()
+    seen = [offer(door, second, "a", room=200, wanted=1.5) for second in range(5)]
+    assert 200 < min(seen[2:]) <= max(seen[2:]) < 350
+    assert [offer(door, second, "a", room=1000, wanted=1.5) for second in range(5, 10)][-1] == 1000

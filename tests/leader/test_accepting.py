@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from support.scripted_partition import ScriptedPartition
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission import controller
 from keelhaul.jobs.problem import Problem
 from keelhaul.node.requests import Accept, Cancel, Label
 from keelhaul.node.serving import owner
@@ -28,9 +28,9 @@ class Alone(ScriptedPartition):
         self.jobs, self.trouble = LocalJobs(self.replica, None), None
         self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
         self.confirmations = Confirmations(self.replica, lambda: self.trouble, self.settle)
-        strain = Strain(self.leader.job_counts)
+        admission = controller.Controller(self.leader.account)
         self.owner = owner.Owner(
-            self.replica, self.leader, self.jobs, self.confirmations, strain, str, self.settle
+            self.replica, self.leader, self.jobs, self.confirmations, admission, str, self.settle
         )
 
     def settle(self):
@@ -49,27 +49,27 @@ async def alone():
 
 
 async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch):
-    monkeypatch.setattr(owner, "_UNPACKED_BYTES", 1_500_000)
+    monkeypatch.setattr(controller, "_UNPACKED_BYTES", 1_500_000)
     jobs = [await alone.accept("a" * 1_000_000) for _ in range(2)]
     with pytest.raises(Problem, match="Too much text"):
         await alone.accept("a")
     for job in jobs:
         await alone.owner.serve(Cancel(*job))
-    assert not alone.leader.request_bytes
+    assert not alone.leader.account.text_bytes
     await alone.accept("a")
 
 
-@pytest.mark.parametrize("limit", ["_UNPACKED_BYTES", "_LIVE_BYTES"])
+@pytest.mark.parametrize("limit", ["_UNPACKED_BYTES", "_PACKED_BYTES"])
 async def test_one_tenant_cannot_take_all_the_room_for_text(alone, monkeypatch, limit):
-    monkeypatch.setattr(owner, limit, 1_000_000)
+    monkeypatch.setattr(controller, limit, 1_000_000)
     text = Random(0).randbytes(10_000).hex()
     for tenant in "first", "second":
         with pytest.raises(Problem) as refusal:
             for _ in range(200):
                 await alone.accept(text, tenant)
         assert (refusal.value.status, refusal.value.code) == (429, "busy")
-    assert alone.leader.job_counts["first"] >= 35
-    assert alone.leader.job_counts["second"] >= 5
+    assert alone.leader.account.jobs["first"] >= 35
+    assert alone.leader.account.jobs["second"] >= 5
     await alone.accept(text, "third")
 
 

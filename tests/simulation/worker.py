@@ -1,6 +1,6 @@
 """The production path of a request and a job, on simulated parts.
 
-Only the sockets, the archive, the measure of strain and the model servers are stand-ins.
+Only the sockets, the archive, the load signal and the model servers are stand-ins.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
 from keelhaul.executor.executor import Executor
 from keelhaul.leader import sizing
@@ -57,7 +58,6 @@ class Worker:
             Profile(self._name, 0),
             create_router,
             Random(self._random.getrandbits(32)),
-            overload=_Strain(self._random).refusal,
             on_bug=_raise,
         )
         self.executor.configure(process.now, MODELS)
@@ -72,12 +72,11 @@ class Worker:
                 _Archiver(process),
                 SimpleNamespace(mesh=SimpleNamespace(outgoing=self._outgoing), calls=self.calls),
                 Condition(replica, {}),
-                _Strain(self._random),
+                _Controller(self.leader.account, self._random),
                 disk_trouble=self._disk_trouble,
                 pump=process.settle,
             )
             self.front = self._path.front
-            self.front._throttle = _Strain(self._random)
 
     def handle(self, event):
         self.leader.handle(self.process.now, event)
@@ -236,19 +235,15 @@ class _End:
             self.worker.received(self, message)
 
 
-class _Strain:
+class _Controller(Controller):
     """No simulated process runs late, so this refuses at random instead."""
 
-    def __init__(self, random):
+    def __init__(self, account, random):
+        super().__init__(account)
         self._random = random
 
-    def refusal(self, *_):
+    def _cpu_refusal(self, tenant):
         return Refusal("Too busy.", 1.0) if self._random.random() < 0.05 else None
-
-    def admitted(self, *_):
-        pass
-
-    refused = admitted
 
 
 class _Archiver:

@@ -52,7 +52,6 @@ class ScriptedPartition:
             Profile(str(connection), 0, is_runner),
             self.make_router,
             Random(connection),
-            overload=lambda tenant: None,
             on_bug=self.bugs.append,
         )
         executor.configure(self.now, self.models)

@@ -1,7 +1,7 @@
 """Refuses a flood in the process that it arrives at, where a refusal costs least.
 
-This is adaptive throttling: a tenant may pass a few offers to the leaders for each that they have
-lately admitted, and the rest get the leaders' last refusal at once.
+This is adaptive throttling. Each refusal says how many offers its leader wants to see for each job
+that it admits. A tenant's offers beyond that get the same refusal here, at once.
 """
 
 import random
@@ -10,15 +10,15 @@ from dataclasses import dataclass
 from keelhaul.jobs.problem import Problem
 from keelhaul.routing.interface import Refusal
 
-# More than one, so that routers can choose among the offers and new room is soon found.
-_PASSED_FOR_EACH_ADMITTED = 3
-_ALWAYS_PASSED = 8
+# Spare offers are allowed as if this many more jobs had been admitted, so new room is soon found.
+_PROBING_JOBS = 4
 _HALF_LIFE_S = 0.25
 
 
 @dataclass(slots=True)
 class _Lately:
     refusal: Refusal
+    offers_wanted: float
     admitted: float = 0.0
     refused: float = 0.0
 
@@ -34,7 +34,7 @@ class Door:
             self._age(now)
         if (lately := self._tenants.get(tenant)) is None:
             return None
-        passed = _PASSED_FOR_EACH_ADMITTED * lately.admitted + _ALWAYS_PASSED
+        passed = lately.admitted + (lately.offers_wanted - 1) * (lately.admitted + _PROBING_JOBS)
         if random.random() * (lately.admitted + lately.refused) < passed:
             return None
         lately.refused += 1
@@ -46,8 +46,8 @@ class Door:
 
     def refused(self, tenant: str, busy: Problem) -> None:
         refusal = Refusal(busy.detail, busy.retry_after_s, over_share=busy.status == 429)
-        lately = self._tenants.setdefault(tenant, _Lately(refusal))
-        lately.refusal = refusal
+        lately = self._tenants.setdefault(tenant, _Lately(refusal, busy.offers_wanted))
+        lately.refusal, lately.offers_wanted = refusal, busy.offers_wanted
         lately.refused += 1
 
     def _age(self, now: float) -> None:

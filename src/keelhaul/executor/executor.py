@@ -8,11 +8,11 @@ After each call, the driver performs `take_requests()` and sends `take_notices()
 
 import heapq
 import math
-from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from random import Random
 from typing import cast
 
+from keelhaul.admission.load import LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.guard import RouterGuard, suspects
@@ -32,7 +32,6 @@ from keelhaul.routing.interface import (
     Fail,
     Failure,
     Probe,
-    Refusal,
     Router,
     Send,
     SpendRetry,
@@ -58,12 +57,10 @@ class Executor:
         create_router: Callable[[int], Router],
         random: Random,
         *,
-        overload: Callable[[str], Refusal | None],
         on_bug: Callable[[Exception], None],
     ) -> None:
-        """Call `configure` next. `overload` refuses a tenant's job if the process is too busy."""
+        """Call `configure` next."""
         self.runs: dict[bytes, Run] = {}
-        self.job_counts = Counter[str]()
         self.ready = Ready()
         self.attachment = Attachment()
         self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
@@ -74,7 +71,7 @@ class Executor:
         self._profile = profile
         self._create_router = create_router
         self._random = random
-        self._overload = overload
+        self._load = LoadSignal()
         self._on_bug = on_bug
         self._requests: list[Send | Close | Probe] = []
         self._status = Status()
@@ -83,7 +80,7 @@ class Executor:
         self._replace_router_at: float | None = None
         self._saved: bytes | None = None
         self._is_cold = True
-        self._has_orders = self._is_draining = self._is_stopping = self._is_strained = False
+        self._has_orders = self._is_draining = self._is_stopping = False
 
     @property
     def is_idle(self) -> bool:
@@ -110,9 +107,9 @@ class Executor:
         self._is_stopping = True
         self.holding.pause(True)
 
-    def economize(self, on: bool) -> None:
-        self._is_strained = on
-        self.router.economize(on)
+    def note_load(self, load: LoadSignal) -> None:
+        self._load = load
+        self.router.economize(load.is_high)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
         for order in orders:
@@ -275,14 +272,13 @@ class Executor:
 
     def _judge(self, now: float, offer: protocol.Offer) -> None:
         record = offer.record
-        if (refusal := self._overload(record.tenant)) is None or offer.is_binding:
-            self._enter(now, run := Run.from_history([Entry(0, 0.0, record)], now))
-            refusal = refusal or self.router.admit(now, run)
-            if offer.is_binding:
-                run.accepted = True
-                self.ready.add(now, run)
-            elif refusal is not None:
-                self._forget(now, run)
+        self._enter(now, run := Run.from_history([Entry(0, 0.0, record)], now))
+        refusal = self.router.admit(now, run)
+        if offer.is_binding:
+            run.accepted = True
+            self.ready.add(now, run)
+        elif refusal is not None:
+            self._forget(now, run)
         if not offer.is_binding:
             self.attachment.send(protocol.Verdict(record.slot, record.nonce, refusal))
         if refusal is not None:
@@ -356,13 +352,9 @@ class Executor:
         if (older := self.runs.get(run.slot)) is not None:
             self._forget(now, older)
         self.runs[run.slot] = run
-        self.job_counts[run.tenant] += 1
 
     def _forget(self, now: float, run: Run) -> None:
         del self.runs[run.slot]
-        self.job_counts[run.tenant] -= 1
-        if not self.job_counts[run.tenant]:
-            del self.job_counts[run.tenant]
         self.router.drop(now, run)
 
     def _fail(self, now: float, run: Run, code: str, message: str) -> None:
@@ -391,8 +383,9 @@ class Executor:
             holding.overstays(),
             holding.reaches_servers(now),
             self._is_draining,
-            self._is_strained,
-            now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._is_strained,
+            self._load.is_high,
+            self._load.late_s,
+            now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._load.is_high,
             learned,
         )
         return self._status

@@ -4,12 +4,21 @@
 class Problem(Exception):
     """Becomes an RFC 9457 reply. Clients branch on `code`."""
 
-    def __init__(self, status: int, code: str, detail: str, retry_after_s: float = 0.0) -> None:
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        detail: str,
+        retry_after_s: float = 0.0,
+        offers_wanted: float = 0.0,
+    ) -> None:
         super().__init__(detail)
         self.status = status
         self.code = code
         self.detail = detail
         self.retry_after_s = retry_after_s
+        # In a leader's `busy`: how many offers it wants to see for each job that it admits.
+        self.offers_wanted = offers_wanted
 
 
 def not_found() -> Problem:
@@ -28,5 +37,7 @@ def outcome_unknown() -> Problem:
     )
 
 
-def busy(cause: str, retry_after_s: float, *, over_share: bool = False) -> Problem:
-    return Problem(429 if over_share else 503, "busy", cause, retry_after_s)
+def busy(
+    cause: str, retry_after_s: float, *, over_share: bool = False, offers_wanted: float = 0.0
+) -> Problem:
+    return Problem(429 if over_share else 503, "busy", cause, retry_after_s, offers_wanted)

@@ -36,6 +36,8 @@ _SETTLE_S = 1.0
 # An executor with this many times its due of the jobs, and a queue, gives the excess back.
 _OVERLOADED = 1.15
 _MOST_SHED = 500
+# With this many others, an executor in the leader's own process would only hold them all up.
+_EXECUTORS_THAT_FILL_A_LEADER = 5
 _REVIEW_S = 0.25
 # The bounds on how far an executor's load changes its part of the new jobs.
 _LEAST_PULL, _MOST_PULL = 0.25, 2.0
@@ -90,6 +92,11 @@ class Executors:
     def is_settled(self) -> bool:
         """Whether what nobody has claimed may be handed out."""
         return self.term is not None and self._settling_until is None
+
+    @property
+    def late_s(self) -> float:
+        """The mean of the holders' load signals. A lone slow one just gets fewer of the jobs."""
+        return sum([holder.status.late_s for holder in self.holders]) / max(len(self.holders), 1)
 
     def configure(self, models: Sequence[Model]) -> None:
         self._pool = partition_slots(models, self._partition, self._partitions)
@@ -230,6 +237,8 @@ class Executors:
         fit = [e for e in self.attached.values() if _fitness(e.status) == best]
         runners = sum(executor.profile.is_runner for executor in fit)
         count = executors_wanted(self._pool, self.demand.executors, runners)
+        if len(fit) > _EXECUTORS_THAT_FILL_A_LEADER:
+            count = min(count, len(fit) - any(executor.connection == LOCAL for executor in fit))
 
         def rank(executor: Attached) -> tuple[int, ...]:
             profile, is_local = executor.profile, executor.connection == LOCAL

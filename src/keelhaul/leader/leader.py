@@ -6,9 +6,9 @@ here fails that job and no more: it would otherwise follow the job to every new 
 """
 
 import math
-from collections import Counter
 from collections.abc import Callable, Iterable
 
+from keelhaul.admission.account import Account
 from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.leader.executors import LOCAL, Attached
@@ -57,9 +57,7 @@ class Leader:
     ) -> None:
         """`learned` gives what a router that is new to the cluster should start from."""
         self.jobs: dict[bytes, LiveJob] = {}
-        # By tenant: how many they are, and the size of their requests when unpacked.
-        self.job_counts = Counter[str]()
-        self.request_bytes = Counter[str]()
+        self.account = Account()
         self.shards: set[int] = set()
         # The slots of new jobs that were just accepted, refused or lost. The driver clears it.
         self.decided: list[bytes] = []
@@ -329,16 +327,11 @@ class Leader:
 
     def _enter(self, job: LiveJob) -> None:
         self.jobs[job.record.slot] = job
-        self.job_counts[job.record.tenant] += 1
-        self.request_bytes[job.record.tenant] += job.request_bytes
+        self.account.add(job.record.tenant, job.request_bytes)
 
     def _forget(self, job: LiveJob) -> None:
-        tenant = job.record.tenant
         job.ending = True
         self._handout.take_back(job, tell=False)
         self._handout.offers.pop(job, None)
         del self.jobs[job.record.slot]
-        self.job_counts[tenant] -= 1
-        self.request_bytes[tenant] -= job.request_bytes
-        if not self.job_counts[tenant]:
-            del self.job_counts[tenant], self.request_bytes[tenant]
+        self.account.remove(job.record.tenant, job.request_bytes)

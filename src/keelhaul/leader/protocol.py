@@ -95,8 +95,9 @@ class Status(_Message, frozen=True, tag=1):
     overstays: Slots = {}
     reaches_servers: bool = False
     draining: bool = False
-    # Its process is short of CPU.
+    # Its process's load signal.
     strained: bool = False
+    late_s: float = 0.0
     # It has refused no job lately, so it need not be asked while it has fewer jobs than slots.
     has_room: bool = False
     learned: bytes | None = None

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission.controller import Controller
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest
 from keelhaul.leader.leader import Leader
@@ -36,7 +36,7 @@ class JobPath:
         archiver: Archiver,
         peers: LanePeers,
         condition: Condition,
-        strain: Strain,
+        admission: Controller,
         *,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
@@ -46,7 +46,7 @@ class JobPath:
         self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
         self._jobs = jobs = LocalJobs(replica, self._archived)
         self.confirmations = confirmations = Confirmations(replica, condition.unusable, pump)
-        self._owner = Owner(replica, leader, jobs, confirmations, strain, disk_trouble, pump)
+        self._owner = Owner(replica, leader, jobs, confirmations, admission, disk_trouble, pump)
         self._owners = OwnerCalls(replica, self._owner, peers.mesh, peers.calls, condition.unusable)
         self.front = Front(replica, jobs, self._owners, condition, confirmations)
 

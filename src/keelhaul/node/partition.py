@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission.controller import Controller
 from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import unavailable
@@ -94,14 +94,14 @@ class Partition:
         self._keeper = DiskKeeper(disk, self._commits, self._archiver)
         self.space, self.backfill = self._keeper.space, self._archiver.progress
         self._troubles = DiskTroubles(replica.roster)
-        self._strain = Strain(leader.job_counts)
+        self._admission = Controller(leader.account)
         self.path = JobPath(
             replica,
             leader,
             self._archiver,
             peers,
             self.condition,
-            self._strain,
+            self._admission,
             disk_trouble=self._disk_trouble,
             pump=self._pump,
         )
@@ -242,13 +242,13 @@ class Partition:
             case Gained():
                 _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
                 if live := self.replica.shards[event.shard].ledger.live:
-                    self._strain.expect_a_rush(len(live))
+                    self._admission.expect_a_rush(len(live))
             case Lost():
                 _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
 
     def _send(self, node: int, message: Message, encoded: bytes | None = None) -> None:
         if isinstance(message, Transfer | Page):
-            self._strain.expect_a_rush()
+            self._admission.expect_a_rush()
         if node in self.peers.mesh.outgoing:
             self.peers.mesh.send([node], encoded or _encode(message))
         else:
@@ -264,18 +264,18 @@ class Partition:
             self._send(wanted.node, page)
 
     async def _tick(self) -> None:
-        replica, due_at = self.replica, self._now()
+        replica, load, ticked_at = self.replica, self._executor.load, self._now()
         while True:
             now = self._now()
-            self._strain.observe(limits.TICK_S, now - due_at)
-            self._commits.economize(strained=self._strain.is_felt)
+            self._admission.observe(now - ticked_at, max(load.late_s, self.leader.executors.late_s))
+            self._commits.economize(strained=load.is_high)
             replica.able = not self._keeper.trouble
             replica.tick(now)
             self.path.tick()
             self._pump()
             self.leader.tick(now, self._config().cluster.retention_s)
             self._pump()
-            due_at = now + limits.TICK_S
+            ticked_at = now
             await asyncio.sleep(limits.TICK_S)
 
     async def _tell_state(self) -> None:

@@ -14,6 +14,7 @@ from typing import TypeVar, cast
 
 import msgspec
 
+from keelhaul.admission.load import LoadSignal
 from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import Problem, unavailable
@@ -37,6 +38,7 @@ from keelhaul.telemetry.vitals import VitalsRecorder
 
 _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
+_LOAD_TICK_S = 0.05
 _POLL_S = 0.02
 # Beyond the time that a node gives a request, so that a second node can be tried.
 _RELAY_S = 2.5
@@ -64,8 +66,9 @@ class Worker:
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(tally)
         self._napping = Napping()
+        self._load = LoadSignal()
         self.executors = {
-            number: ExecutorHost(profile, config(), tally, self.stir)
+            number: ExecutorHost(profile, config(), tally, self._load, self.stir)
             for number in own or [profile.worker % charter.partitions]
         }
         self.uplinks = {number: self._uplink(number) for number in range(charter.partitions)}
@@ -87,6 +90,7 @@ class Worker:
         async with asyncio.TaskGroup() as tasks:
             for executor in self.executors.values():
                 tasks.create_task(executor.run())
+            tasks.create_task(self._measure_load())
             for uplink in self.uplinks.values():
                 tasks.create_task(uplink.mesh.dial())
             while True:
@@ -179,6 +183,14 @@ class Worker:
             return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
         except Problem:
             return None
+
+    async def _measure_load(self) -> None:
+        while True:
+            due_at = self._now() + _LOAD_TICK_S
+            await asyncio.sleep(_LOAD_TICK_S)
+            now = self._now()
+            lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
+            self._load.observe(now - due_at, lag)
 
     def _uplink(self, number: int) -> Uplink:
         profile, executor = self._profile, self.executors.get(number)

@@ -29,6 +29,7 @@ class Refused(msgspec.Struct, array_like=True, gc=False, tag=22):
     code: str
     detail: str
     retry_after_s: float
+    offers_wanted: float
 
 
 class Abandon(msgspec.Struct, array_like=True, gc=False, tag=23):
@@ -90,7 +91,9 @@ class Calls:
         try:
             answer = Reply(call.number, msgspec.Raw(_encode(await self._serve(call.request))))
         except Problem as p:
-            answer = Refused(call.number, p.status, p.code, p.detail, p.retry_after_s)
+            answer = Refused(
+                call.number, p.status, p.code, p.detail, p.retry_after_s, p.offers_wanted
+            )
         finally:
             serving.pop(call.number, None)
         link.write(framed(_encode(answer)))

@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from random import Random
 from typing import Any
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission.load import LoadSignal
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
 from keelhaul.executor.executor import Executor
@@ -22,7 +22,12 @@ _log = logging.getLogger(__name__)
 
 class ExecutorHost:
     def __init__(
-        self, profile: Profile, config: Config, tally: Tally, on_busy: Callable[[float], None]
+        self,
+        profile: Profile,
+        config: Config,
+        tally: Tally,
+        load: LoadSignal,
+        on_busy: Callable[[float], None],
     ) -> None:
         """`on_busy` is called with the time whenever there was work to do."""
         self._loop = asyncio.get_running_loop()
@@ -32,12 +37,11 @@ class ExecutorHost:
             profile,
             create_router,
             Random(),
-            overload=lambda tenant: self._strain.refusal(tenant),
             on_bug=log_job_bug,
         )
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
-        self._strain: Strain = Strain(self.core.job_counts)
+        self.load = load
         self._client = ModelClient(self._finished, self._failed)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._tally = tally
@@ -72,15 +76,13 @@ class ExecutorHost:
         """Work until cancelled."""
         try:
             async with self._tasks:
-                self._is_running, due_at = True, self._now()
+                self._is_running = True
                 while True:
                     now = self._now()
-                    self._strain.observe(TICK_S, now - due_at, self.core.ready.lag(now))
-                    self.core.economize(self._strain.is_felt)
+                    self.core.note_load(self.load)
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()
-                    due_at = now + TICK_S
                     await asyncio.sleep(TICK_S)
         finally:
             self._is_running = False

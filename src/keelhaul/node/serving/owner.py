@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission.controller import Controller, Storage
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.problem import Problem, busy, not_found
 from keelhaul.jobs.records import Deleted, Entry
@@ -22,12 +22,6 @@ NOT_OWNER = "not_owner"
 DEPOSED = "deposed"
 _MOVED = "The shard has moved."
 
-# Every node keeps the packed text of every unfinished job in memory.
-_LIVE_BYTES = 1280 << 20
-# Its executor also keeps it unpacked, and repetitive text is thousands of times larger so.
-_UNPACKED_BYTES = 1280 << 20
-# A tenant may hold this many times what is still free, so that one alone leaves a fifth.
-_HELD_FOR_EACH_FREE = 4
 _LABELS_REMEMBERED = 16_384
 
 
@@ -38,7 +32,7 @@ class Owner:
         leader: Leader,
         jobs: LocalJobs,
         confirmations: Confirmations,
-        strain: Strain,
+        admission: Controller,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
     ) -> None:
@@ -46,7 +40,7 @@ class Owner:
         self._leader = leader
         self._jobs = jobs
         self._confirmations = confirmations
-        self._strain = strain
+        self._admission = admission
         self._disk_trouble = disk_trouble
         self._pump = pump
         self._now = asyncio.get_running_loop().time
@@ -72,7 +66,12 @@ class Owner:
             # "Busy" promises that no job has this key, which a deposed owner cannot know. A
             # round that went by while an executor judged the job is proof enough.
             await self._confirm(request.shard, term, began)
-        raise busy(outcome.cause, outcome.retry_after_s, over_share=outcome.over_share)
+        raise busy(
+            outcome.cause,
+            outcome.retry_after_s,
+            over_share=outcome.over_share,
+            offers_wanted=self._admission.offers_wanted,
+        )
 
     def review(self) -> None:
         """Wake the requests whose new jobs the leader has decided on."""
@@ -98,8 +97,7 @@ class Owner:
         history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
-        refusal = self._no_room(record.tenant) or self._strain.refusal(record.tenant)
-        if refusal is not None:
+        if (refusal := self._admission.refusal(record.tenant, self._storage())) is not None:
             return refusal
         job = self._leader.offer(self._now(), shard, record, request.affinity)
         try:
@@ -152,18 +150,10 @@ class Owner:
         self._check(shard, term, NOT_OWNER)
         return history
 
-    def _no_room(self, tenant: str) -> Refusal | None:
-        replica, held = self._replica, self._leader.request_bytes
-        if trouble := self._disk_trouble():
-            return Refusal(trouble, 10.0)
-        unpacked_bytes = held.total()
+    def _storage(self) -> Storage:
+        replica = self._replica
         packed_bytes = sum([shard.ledger.live_bytes + shard.log.size for shard in replica.shards])
-        used = max(packed_bytes / _LIVE_BYTES, unpacked_bytes / _UNPACKED_BYTES)
-        if replica.congested or used >= 1:
-            return Refusal("Too much text is already in flight.", 2.0)
-        if used * held[tenant] > _HELD_FOR_EACH_FREE * (1 - used) * unpacked_bytes:
-            return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
-        return None
+        return Storage(self._disk_trouble(), replica.congested, packed_bytes)
 
     async def _settle(self, number: int, term: int, code: str) -> None:
         """Wait until all that was proposed so far is committed."""

@@ -4,9 +4,12 @@ from statistics import mean
 
 import pytest
 
-from keelhaul.admission.strain import Strain
+from keelhaul.admission.account import Account
+from keelhaul.admission.controller import Controller, Storage
+from keelhaul.admission.load import LoadSignal
 
 TICK_S = 0.05
+SOUND = Storage("", False, 0)
 
 
 class Worker:
@@ -14,20 +17,34 @@ class Worker:
 
     def __init__(self):
         random.seed(0)
-        self.jobs = Counter()
-        self.strain = Strain(self.jobs)
+        self.account, self.load = Account(), LoadSignal()
+        self.controller = Controller(self.account)
+
+    def tick(self, late_s, lag=0.0):
+        self.load.observe(late_s, lag)
+        self.controller.observe(TICK_S + late_s, self.load.late_s)
+
+    def hold(self, tenant, jobs):
+        for _ in range(jobs):
+            self.account.add(tenant, 1)
+
+    def refuses(self, tenant):
+        return self.controller.refusal(tenant, SOUND) is not None
 
     def run(self, seconds, offers, late_s=None):
         """Returns the share of each tenant's offers that was refused, and the jobs at each tick."""
         refused, counts, ticks = Counter(), [], round(seconds / TICK_S)
         for _ in range(ticks):
-            self.strain.observe(TICK_S, late_s or 0.03 * (self.jobs.total() / 500) ** 2)
-            self.jobs -= Counter(t for t in self.jobs.elements() if random.random() < TICK_S / 10)
+            self.tick(late_s or 0.03 * (self.account.total_jobs / 500) ** 2)
+            for tenant in [
+                t for t in self.account.jobs.elements() if random.random() < TICK_S / 10
+            ]:
+                self.account.remove(tenant, 1)
             for tenant in Counter(offers).elements():
-                is_refused = self.strain.refusal(tenant) is not None
+                is_refused = self.refuses(tenant)
                 refused[tenant] += is_refused
-                self.jobs += Counter({tenant: not is_refused})
-            counts.append(self.jobs.total())
+                self.hold(tenant, not is_refused)
+            counts.append(self.account.total_jobs)
         return {tenant: refused[tenant] / (n * ticks) for tenant, n in offers.items()}, counts
 
 
@@ -36,9 +53,9 @@ def test_a_full_load_a_short_spell_or_a_long_pause_refuses_nothing():
     assert worker.run(30, {"a": 2})[0] == {"a": 0}
     for seconds, late_s in (0.5, 0.06), (TICK_S, 28.0):
         assert worker.run(seconds, {"a": 2}, late_s)[0] == {"a": 0}
-        assert worker.strain.is_felt
+        assert worker.load.is_high
         assert worker.run(3, {"a": 2})[0] == {"a": 0}
-        assert not worker.strain.is_felt
+        assert not worker.load.is_high
 
 
 @pytest.mark.parametrize("is_pause", [False, True])
@@ -46,13 +63,13 @@ def test_a_rush_refuses_nothing_of_a_steady_load_but_is_no_excuse_for_a_flood(is
     worker = Worker()
     worker.run(30, {"a": 2})
     if is_pause:
-        worker.strain.observe(TICK_S, 15.0)
+        worker.tick(15.0)
     else:
-        worker.strain.expect_a_rush()
+        worker.controller.expect_a_rush()
     # Ten turns of a quarter of a second, which bring the submissions that were held up.
     assert worker.run(10 * TICK_S, {"a": 8}, late_s=0.2)[0] == {"a": 0}
     for _ in range(40):
-        worker.strain.expect_a_rush()
+        worker.controller.expect_a_rush()
         refused, counts = worker.run(5 * TICK_S, {"a": 50}, late_s=0.2)
     assert refused["a"] > 0.9
     assert max(counts) < 400
@@ -62,17 +79,18 @@ def test_a_second_take_over_during_the_first_refuses_nothing():
     worker = Worker()
     worker.run(30, {"a": 2})
     for _ in range(2):
-        worker.strain.expect_a_rush(inherited_jobs=400)
-        worker.jobs["a"] += 400
+        worker.controller.expect_a_rush(inherited_jobs=400)
+        worker.hold("a", 400)
         assert worker.run(5 * TICK_S, {"a": 8}, late_s=0.2)[0] == {"a": 0}
 
 
 @pytest.mark.parametrize(("lag", "felt", "refused"), [(0.01, 0, 0), (0.1, 1, 0), (0.25, 1, 1)])
 def test_steps_that_queue_for_the_worker_cost_second_drafts_first_and_then_jobs(lag, felt, refused):
-    strain = Strain(Counter(a=100))
+    worker = Worker()
+    worker.hold("a", 100)
     for _ in range(40):
-        strain.observe(TICK_S, 0.0, lag)
-    assert (strain.is_felt, strain.refusal("a") is not None) == (felt, refused)
+        worker.tick(0.0, lag)
+    assert (worker.load.is_high, worker.refuses("a")) == (felt, refused)
 
 
 def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_tenants():
@@ -82,6 +100,8 @@ def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_te
     assert refused["flood"] > 0.9
     assert refused["calm"] == 0
     assert 400 < min(counts) < max(counts) < 600
+    assert worker.controller.offers_wanted == pytest.approx(1.5)
+    assert worker.load.is_high, "second drafts stay off while jobs are refused"
     worker.run(5, {"calm": 1})
     assert worker.run(5, {"flood": 1, "calm": 1})[0] == {"flood": 0, "calm": 0}
 
