@@ -74,4 +74,4 @@ Real `llama-server -c 2048` with four slots and eight prompts that each fit only
 back-off, was not enough: the server aborts every running request at once, so they came back together and met it 33 times
 in 70 s, and 1 job of 8 finished. Now each such error also caps the server's requests at those still running, and every
 finished request raises the cap by an eighth. The same 70 s then had 5 such errors and finished 2 jobs, one at a time on a
-loaded machine. With shorter outputs and no time limit, all 8 finished whole, in at most two attempts.
+loaded machine. With shorter outputs and a longer time limit, all 8 finished whole, in at most two attempts.

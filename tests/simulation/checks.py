@@ -9,6 +9,7 @@ from keelhaul.jobs.history import history_of
 from keelhaul.jobs.packing import expand
 from keelhaul.jobs.records import (
     Accepted,
+    Appended,
     Deleted,
     Failed,
     Reconfigured,
@@ -248,13 +249,13 @@ def _outcome(entries):
             ended[index] = record.slot, None
         elif type(record) is Accepted:
             live.setdefault(record.slot, [entry])
-        elif type(record) in (StepDone, RetrySpent, Failed) and record.slot in live:
+        elif type(record) in (StepDone, RetrySpent, Failed, Appended) and record.slot in live:
             history = live[record.slot]
             if type(record) is StepDone and record.step != sum(
                 type(earlier.record) is StepDone for earlier in history
             ):
                 continue
             history.append(entry)
-            if type(record) is Failed or (type(record) is StepDone and record.last):
+            if type(record) is Failed or (type(record) in (StepDone, Appended) and record.last):
                 ended[index] = record.slot, _kept_of(live.pop(record.slot))
     return live, ended

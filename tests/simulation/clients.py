@@ -21,12 +21,16 @@ _ANSWERED_WITHIN_S = 10.0
 
 
 class JobWorkload:
+    make_promises = Promises
+
     def __init__(self, cluster):
         self._cluster = cluster
         self._random = random = cluster.random
         self._retention_s = random.choice([0.2, 1.0, 1000.0])
-        self._promises = Promises(cluster, self._retention_s)
+        self._promises = self.make_promises(cluster, self._retention_s)
         self._numbers = count()
+        # Each kind of request, and how often it is made.
+        self._kinds = {self._submit: 4, self._read: 4, self._cancel: 1, self._delete: 1}
         # The slots of the keys that clients use, each with its request.
         self._keyed = []
         self._acknowledged = []
@@ -71,8 +75,8 @@ class JobWorkload:
         if not processes:
             return
         worker = random.choice(processes).application
-        kinds = [self._submit, self._read, self._cancel, self._delete]
-        (kind,) = random.choices(kinds, [4, 4, 1, 1]) if self._acknowledged else kinds[:1]
+        kinds, weights = list(self._kinds), list(self._kinds.values())
+        (kind,) = random.choices(kinds, weights) if self._acknowledged else kinds[:1]
         self._unanswered += 1
         worker.loop.create_task(self._timed(kind, worker)).add_done_callback(self._answered)
 

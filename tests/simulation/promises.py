@@ -26,11 +26,12 @@ class CommittedJob:
     ended_s: float = math.inf
     gone_at: float = math.inf
     outputs: list = field(default_factory=list)
+    appends: int = 0
     failed: bool = False
 
     @property
     def version(self):
-        return 1 + len(self.outputs) + self.failed
+        return 1 + len(self.outputs) + self.appends + self.failed
 
     @property
     def ended(self):
@@ -47,7 +48,7 @@ class Promises:
         self._accepted_bodies = set()
         self._refused_bodies = set()
         # By output: the job and the earlier outputs that its server was shown.
-        self._shown = {}
+        self.shown = {}
         self._numbers = count()
 
     def holder(self, slot):
@@ -60,7 +61,7 @@ class Promises:
         holds = job is not None and shown == job.outputs[: len(shown)]
         require(holds, "a step sees only committed outputs", task.id)
         output = f"output {next(self._numbers)}"
-        self._shown[output] = task.id, shown
+        self.shown[output] = task.id, shown
         return output
 
     def committed(self, shard, entry):
@@ -86,10 +87,17 @@ class Promises:
         shown, job = msgspec.json.decode(rendered.json), self.jobs.get(rendered.id)
         require(job is not None, "an acknowledged job is committed", rendered.id)
         require(shown["version"] >= least_version, "status never moves backward", job.id)
-        outputs = [step["output"] for step in shown["steps"] if step["status"] == "completed"]
+        outputs = [step["output"] for step in shown["steps"] if step["status"] != "pending"]
         holds = shown["version"] <= job.version and outputs == job.outputs[: len(outputs)]
         require(holds, "a read shows committed state only", job.id)
         require(began_at < job.gone_at + _ERASED_WITHIN_S, "an erased job is not served", job.id)
+
+    def is_whole(self, job):
+        return len(job.outputs) == len(job.request.steps)
+
+    def check_output(self, job, record):
+        holds = self.shown[unpack_result(record.body).output] == (job.id, job.outputs)
+        require(holds, "a step sees only committed outputs", job.id)
 
     def _accepted(self, shard, record, stamped_at):
         require(self.holder(record.slot) is None, "one job a key", record.job_id)
@@ -105,12 +113,10 @@ class Promises:
         job = self.holder(record.slot)
         require(job is not None and not job.ended, "an ended job never changes", record)
         if isinstance(record, StepDone):
-            result = unpack_result(record.body)
             require(record.step == len(job.outputs), "each step is committed once", job.id)
-            holds = self._shown[result.output] == (job.id, job.outputs)
-            require(holds, "a step sees only committed outputs", job.id)
-            job.outputs.append(result.output)
-            require(record.last == (len(job.outputs) == len(job.request.steps)), "jobs run whole")
+            self.check_output(job, record)
+            job.outputs.append(unpack_result(record.body).output)
+            require(record.last == self.is_whole(job), "jobs run whole")
             self._cluster.tally["steps committed"] += 1
         elif isinstance(record, Failed):
             job.failed = True

@@ -3,6 +3,7 @@
 from random import Random
 
 from simulation import endings
+from simulation.agents import AgentWorkload
 from simulation.clients import JobWorkload
 from simulation.cluster import Cluster
 from simulation.reconfiguring import Operator
@@ -10,7 +11,12 @@ from simulation.records import RecordWorkload
 from simulation.storm import Storm
 from simulation.tuning import draw_setup
 
-WORKLOADS = {"records": RecordWorkload, "changes": RecordWorkload, "jobs": JobWorkload}
+WORKLOADS = {
+    "records": RecordWorkload,
+    "changes": RecordWorkload,
+    "jobs": JobWorkload,
+    "agents": AgentWorkload,
+}
 _ENDINGS = {
     endings.all_recover: 9,
     endings.minority_stays_faulty: 7,

@@ -25,6 +25,8 @@ from simulation.schedule import run_schedule
         ("jobs", 1, 10),
         ("jobs", 3, 40),
         ("jobs", 5, 10),
+        ("agents", 1, 10),
+        ("agents", 3, 30),
     ],
 )
 def test_seeded_schedules_keep_every_property(workload, size, count):

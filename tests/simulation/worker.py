@@ -12,6 +12,7 @@ import msgspec
 
 from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
+from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.leader import sizing
 from keelhaul.leader.executors import LOCAL
@@ -52,6 +53,7 @@ class Worker:
         self._will_start = self._will_send = False
         # By node. Requests and an executor's notices go out on a connection, and orders come back.
         self._outgoing, self._incoming = {}, {}
+        self._outputs = {}
         self._guests, self._numbers = {}, itertools.count(-1, -1)
         self.executor = Executor(
             process.now,
@@ -92,6 +94,8 @@ class Worker:
         for request in executor.take_requests(now):
             if isinstance(request, Send):
                 self._send(request.attempt)
+            elif isinstance(request, Follow):
+                executor.drafted(request.attempt, 0, self._outputs[request.attempt])
             elif not isinstance(request, Close):
                 self.loop.call_later(0.01, self._probed, request)
         if executor.ready and not self._will_start:
@@ -189,7 +193,7 @@ class Worker:
         self.leader.executors.connected(end.number)
 
     def _send(self, attempt):
-        output = self._promises.step_requested(attempt.task)
+        output = self._outputs[attempt] = self._promises.step_requested(attempt.task)
         hangs = self._cluster.workload.active and self._random.random() < 0.02
         self.loop.call_later(
             5 if hangs else self._random.uniform(0.01, 0.3), self._answer, attempt, output

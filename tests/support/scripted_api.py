@@ -120,7 +120,7 @@ class ScriptedService:
             self.commit_step(job_id)
         return job_id
 
-    async def read(self, job_id, tenant, wait_s=0, after_version=None):
+    async def read(self, job_id, tenant, wait_s=0, after_version=None, *, with_request=False):
         self._refuse_if_told()
         job = self._job(job_id, tenant)
         self.waiters += 1
@@ -132,6 +132,13 @@ class ScriptedService:
         finally:
             self.waiters -= 1
         return self._render(job)
+
+    async def append(self, job_id, tenant, append):
+        self._job(job_id, tenant)
+        raise Problem(409, "conflict", "The job is not open.")
+
+    async def read_draft(self, job_id, tenant, source, offset):
+        await asyncio.sleep(2)
 
     async def cancel(self, job_id, tenant):
         job = self._job(job_id, tenant)

@@ -14,6 +14,9 @@ class Account:
     def add(self, tenant: str, text_bytes: int) -> None:
         self._change(tenant, 1, text_bytes)
 
+    def grow(self, tenant: str, text_bytes: int) -> None:
+        self._change(tenant, 0, text_bytes)
+
     def remove(self, tenant: str, text_bytes: int) -> None:
         self._change(tenant, -1, -text_bytes)
         if not self.jobs[tenant]:

@@ -80,9 +80,16 @@ class Call:
         return job if self.tenant is None else for_tenant(job)
 
     async def read(
-        self, job_id: str, wait_s: float = 0, after_version: int | None = None
+        self,
+        job_id: str,
+        wait_s: float = 0,
+        after_version: int | None = None,
+        *,
+        with_request: bool = False,
     ) -> Rendered:
-        job = await self.service.read(job_id, self.tenant, wait_s, after_version)
+        job = await self.service.read(
+            job_id, self.tenant, wait_s, after_version, with_request=with_request
+        )
         self.check_key()
         return self.shown(job)
 

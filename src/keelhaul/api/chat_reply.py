@@ -55,12 +55,12 @@ class ChatCompletion(msgspec.Struct):
 
 def completion(job: Job, prompt_chars: Sequence[int]) -> ChatCompletion:
     """`prompt_chars` is each step's prompt without the earlier outputs."""
-    steps = [step for step in job.steps if isinstance(step, CompletedStep)]
     read = written = 0
     # A repeat may get a job with more steps than the workflow has now.
-    for step, chars in zip(steps, chain(prompt_chars, repeat(prompt_chars[-1])), strict=False):
-        read += estimate_tokens(chars) + written
-        written += step.output_tokens
+    for step, chars in zip(job.steps, chain(prompt_chars, repeat(prompt_chars[-1])), strict=False):
+        if isinstance(step, CompletedStep) and step.model is not None:
+            read += estimate_tokens(chars) + written
+            written += step.output_tokens
     return ChatCompletion(
         id=job.id,
         object="chat.completion",

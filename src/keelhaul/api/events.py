@@ -1,15 +1,20 @@
 """Following one job as it changes."""
 
 import asyncio
+import contextlib
 import re
 import time
+from collections.abc import AsyncIterator
 
+import msgspec
 from aiohttp import web
 
 from keelhaul.api import limits, replies
 from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_query
+from keelhaul.api.shapes import EventsQuery
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.view import Rendered
+from keelhaul.jobs.view import Draft, Rendered
 
 HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
@@ -34,13 +39,30 @@ async def next_change(call: Call, job_id: str, after_version: int | None) -> Ren
             return job if is_news else None
 
 
+async def drafts(call: Call, job_id: str) -> AsyncIterator[Draft]:
+    """The job's provisional text as it comes, without end. An offset of 0 starts an attempt."""
+    source = offset = 0
+    while True:
+        try:
+            draft = await call.service.read_draft(job_id, call.tenant, source, offset)
+            call.check_key()
+        except Problem:
+            # Whoever follows the job itself meets the same trouble, and decides when to give up.
+            await asyncio.sleep(_PAUSE_S)
+            continue
+        if draft is not None:
+            source, offset = draft.source, draft.offset + len(draft.text)
+            yield draft
+
+
 async def stream(call: Call) -> web.StreamResponse:
     seen = _last_event_id(call)
+    wants_drafts = decode_query(call.http.query, EventsQuery).drafts
     call.need_room_to_wait()
     response = replies.event_stream()
     try:
         with call.waiting():
-            await _follow(call, response, seen)
+            await _follow(call, response, seen, wants_drafts=wants_drafts)
     except Problem:
         # Once the status line is gone, closing is the only way left to say "resume elsewhere".
         if not response.prepared:
@@ -48,26 +70,41 @@ async def stream(call: Call) -> web.StreamResponse:
     return response
 
 
-async def _follow(call: Call, response: web.StreamResponse, seen: int) -> None:
+async def _follow(
+    call: Call, response: web.StreamResponse, seen: int, *, wants_drafts: bool
+) -> None:
     """A job may be megabytes, so it is let go of before each wait."""
     job: Rendered | None = await call.read(call.id)
     await response.prepare(call.http)
-    version = 0
-    while True:
-        if job is None or job.version <= seen:
-            await response.write(HEARTBEAT)
-        elif call.reserve_reply(size := len(job.json)):
-            await call.send(response, b"id: %d\ndata: " % job.version, job.json, b"\n\n")
-        else:
-            version, job = job.version - 1, None
-            while not call.reserve_reply(size):
-                await asyncio.sleep(limits.STALLED_S / 2)
-                await response.write(HEARTBEAT)
-        if job is not None:
-            if job.ended:
-                return
-            version, job = job.version, None
-        job = await next_change(call, call.id, version)
+    # A large job is written in pieces, and no draft may come between them.
+    writing, version = asyncio.Lock(), 0
+    with contextlib.ExitStack() as stack:
+        if wants_drafts:
+            stack.callback(asyncio.create_task(_send_drafts(call, response, writing)).cancel)
+        while True:
+            async with writing:
+                if job is None or job.version <= seen:
+                    await response.write(HEARTBEAT)
+                elif call.reserve_reply(size := len(job.json)):
+                    await call.send(response, b"id: %d\ndata: " % job.version, job.json, b"\n\n")
+                else:
+                    version, job = job.version - 1, None
+                    while not call.reserve_reply(size):
+                        await asyncio.sleep(limits.STALLED_S / 2)
+                        await response.write(HEARTBEAT)
+            if job is not None:
+                if job.ended:
+                    return
+                version, job = job.version, None
+            job = await next_change(call, call.id, version)
+
+
+async def _send_drafts(call: Call, response: web.StreamResponse, writing: asyncio.Lock) -> None:
+    with contextlib.suppress(ConnectionError):
+        async for draft in drafts(call, call.id):
+            data = msgspec.json.encode(msgspec.structs.replace(draft, source=0))
+            async with writing:
+                await response.write(b"event: draft\ndata: %b\n\n" % data)
 
 
 def _last_event_id(call: Call) -> int:

@@ -1,5 +1,6 @@
 """Submitting, reading, listing, cancelling and deleting jobs."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from aiohttp import web
@@ -14,7 +15,9 @@ from keelhaul.api.workflows import find_workflow, job_fields, known_workflows
 from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import Config
 from keelhaul.jobs.history import digest_overrides
-from keelhaul.jobs.request import DEFAULT_TENANT, JobBody, JobRequest
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import DEFAULT_TENANT, JobBody, JobRequest, StepRequest
+from keelhaul.jobs.steps import Objection, first_objection
 
 
 async def submit(call: Call) -> web.Response:
@@ -54,18 +57,30 @@ def _decode_job(body: bytes, config: Config) -> JobRequest:
 
 
 def check_steps(request: JobRequest, config: Config) -> None:
-    for index, step in enumerate(request.steps):
+    if found := first_objection(request.steps):
+        raise _refusal(*found)
+    check_models(request.steps, config)
+
+
+def check_models(steps: Sequence[StepRequest], config: Config) -> None:
+    for index, step in enumerate(steps):
         if objection := step_objection(step, config.models):
-            raise invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
+            raise _refusal(index, objection)
+
+
+def _refusal(index: int, objection: Objection) -> Problem:
+    return invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
 
 
 async def read(call: Call) -> web.Response:
-    wait_s = decode_query(call.http.query, JobQuery).wait if call.http.query_string else 0
-    if not wait_s:
-        return replies.encoded((await call.read(call.id)).json)
+    query = decode_query(call.http.query, JobQuery) if call.http.query_string else JobQuery()
+    with_request = query.include == "request"
+    if not query.wait:
+        return replies.encoded((await call.read(call.id, with_request=with_request)).json)
     call.need_room_to_wait()
     with call.waiting():
-        return replies.encoded((await call.read(call.id, wait_s)).json)
+        job = await call.read(call.id, query.wait, with_request=with_request)
+        return replies.encoded(job.json)
 
 
 async def cancel(call: Call) -> web.Response:

@@ -5,7 +5,17 @@ import functools
 import msgspec
 from aiohttp import web
 
-from keelhaul.api import chat, cluster, dashboard, events, jobs, membership, metrics, replies
+from keelhaul.api import (
+    appending,
+    chat,
+    cluster,
+    dashboard,
+    events,
+    jobs,
+    membership,
+    metrics,
+    replies,
+)
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
 from keelhaul.api.chat_request import ChatRequest
@@ -14,6 +24,7 @@ from keelhaul.api.route import Route
 from keelhaul.api.service import MembershipChange, WantedNodes
 from keelhaul.api.shapes import (
     ClusterStatus,
+    EventsQuery,
     Feedback,
     Health,
     JobPage,
@@ -22,7 +33,7 @@ from keelhaul.api.shapes import (
     Members,
     Pool,
 )
-from keelhaul.jobs.request import JobBody
+from keelhaul.jobs.request import Append, JobBody
 from keelhaul.jobs.view import Job
 
 
@@ -47,7 +58,9 @@ ROUTES = (
     Route("DELETE", "/v1/jobs/{id}", jobs.delete, "tenant", "Erase an ended job and its key",
           successes=(204,), refusals=(409, 504)),
     Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",
-          headers=("Last-Event-ID",), media="text/event-stream"),
+          headers=("Last-Event-ID",), query=EventsQuery, media="text/event-stream"),
+    Route("POST", "/v1/jobs/{id}/steps", appending.append, "tenant", "Add steps to an open job",
+          body=Append, reply=Job, refusals=(409, 429, 504)),
     Route("POST", "/v1/jobs/{id}/cancel", jobs.cancel, "tenant", "Cancel a job",
           reply=Job, refusals=(504,)),
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",

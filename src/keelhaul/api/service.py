@@ -9,8 +9,8 @@ from typing import Annotated, Literal, Protocol
 import msgspec
 
 from keelhaul.config.schema import Config, Node
-from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.view import JobSummary, Rendered, Status
+from keelhaul.jobs.request import Append, JobRequest
+from keelhaul.jobs.view import Draft, JobSummary, Rendered, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
@@ -78,9 +78,28 @@ class Service(Protocol):
         """Return the job, and whether this call created it."""
 
     async def read(
-        self, job_id: str, tenant: str | None, wait_s: float = 0, after_version: int | None = None
+        self,
+        job_id: str,
+        tenant: str | None,
+        wait_s: float = 0,
+        after_version: int | None = None,
+        *,
+        with_request: bool = False,
     ) -> Rendered:
-        """Return the job once it has ended or passed `after_version`, or when `wait_s` is up."""
+        """Return the job once it has ended or passed `after_version`, or when `wait_s` is up.
+
+        Without `after_version`, an open job that waits for more steps is returned too.
+        """
+
+    async def read_draft(
+        self, job_id: str, tenant: str | None, source: int, offset: int
+    ) -> Draft | None:
+        """Provisional text after what the caller has, or None if none came within about 2 s.
+
+        Pass the last draft's `source` and the offset of its end, or zeros at first.
+        """
+
+    async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered: ...
 
     async def cancel(self, job_id: str, tenant: str | None) -> Rendered: ...
 

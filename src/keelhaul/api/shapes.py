@@ -38,8 +38,18 @@ class Feedback(msgspec.Struct, forbid_unknown_fields=True):
 
 class JobQuery(msgspec.Struct):
     wait: Annotated[
-        float, Meta(ge=0, le=limits.WAIT_S, description="Seconds to wait for the job to end.")
+        float,
+        Meta(
+            ge=0,
+            le=limits.WAIT_S,
+            description="Seconds to wait for the job to end, or to wait for more steps.",
+        ),
     ] = 0.0
+    include: Literal["request"] | UnsetType = UNSET
+
+
+class EventsQuery(msgspec.Struct):
+    drafts: Annotated[bool, Meta(description="Also send provisional text.")] = False
 
 
 class ListQuery(msgspec.Struct, forbid_unknown_fields=True):

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.config.schema import Model
+from keelhaul.jobs import template
 from keelhaul.jobs.messages import Message, TextPart
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
+from keelhaul.jobs.steps import caller_of, named_texts
 from keelhaul.routing.interface import Attempt
 
 _SYSTEM_ROLES = ("system", "developer")
@@ -83,22 +85,69 @@ def system_positions(prompt: Prompt) -> list[int]:
 def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     """The job's own text comes first and unchanged, so that prefix caches serve every step."""
     request, step = prompt.request, prompt.step
-    added = [*[result.output for result in prompt.earlier], step.instruction]
-    messages: list[Turn]
-    if request.messages is None:
-        messages = [_Text("user", _GAP.join(filter(None, [request.input, *added])))]
+    if step.prompt is None:
+        messages = _default_messages(prompt)
     else:
-        messages = list(request.messages)
-        # Many chat templates refuse two user turns in a row.
-        if (text := _GAP.join(filter(None, added))) and messages[-1].role == "user":
-            messages[-1] = _extended(messages[-1], after=text)
-        elif text:
-            messages.append(_Text("user", text))
+        text = template.expand(step.prompt, named_texts(request, prompt.earlier))
+        messages = _with_last_user_text(list(request.messages or ()), text)
     if step.system and messages[0].role in _SYSTEM_ROLES:
         messages[0] = _extended(messages[0], before=step.system)
     elif step.system:
         messages.insert(0, _Text("system", step.system))
     return messages if dialect.takes_system else _without_system(messages)
+
+
+def _default_messages(prompt: Prompt) -> list[Turn]:
+    request, earlier = prompt.request, prompt.earlier
+    messages: list[Turn] = list(request.messages or ())
+    texts = [request.input]
+    answers = _tool_answers(request.steps, earlier)
+    placed = {index for by_id in answers.values() for index in by_id.values()} if answers else ()
+    for index, result in enumerate(earlier):
+        if index in answers:
+            _add_user_text(messages, texts)
+            # Servers refuse a call with no result, and want the results directly after the calls.
+            calls = tuple(call for call in result.tool_calls or () if call.id in answers[index])
+            messages.append(Message("assistant", result.output or None, tool_calls=calls))
+            for call in calls:
+                answer = earlier[answers[index][call.id]]
+                messages.append(Message("tool", answer.output, tool_call_id=call.id))
+            texts = []
+        elif result.finish_reason != SKIPPED and index not in placed:
+            texts.append(result.output)
+    _add_user_text(messages, [*texts, prompt.step.instruction])
+    return messages
+
+
+def _tool_answers(
+    steps: tuple[StepRequest, ...], earlier: tuple[StepResult, ...]
+) -> dict[int, dict[str, int]]:
+    """By the step that called tools and then by call: the step that first answered."""
+    answers: dict[int, dict[str, int]] = {}
+    for index, result in enumerate(earlier):
+        call_id = steps[index].tool_call_id
+        if call_id is not None and result.finish_reason != SKIPPED:
+            caller = caller_of(call_id, earlier[:index])
+            if caller is not None:
+                answers.setdefault(caller, {}).setdefault(call_id, index)
+    return answers
+
+
+def _add_user_text(messages: list[Turn], texts: list[str]) -> None:
+    text = _GAP.join(filter(None, texts))
+    # Many chat templates refuse two user turns in a row.
+    if text and messages and messages[-1].role == "user":
+        messages[-1] = _extended(messages[-1], after=text)
+    elif text or not messages:
+        messages.append(_Text("user", text))
+
+
+def _with_last_user_text(messages: list[Turn], text: str) -> list[Turn]:
+    for index, message in reversed(list(enumerate(messages))):
+        if isinstance(message, Message) and message.role == "user":
+            messages[index] = replace(message, content=text)
+            return messages
+    return [*messages, _Text("user", text)]
 
 
 def _without_system(messages: list[Turn]) -> list[Turn]:

@@ -16,7 +16,7 @@ from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
-from keelhaul.client import AsyncClient, CompletedStep, Denied, Job, KeelhaulError
+from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError
 
 _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 
@@ -100,11 +100,13 @@ def print_table(headings: str, rows: Iterable[Iterable[object]]) -> None:
 
 
 def headline(job: Job) -> str:
-    done = sum(isinstance(step, CompletedStep) for step in job.steps)
+    done = sum(step.status != "pending" for step in job.steps)
     line = f"{job.id} {job.status}, {done} of {len(job.steps)} steps"
     if job.duration_s is not None:
         late = job.deadline_s is not None and job.duration_s > job.deadline_s
         line += f", {job.duration_s:.1f} s" + (" (late)" if late else "")
+    if job.waiting:
+        line += ", waiting for more"
     if job.truncated:
         line += ", truncated at a step's max_tokens"
     if job.error is not None:

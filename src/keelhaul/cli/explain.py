@@ -1,28 +1,52 @@
+import itertools
+from collections.abc import Iterator
+from typing import Any
+
 import click
 
 from keelhaul.cli._remote import headline, one_line, print_json, print_table, remote
 from keelhaul.client import AsyncClient, CompletedStep
 from keelhaul.jobs.result import Decision
 
+_SHOWN_CHARS = 200
+_WITHOUT_A_SERVER = {
+    "pending": "not committed",
+    "skipped": "skipped",
+    "completed": "given by the client",
+}
+
 
 @click.command()
 @click.argument("job_id")
 @remote()
 async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
-    """Show why each step of a job ran where it did."""
-    job = await client.get(job_id)
+    """Show what a job asked, and why each step ran where it did."""
+    job = await client.get(job_id, with_request=True)
     if as_json:
         print_json(job)
         return
     click.echo(headline(job))
-    for number, step in enumerate(job.steps, 1):
-        title = f"\nStep {number}, {one_line(step.kind)}"
-        if not isinstance(step, CompletedStep):
-            click.echo(f"{title}: not committed")
-            continue
-        click.secho(f"{title}: {step.output_tokens} tokens from {step.model}", bold=True)
-        for decision in step.routing:
+    request = job.request or {}
+    if asked := request.get("input") or request.get("messages", [{}])[-1].get("content"):
+        click.echo(f"Input: {_start_of(asked)}")
+    asked_steps: Iterator[dict[str, Any]] = itertools.chain(
+        request.get("steps", ()), itertools.repeat({})
+    )
+    for number, (step, fields) in enumerate(zip(job.steps, asked_steps, strict=False), 1):
+        title = f"\nStep {number}, {one_line(step.name or step.kind)}"
+        if isinstance(step, CompletedStep) and step.model is not None:
+            click.secho(f"{title}: {step.output_tokens} tokens from {step.model}", bold=True)
+        else:
+            click.echo(f"{title}: {_WITHOUT_A_SERVER[step.status]}")
+        if asked := fields.get("prompt") or fields.get("instruction"):
+            click.echo(f"Asked: {_start_of(asked)}")
+        for decision in step.routing if isinstance(step, CompletedStep) else ():
             _print_decision(decision)
+
+
+def _start_of(text: object) -> str:
+    line = one_line(str(text)[: _SHOWN_CHARS + 1])
+    return line if len(line) <= _SHOWN_CHARS else f"{line[:_SHOWN_CHARS]}..."
 
 
 def _print_decision(decision: Decision) -> None:

@@ -15,8 +15,9 @@ from keelhaul.client._errors import (
     WaitTimeout,
 )
 from keelhaul.jobs.messages import Message
+from keelhaul.jobs.request import SkipIf
 from keelhaul.jobs.request import StepRequest as Step
-from keelhaul.jobs.view import CompletedStep, Job, PendingStep
+from keelhaul.jobs.view import CompletedStep, Draft, Job, PendingStep, SkippedStep
 
 __all__ = [
     "ApiError",
@@ -25,6 +26,7 @@ __all__ = [
     "Client",
     "CompletedStep",
     "Denied",
+    "Draft",
     "InvalidRequest",
     "Job",
     "JobFailed",
@@ -33,6 +35,8 @@ __all__ = [
     "NotFound",
     "OutcomeUnknown",
     "PendingStep",
+    "SkipIf",
+    "SkippedStep",
     "Step",
     "Unavailable",
     "WaitTimeout",

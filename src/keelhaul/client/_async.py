@@ -18,7 +18,7 @@ from keelhaul.client._transport import Transport
 from keelhaul.config.schema import Node
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import Preference, StepRequest
-from keelhaul.jobs.view import Job, Status
+from keelhaul.jobs.view import Draft, Job, Status
 
 T = TypeVar("T")
 
@@ -40,6 +40,7 @@ class JobOptions(TypedDict, total=False):
     messages: Sequence[Message | Mapping[str, Any]] | None
     prefer: Preference | None
     prompt_cache_key: str | None
+    open: bool | None
     idempotency_key: str | None
 
 
@@ -78,7 +79,7 @@ class AsyncClient:
     async def run(
         self, input: str | None = None, steps: Steps | None = None, **options: Unpack[JobOptions]
     ) -> Job:
-        """Submit a job and return it completed. Raises `JobFailed` if it fails."""
+        """Submit a job and return it completed, or waiting if it is open. Raises `JobFailed`."""
         job = await self.submit(input, steps, **options)
         try:
             job = job if job.status in _ENDED else await self.wait(job.id)
@@ -104,12 +105,19 @@ class AsyncClient:
         key = str(uuid.uuid4()) if key is None else key
         return _decode(await self._transport.request("POST", "/v1/jobs", body=body, key=key), Job)
 
-    async def get(self, job_id: str) -> Job:
+    async def append(self, job: Job, steps: Steps = (), *, close: bool = False) -> Job:
+        """Add steps after those that an open job has here. Retries never add them twice."""
+        body = {"after": len(job.steps), "steps": steps, "close": close}
+        reply = await self._transport.request("POST", f"{_path(job.id)}/steps", body=body)
+        return _decode(reply, Job)
+
+    async def get(self, job_id: str, *, with_request: bool = False) -> Job:
         """The job as it now stands."""
-        return _decode(await self._transport.request("GET", _path(job_id)), Job)
+        query = {"include": "request"} if with_request else None
+        return _decode(await self._transport.request("GET", _path(job_id), query=query), Job)
 
     async def wait(self, job_id: str, *, timeout_s: float | None = None) -> Job:
-        """Return the job once it has completed or failed. Raises `WaitTimeout` after the time."""
+        """Return the job once it has ended or waits for steps. May raise `WaitTimeout`."""
         end = time.monotonic() + (float("inf") if timeout_s is None else timeout_s)
         while True:
             wait_s = round(min(_POLL_S, max(end - time.monotonic(), 0)), 3)
@@ -117,18 +125,28 @@ class AsyncClient:
                 "GET", _path(job_id), query={"wait": wait_s}, wait_s=wait_s
             )
             job = _decode(reply, Job)
-            if job.status in _ENDED:
+            if job.status in _ENDED or job.waiting:
                 return job
             if time.monotonic() >= end:
                 raise WaitTimeout(job)
 
     async def events(self, job_id: str) -> AsyncGenerator[Job, None]:
         """The job now and after each change, up to its end. Versions rise and may be skipped."""
-        async with contextlib.aclosing(self._transport.events(f"{_path(job_id)}/events")) as stream:
-            async for data in stream:
-                job = _decode(data, Job)
-                yield job
-                if job.status in _ENDED:
+        async with contextlib.aclosing(self._follow(f"{_path(job_id)}/events")) as stream:
+            async for event in stream:
+                if isinstance(event, Job):
+                    yield event
+
+    def watch(self, job_id: str) -> AsyncGenerator[Job | Draft, None]:
+        """As `events`, with each step's provisional text as it comes."""
+        return self._follow(f"{_path(job_id)}/events?drafts=true")
+
+    async def _follow(self, path: str) -> AsyncGenerator[Job | Draft, None]:
+        async with contextlib.aclosing(self._transport.events(path)) as stream:
+            async for is_draft, data in stream:
+                event = _decode(data, Draft) if is_draft else _decode(data, Job)
+                yield event
+                if isinstance(event, Job) and event.status in _ENDED:
                     return
 
     async def cancel(self, job_id: str) -> Job:

@@ -4,12 +4,12 @@ import asyncio
 import functools
 import ssl
 import threading
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from keelhaul.client._async import AsyncClient
 from keelhaul.client._errors import KeelhaulError
-from keelhaul.jobs.view import Job
+from keelhaul.jobs.view import Draft, Job
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -60,6 +60,7 @@ class Client:
 
     run = _blocking(AsyncClient.run)
     submit = _blocking(AsyncClient.submit)
+    append = _blocking(AsyncClient.append)
     get = _blocking(AsyncClient.get)
     wait = _blocking(AsyncClient.wait)
     cancel = _blocking(AsyncClient.cancel)
@@ -67,17 +68,27 @@ class Client:
     delete = _blocking(AsyncClient.delete)
     jobs = _blocking(AsyncClient.jobs)
     status = _blocking(AsyncClient.status)
+    reconfigure = _blocking(AsyncClient.reconfigure)
+
+    def add_urls(self, urls: Iterable[str]) -> None:
+        """More nodes to fall back on."""
+        self._client.add_urls(urls)
 
     def events(self, job_id: str) -> Iterator[Job]:
         """The job now and after each change, up to its end. Versions rise and may be skipped."""
-        # If the caller stops early, the loop closes the abandoned stream when it is collected.
-        stream = self._client.events(job_id)
+        return self._iterate(self._client.events(job_id))
 
-        async def advance() -> Job | None:
+    def watch(self, job_id: str) -> Iterator[Job | Draft]:
+        """As `events`, with each step's provisional text as it comes."""
+        return self._iterate(self._client.watch(job_id))
+
+    def _iterate(self, stream: AsyncIterator[T]) -> Iterator[T]:
+        # If the caller stops early, the loop closes the abandoned stream when it is collected.
+        async def advance() -> T | None:
             return await anext(stream, None)
 
-        while (job := self._finish(advance())) is not None:
-            yield job
+        while (event := self._finish(advance())) is not None:
+            yield event
 
     def _finish(self, work: Coroutine[Any, Any, T]) -> T:
         if not self._thread.is_alive():

@@ -94,8 +94,8 @@ class Transport:
                     return b""  # The unanswered try did it.
                 await tries.failed(failure)
 
-    async def events(self, path: str) -> AsyncGenerator[bytes, None]:
-        """Each event's data, resumed at another node whenever a stream ends."""
+    async def events(self, path: str) -> AsyncGenerator[tuple[bool, bytes], None]:
+        """Whether each event is a draft, and its data. A stream that ends is resumed elsewhere."""
         silence_s = limits.HEARTBEAT_S + _ANSWER_S
         timeout = aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=silence_s)
         tries = _Tries(self)
@@ -111,7 +111,9 @@ class Transport:
                         if block.startswith(b"id: "):
                             head, _, data = block.partition(b"\ndata: ")
                             headers["Last-Event-ID"] = head.removeprefix(b"id: ").decode()
-                            yield data
+                            yield False, data
+                        elif block.startswith(b"event: draft"):
+                            yield True, block.partition(b"\ndata: ")[2]
                 raise aiohttp.ServerDisconnectedError("the stream ended before the job")
             except _FAILURES as failure:
                 await tries.failed(failure)

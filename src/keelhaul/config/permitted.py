@@ -1,17 +1,11 @@
 """Which models a step's `min_model`, `max_model` and `sampling` leave it."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.sampling import extra_options
-
-
-class Objection(NamedTuple):
-    field: str
-    # Reads on from the field's name.
-    cause: str
+from keelhaul.jobs.steps import Objection
 
 
 def permitted_ranks(step: StepRequest, models: Sequence[Model]) -> list[int]:

@@ -15,6 +15,7 @@ from typing import cast
 from keelhaul.admission.load import LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
+from keelhaul.executor.drafting import Drafting, Follow
 from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.holding import Holding
 from keelhaul.executor.ready import Ready
@@ -22,6 +23,7 @@ from keelhaul.executor.run import Run
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.steps import UnknownCallError, local_result
 from keelhaul.leader import protocol
 from keelhaul.leader.protocol import Notice, Order, Output, Profile, Release, Setback, Status
 from keelhaul.routing.interface import (
@@ -48,6 +50,8 @@ _ROUTER_PAUSE_S = 0.5
 _MOST_STRIKES = 2
 _BUG = "internal_error", "Running this job raised an error."
 
+Request = Send | Close | Probe | Follow
+
 
 class Executor:
     def __init__(
@@ -66,14 +70,15 @@ class Executor:
         self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
         self.router = cast(Router, self._guard)
         self.holding = Holding(now, self.router, random)
-        # The open requests to model servers.
-        self.attempts: dict[Attempt, None] = {}
+        # The open requests to model servers, each with its step and its number among that step's.
+        self.attempts: dict[Attempt, tuple[int, int]] = {}
+        self._drafting = Drafting(random)
         self._profile = profile
         self._create_router = create_router
         self._random = random
         self._load = LoadSignal()
         self._on_bug = on_bug
-        self._requests: list[Send | Close | Probe] = []
+        self._requests: list[Request] = []
         self._status = Status()
         self._status_at = self._led_at = now
         self._refused_at = -math.inf
@@ -126,9 +131,16 @@ class Executor:
 
     def start_next(self, now: float) -> bool:
         """Tell the router of one step that is ready. True if more are."""
-        if self.ready and self.runs.get((run := self.ready.pop()).slot) is run:
-            self.router.advance(now, run)
+        run = self.ready.pop() if self.ready else None
+        if run is not None and self.runs.get(run.slot) is run:
+            is_settled = run.has_local_steps and self._do_locally(now, run)
+            if not is_settled:
+                self.router.advance(now, run)
         return bool(self.ready)
+
+    def drafted(self, attempt: Attempt, offset: int, text: str) -> None:
+        if notice := self._drafting.notice(cast(Run, attempt.task), attempt, offset, text):
+            self.attachment.send(notice)
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if (run := self._close(attempt)) is not None:
@@ -177,7 +189,7 @@ class Executor:
         ):
             self._report(now)
 
-    def take_requests(self, now: float) -> list[Send | Close | Probe]:
+    def take_requests(self, now: float) -> list[Request]:
         """Act on what the router decided, and return what it wants from the model servers."""
         while actions := self.router.take_actions():
             for action in actions:
@@ -238,6 +250,9 @@ class Executor:
                 self.holding.pause(self._is_stopping)
                 if has_moved:
                     self._report(now)
+            case protocol.Watch(slot, nonce, is_watched):
+                if (run := self.runs.get(slot)) is not None and run.nonce == nonce:
+                    self._watch(run, is_watched=is_watched)
             case protocol.Shed(jobs):
                 self._release_waiting(now, jobs)
             case protocol.Learned(state, whole=True):
@@ -308,11 +323,35 @@ class Executor:
             run.commit(result)
             if output.record.last:
                 self.router.advance(now, run)
-                self._forget(now, run)
+                # An open job may have more steps by now, which only the leader knows.
+                (self._release if run.request.open else self._forget)(now, run)
             elif self.holding.hold.slots:
                 self.ready.add(now, run)
             else:
                 self._release(now, run)
+
+    def _do_locally(self, now: float, run: Run) -> bool:
+        """Settle the next step if it needs no server."""
+        try:
+            if (result := local_result(run.request, run.results)) is None:
+                return False
+            self._tell_leader(now, run, Commit(run, result))
+        except UnknownCallError as error:
+            self._fail(now, run, "rejected", f"Step {len(run.results) + 1}: {error}")
+        except Exception as error:
+            self._on_bug(error)
+            self._fail(now, run, *_BUG)
+        return True
+
+    def _watch(self, run: Run, *, is_watched: bool) -> None:
+        run.is_watched = is_watched
+        for attempt, (step, number) in self.attempts.items() if run.requests else ():
+            if attempt.task is run and step == len(run.results):
+                self._follow_text(run, attempt, number)
+
+    def _follow_text(self, run: Run, attempt: Attempt, number: int) -> None:
+        if run.is_watched and (follow := self._drafting.follow(run, attempt, number)):
+            self._requests.append(follow)
 
     def _tell_leader(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
         step = len(run.results)
@@ -333,11 +372,14 @@ class Executor:
         self.attachment.send(protocol.Obstacle(run.slot, run.nonce, run.obstacle))
 
     def _open(self, send: Send) -> None:
-        attempt = send.attempt
-        self.attempts[attempt] = None
+        attempt, run = send.attempt, cast(Run, send.attempt.task)
+        run.sent += 1
+        self.attempts[attempt] = len(run.results), run.sent
         self.holding.running[attempt.server] += 1
-        cast(Run, attempt.task).requests += 1
+        run.requests += 1
         self._requests.append(send)
+        if run.is_watched:
+            self._follow_text(run, attempt, run.sent)
 
     def _close(self, attempt: Attempt) -> Run | None:
         if attempt not in self.attempts:
@@ -346,6 +388,7 @@ class Executor:
         self.holding.running[attempt.server] -= 1
         run = cast(Run, attempt.task)
         run.requests -= 1
+        self._drafting.note_end(run, attempt)
         return run
 
     def _enter(self, now: float, run: Run) -> None:

@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.records import Entry
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
@@ -31,14 +33,20 @@ class Run(Task):
     told_obstacle: str = ""
     # How often it was at hand when the router raised an error.
     strikes: int = 0
+    # The requests made for the current step, and whether somebody watches their text.
+    sent: int = 0
+    is_watched: bool = False
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "Run":
         job = JobState.from_history(history)
-        record = job.accepted
+        record, request = job.accepted, job.request
+        if job.appended_after_s:
+            deadline_s = job.appended_after_s + (request.deadline_s or DEFAULT_DEADLINE_S)
+            request = replace(request, deadline_s=deadline_s)
         return cls(
             record.job_id,
-            job.request,
+            request,
             accepted_at,
             job.results,
             inherited_failures=job.retries_spent,
@@ -46,6 +54,7 @@ class Run(Task):
             nonce=record.nonce,
             tenant=record.tenant,
             failures=job.retries_spent,
+            sent=job.retries_spent,
         )
 
     @property
@@ -59,7 +68,7 @@ class Run(Task):
     def commit(self, result: StepResult) -> None:
         self.results.append(result)
         self.pending, self.drafted_at = None, -math.inf
-        self.failures = self.inherited_failures = 0
+        self.failures = self.inherited_failures = self.sent = 0
 
     def may_move(self, now: float) -> bool:
         """Whether another executor could take it with no work lost."""

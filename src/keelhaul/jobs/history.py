@@ -1,19 +1,34 @@
 """Reading a job back from its records."""
 
 import hashlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.ledger import acceptance, retries_spent
-from keelhaul.jobs.packing import expanded_bytes, unpack_history, unpack_request, unpack_result
-from keelhaul.jobs.records import Accepted, Entry, Failed, Record, StepDone
-from keelhaul.jobs.request import JobRequest
-from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.packing import (
+    expanded_bytes,
+    unpack_history,
+    unpack_request,
+    unpack_result,
+    unpack_steps,
+)
+from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
+from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
+from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.view import CompletedStep, Job, JobError, PendingStep, Rendered, Status
+from keelhaul.jobs.view import (
+    CompletedStep,
+    Job,
+    JobError,
+    PendingStep,
+    Rendered,
+    SkippedStep,
+    Status,
+    Step,
+)
 
 _to_json = msgspec.json.Encoder().encode
 _to_sorted_json = msgspec.json.Encoder(order="sorted").encode
@@ -64,13 +79,21 @@ def history_of(row: Row) -> list[Entry]:
 @dataclass(slots=True)
 class JobState:
     accepted: Accepted
-    request: JobRequest
+    submitted: JobRequest
     results: list[StepResult]
     # On the shard's clock.
     accepted_s: float = 0.0
     changed_s: float = 0.0
+    # From its acceptance until steps were last appended, after which its deadline counts afresh.
+    appended_after_s: float = 0.0
+    appends: int = 0
     retries_spent: int = 0
     error: JobError | None = None
+    # With the appended steps, and `open` only until it is closed.
+    request: JobRequest = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.request = self.submitted
 
     @classmethod
     def from_history(cls, history: list[Entry]) -> "JobState":
@@ -85,13 +108,19 @@ class JobState:
                 job.results.append(unpack_result(record.body))
             elif isinstance(record, Failed):
                 job.error = JobError(record.code, record.message)
+            elif isinstance(record, Appended):
+                steps = job.request.steps + unpack_steps(record.body)
+                job.request = replace(job.request, steps=steps, open=not record.close)
+                job.appends += 1
+                if record.count:
+                    job.appended_after_s = entry.time_s - job.accepted_s
         return job
 
     @property
     def status(self) -> Status:
         if self.error is not None:
             return "failed"
-        if len(self.results) == len(self.request.steps):
+        if len(self.results) == len(self.request.steps) and not self.request.open:
             return "completed"
         return "in_progress" if self.results else "accepted"
 
@@ -99,18 +128,24 @@ class JobState:
     def ended(self) -> bool:
         return self.status in ("completed", "failed")
 
-    def render(self) -> Rendered:
+    @property
+    def waiting(self) -> bool:
+        request = self.request
+        return request.open and len(self.results) == len(request.steps) and self.error is None
+
+    @property
+    def version(self) -> int:
+        return 1 + len(self.results) + self.appends + (self.error is not None)
+
+    def render(self, *, with_request: bool = False) -> Rendered:
         request, results, status = self.request, self.results, self.status
         ended = self.ended
-        steps: list[PendingStep | CompletedStep] = [
-            CompletedStep(step.kind, *msgspec.structs.astuple(result))
-            for step, result in zip(request.steps, results, strict=False)
-        ]
-        steps += [PendingStep(step.kind) for step in request.steps[len(results) :]]
+        steps = list(map(_shown_step, request.steps, results))
+        steps += [PendingStep(step.kind, step.name) for step in request.steps[len(results) :]]
         job = Job(
             id=self.accepted.job_id,
             status=status,
-            version=version_after(len(results)) + (self.error is not None),
+            version=self.version,
             tenant=self.accepted.tenant,
             workflow=request.workflow,
             steps=steps,
@@ -121,9 +156,19 @@ class JobState:
             deadline_s=request.deadline_s,
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
             truncated=any(result.finish_reason == "length" for result in results),
+            waiting=self.waiting,
         )
+        if with_request:
+            fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))
+            job.request = {
+                name: fields[name] for name in JobBody.__struct_fields__ if name in fields
+            }
         return Rendered(job.id, job.version, ended, _to_json(job))
 
 
-def version_after(steps_done: int) -> int:
-    return 1 + steps_done
+def _shown_step(step: StepRequest, result: StepResult) -> Step:
+    if result.finish_reason == SKIPPED:
+        return SkippedStep(step.kind, result.output, step.name)
+    shown = CompletedStep(step.kind, *msgspec.structs.astuple(result))
+    shown.model, shown.name = result.model or None, step.name
+    return shown

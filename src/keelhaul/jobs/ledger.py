@@ -8,6 +8,7 @@ import msgspec
 from keelhaul.jobs.packing import pack_history, repack_history
 from keelhaul.jobs.records import (
     Accepted,
+    Appended,
     Deleted,
     Entry,
     Expired,
@@ -30,7 +31,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
 
 
 class History(list[Entry]):
-    """A live job's acceptance, then its committed steps and spent retries.
+    """A live job's acceptance, then its committed steps, appends and spent retries.
 
     It keeps what the next record is checked against. A job's earlier entries have left the CPU's
     caches by then, and every replica would pay to read them again.
@@ -66,7 +67,7 @@ class Ledger:
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
         record = entry.record
-        if isinstance(record, (StepDone, RetrySpent, Failed)):
+        if isinstance(record, (StepDone, RetrySpent, Failed, Appended)):
             history = self.live.get(record.slot)
             if not history or not _comes_next(record, history):
                 return
@@ -89,7 +90,7 @@ class Ledger:
     def new_entry(self, term: int, time_s: float, record: Record | None) -> Entry:
         """For a leader. If the record will end a job, the entry carries that job's row."""
         entry = Entry(term, time_s, record)
-        if isinstance(record, (StepDone, Failed)) and ends_job(record):
+        if isinstance(record, (StepDone, Failed, Appended)) and ends_job(record):
             history = self.live.get(record.slot)
             # The nonce ties the entry to this job, whose history can only grow.
             is_named = history and record.nonce == history.nonce
@@ -154,22 +155,49 @@ def steps_done(history: list[Entry]) -> int:
     return 0
 
 
+def appends(history: list[Entry]) -> list[Appended]:
+    if not acceptance(history).open_steps:
+        return []
+    return [entry.record for entry in history if isinstance(entry.record, Appended)]
+
+
+def open_steps(history: list[Entry]) -> int:
+    """The number of steps that the job has if it is still open, and otherwise 0."""
+    if added := appends(history):
+        return 0 if added[-1].close else added[-1].after + added[-1].count
+    return acceptance(history).open_steps
+
+
+def is_waiting(history: list[Entry]) -> bool:
+    """For a job that has not ended."""
+    steps = open_steps(history)
+    return steps > 0 and steps == steps_done(history)
+
+
+def live_version(history: list[Entry]) -> int:
+    """For a job that has not ended."""
+    return 1 + steps_done(history) + len(appends(history))
+
+
 def retries_spent(history: list[Entry]) -> int:
     """The failed attempts at the step that comes next."""
     spent = 0
     for entry in reversed(history):
-        if not isinstance(entry.record, RetrySpent):
+        if isinstance(entry.record, RetrySpent):
+            spent = max(spent + (not entry.record.nonce), entry.record.failures)
+        elif not isinstance(entry.record, Appended):
             break
-        spent = max(spent + (not entry.record.nonce), entry.record.failures)
     return spent
 
 
-def _comes_next(record: StepDone | RetrySpent | Failed, history: History) -> bool:
+def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: History) -> bool:
     """False for a record that is repeated, late or about another job."""
     if record.nonce and record.nonce != history.nonce:
         return False
     if isinstance(record, StepDone):
         return record.step == history.steps
+    if isinstance(record, Appended):
+        return record.after == open_steps(history) != 0
     if isinstance(record, RetrySpent) and record.nonce:
         return record.step == history.steps and record.failures > retries_spent(history)
     return True

@@ -14,7 +14,7 @@ from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
 from keelhaul.jobs.records import Accepted, Entry, StepDone
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
 
 # Larger jobs compress well enough record by record, and would hold up the leader for over 0.5 ms.
@@ -59,6 +59,15 @@ def unpack_request(body: bytes) -> JobRequest:
     if (digest := format_1.digest_after(body)) is not None:
         return replace(request, overrides_digest=digest)
     return request
+
+
+def pack_steps(steps: tuple[StepRequest, ...]) -> bytes:
+    """Equal steps expand to equal bytes, by which a repeated append is known."""
+    return compress(msgspec.json.encode(steps, order="sorted"))
+
+
+def unpack_steps(body: bytes) -> tuple[StepRequest, ...]:
+    return msgspec.json.decode(expand(body), type=tuple[StepRequest, ...])
 
 
 def pack_result(result: StepResult) -> bytes:

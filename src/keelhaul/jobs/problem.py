@@ -29,6 +29,10 @@ def unavailable(cause: str) -> Problem:
     return Problem(503, "unavailable", f"{cause} This request did nothing; try another node.")
 
 
+def conflict(cause: str) -> Problem:
+    return Problem(409, "conflict", cause)
+
+
 def outcome_unknown() -> Problem:
     return Problem(
         504,

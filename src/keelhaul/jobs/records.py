@@ -25,6 +25,8 @@ class Accepted(_Record, frozen=True, tag=1):
     # Copied from the request, so that a new leader need not unpack every job. 0 in format 1.
     timeout_s: float = 0.0
     deadline_s: float = 0.0
+    # The number of its steps if it is open, and otherwise 0.
+    open_steps: int = 0
 
     @property
     def nonce(self) -> str:
@@ -57,6 +59,19 @@ class Failed(_Record, frozen=True, tag=4):
     nonce: str = ""
 
 
+class Appended(_Record, frozen=True, tag=7):
+    """`count` more steps for an open job that had `after`."""
+
+    slot: bytes
+    nonce: str
+    after: int
+    count: int
+    close: bool
+    body: bytes
+    # Set by the leader if it closes a job that has nothing left to do, which ends the job.
+    last: bool = False
+
+
 class Deleted(_Record, frozen=True, tag=5):
     slot: bytes
 
@@ -77,13 +92,13 @@ class Reconfigured(_Record, frozen=True, tag=15):
     body: bytes
 
 
-Record = Accepted | StepDone | RetrySpent | Failed | Deleted | Expired | Reconfigured
+Record = Accepted | StepDone | RetrySpent | Failed | Appended | Deleted | Expired | Reconfigured
 
 _ENTRY_OVERHEAD_BYTES = 64
 
 
 def ends_job(record: Record) -> bool:
-    return record.last if isinstance(record, StepDone) else isinstance(record, Failed)
+    return record.last if isinstance(record, (StepDone, Appended)) else isinstance(record, Failed)
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):

@@ -3,12 +3,14 @@
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta
 
 from keelhaul.jobs.messages import Message, last_user_text
 from keelhaul.jobs.sampling import extra_options
 
 MAX_STEPS = 32
+# With those that are appended to an open job.
+MAX_STEPS_IN_ALL = 256
 MAX_MESSAGES = 10_000
 MAX_LABEL_CHARS = 256
 MAX_TIMEOUT_S = 30 * 86_400
@@ -21,6 +23,23 @@ Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
 Preference = Literal["balanced", "speed", "quality"]
+
+
+class SkipIf(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """If the output of `step` passes the test, the output of `use` stands in for this step's."""
+
+    step: Label
+    use: Label
+    starts_with: str | None = None
+    contains: str | None = None
+    # A top-level member of a JSON object.
+    field: str | None = None
+    equals: Any = UNSET
+
+    def __post_init__(self) -> None:
+        tests = [self.starts_with, self.contains, self.field]
+        if tests.count(None) != 2 or (self.field is None) != (self.equals is UNSET):
+            raise ValueError("Give one of `starts_with`, `contains`, or `field` with `equals`")
 
 
 class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -38,10 +57,22 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     tools: tuple[dict[str, Any], ...] | None = None
     tool_choice: Literal["auto", "none", "required"] | dict[str, Any] | None = None
     parallel_tool_calls: bool | None = None
+    name: Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_CHARS)] | None = None
+    # A template that takes the place of the input, the earlier outputs and the instruction.
+    prompt: str | None = None
+    skip_if: SkipIf | None = None
+    # The client's own text, and the tool call that it answers, if any.
+    output: str | None = None
+    tool_call_id: Label | None = None
 
     def __post_init__(self) -> None:
         if not self.tools and self.tool_choice not in (None, "auto", "none"):
             raise ValueError("`tool_choice` needs `tools`")
+
+    @property
+    def may_be_local(self) -> bool:
+        """Whether the step may be done without a model server."""
+        return self.skip_if is not None or self.output is not None
 
     @property
     def is_restricted(self) -> bool:
@@ -65,6 +96,8 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     prefer: Preference = "balanced"
     # Jobs of one tenant that share it probably share the start of their prompts.
     prompt_cache_key: Label | None = None
+    # After its last step the job waits for more.
+    open: bool = False
 
     @property
     def input_text(self) -> str:
@@ -83,6 +116,14 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
         step = self.steps[step_index]
         tools_chars = len(msgspec.json.encode(step.tools)) if step.tools else 0
         return self.input_chars + len(step.system) + len(step.instruction) + tools_chars
+
+
+class Append(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """More steps for an open job that has exactly `after` of them."""
+
+    after: Annotated[int, Meta(ge=0, le=1 << 31)]
+    steps: Annotated[tuple[StepRequest, ...], Meta(max_length=MAX_STEPS_IN_ALL)] = ()
+    close: bool = False
 
 
 class JobRequest(JobBody, frozen=True):

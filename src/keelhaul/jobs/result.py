@@ -4,6 +4,9 @@ import msgspec
 
 from keelhaul.jobs.messages import ToolCall
 
+# The `finish_reason` that marks a skipped step. Clients see it as the step's status.
+SKIPPED = "skipped"
+
 
 class Option(msgspec.Struct, frozen=True, gc=False):
     """How one model looked when a step was routed."""
@@ -40,6 +43,7 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
 
 class StepResult(msgspec.Struct, frozen=True, gc=False):
     output: str
+    # Empty if no server was called.
     model: str
     quality_score: float | None
     output_tokens: int
@@ -49,3 +53,12 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     tool_calls: tuple[ToolCall, ...] | None = None
     # As the server counted them, if it did.
     prompt_tokens: int | None = None
+
+    @property
+    def chars(self) -> int:
+        """What it adds to later default prompts."""
+        if self.finish_reason == SKIPPED:
+            return 0
+        if self.tool_calls is None:
+            return len(self.output) + 2
+        return len(self.output) + sum(len(call.function.arguments) for call in self.tool_calls)

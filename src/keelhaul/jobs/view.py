@@ -10,8 +10,9 @@ from keelhaul.jobs.result import Decision
 Status = Literal["accepted", "in_progress", "completed", "failed"]
 
 
-class PendingStep(msgspec.Struct, tag_field="status", tag="pending"):
+class PendingStep(msgspec.Struct, tag_field="status", tag="pending", omit_defaults=True):
     kind: str
+    name: str | None = None
 
     status: ClassVar[Literal["pending"]] = "pending"
 
@@ -19,7 +20,8 @@ class PendingStep(msgspec.Struct, tag_field="status", tag="pending"):
 class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_defaults=True):
     kind: str
     output: str
-    model: str
+    # None for the client's own text.
+    model: str | None
     quality_score: float | None
     output_tokens: int
     finish_reason: str
@@ -27,8 +29,33 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     routing: tuple[Decision, ...]
     tool_calls: tuple[ToolCall, ...] | None = None
     prompt_tokens: int | None = None
+    name: str | None = None
 
     status: ClassVar[Literal["completed"]] = "completed"
+
+
+class SkippedStep(msgspec.Struct, tag_field="status", tag="skipped", omit_defaults=True):
+    kind: str
+    # That of the step which its `skip_if` says to use.
+    output: str
+    name: str | None = None
+
+    status: ClassVar[Literal["skipped"]] = "skipped"
+
+
+Step = PendingStep | CompletedStep | SkippedStep
+
+
+class Draft(msgspec.Struct, omit_defaults=True):
+    """Provisional text of one attempt at a step, from `offset` code points on."""
+
+    step: int
+    attempt: int
+    offset: int
+    text: str
+    # Drawn at random for each attempt, since after a fail-over two may have the same number.
+    # Clients are not sent it.
+    source: int = 0
 
 
 class JobError(msgspec.Struct, frozen=True):
@@ -42,7 +69,7 @@ class Job(msgspec.Struct):
     version: int
     tenant: str
     workflow: str | None
-    steps: list[PendingStep | CompletedStep]
+    steps: list[Step]
     output: str | None
     error: JobError | None
     metadata: dict[str, Any]
@@ -53,6 +80,10 @@ class Job(msgspec.Struct):
     duration_s: float | None
     # Whether any step's output stopped at its `max_tokens`.
     truncated: bool = False
+    # Whether it is open and has done all its steps.
+    waiting: bool = False
+    # Only if asked for: the job as it was submitted, with the steps that were appended.
+    request: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
 
 
 class JobSummary(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ import itertools
 from keelhaul.jobs.records import Entry, StepDone
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import LiveJob, Stage
-from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer
+from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
 from keelhaul.replication.replica import Replica
 
 # For each tick, so that new jobs and running steps never queue behind a take-over's thousands.
@@ -48,13 +48,19 @@ class Handout:
             outbox.append(Drop(claim.slot, claim.nonce))
         elif claim.steps == job.steps:
             self._give(job, executor)
+            self.tell_watched(job)
             if job.stage is Stage.ACCEPTED and not job.steps:
                 self.tell_committed(job, 0)
         elif claim.steps + 1 == job.steps and claim.attempt == self._last_attempt(job) != 0:
             self._give(job, executor)
+            self.tell_watched(job)
             self.tell_committed(job, claim.attempt)
         else:
             outbox.append(Drop(claim.slot, claim.nonce))
+
+    def tell_watched(self, job: LiveJob) -> None:
+        if job.drafting is not None and job.executor is not None:
+            self.executors.outbox[job.executor].append(Watch(job.record.slot, job.nonce))
 
     def tell_committed(self, job: LiveJob, attempt: int) -> None:
         if job.executor is None:
@@ -75,8 +81,7 @@ class Handout:
 
     def queue(self, job: LiveJob) -> None:
         if _needs_executor(job):
-            due_at = job.accepted_at + job.deadline_s
-            heapq.heappush(self._waiting, (due_at, next(self._order), job))
+            heapq.heappush(self._waiting, (job.due_at, next(self._order), job))
 
     def tick(self) -> None:
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
@@ -95,6 +100,7 @@ class Handout:
                 self._give(job, executor)
                 assign = Assign(history, now - job.accepted_at)
                 self.executors.outbox[executor.connection].append(assign)
+                self.tell_watched(job)
                 self._jobs_left -= 1
                 self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
             heapq.heappop(waiting)
@@ -117,6 +123,7 @@ class Handout:
 
 
 def _needs_executor(job: LiveJob) -> bool:
-    """A job whose output is on its way through the log is queued again once that is committed."""
-    is_idle = job.executor is None and job.output is None
-    return is_idle and job.stage is Stage.ACCEPTED and not job.ending
+    """A job is queued again once an output or an append that is on its way is committed."""
+    is_idle = job.executor is None and job.output is None and not job.appending
+    is_waiting = job.is_open and job.steps == job.total_steps
+    return is_idle and not is_waiting and job.stage is Stage.ACCEPTED and not job.ending

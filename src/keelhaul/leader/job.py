@@ -5,8 +5,9 @@ from dataclasses import dataclass
 
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.packing import unpack_request
-from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.records import Accepted, Appended
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S
+from keelhaul.leader.drafts import Drafting
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
 
@@ -45,6 +46,25 @@ class LiveJob:
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
     obstacle: str = ""
+    # For a job that was submitted open: how many steps it has, and whether it is open still.
+    # Both count appends that are only proposed.
+    total_steps: int = 0
+    is_open: bool = False
+    # Appends on their way through the log.
+    appending: int = 0
+    # From its acceptance until steps were last appended, after which its deadline counts afresh.
+    appended_after_s: float = 0.0
+    # Set while somebody watches its provisional text.
+    drafting: Drafting | None = None
+
+    @property
+    def due_at(self) -> float:
+        return self.accepted_at + self.appended_after_s + self.deadline_s
+
+    def note_append(self, record: Appended, after_s: float) -> None:
+        self.total_steps, self.is_open = record.after + record.count, not record.close
+        if record.count:
+            self.appended_after_s = after_s
 
     @classmethod
     def of(cls, record: Accepted, shard: int, accepted_at: float, stage: Stage) -> "LiveJob":
@@ -54,4 +74,6 @@ class LiveJob:
             timeout_s = request.timeout_s or DEFAULT_TIMEOUT_S
             deadline_s = request.deadline_s or DEFAULT_DEADLINE_S
         size = unpacked_bytes(record)
-        return cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
+        job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
+        job.total_steps, job.is_open = record.open_steps, record.open_steps > 0
+        return job

@@ -8,14 +8,19 @@ here fails that job and no more: it would otherwise follow the job to every new 
 import math
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from keelhaul.admission.account import Account
+from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
-from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, RetrySpent, StepDone
+from keelhaul.leader.drafts import WATCHED_S, Drafting
 from keelhaul.leader.executors import LOCAL, Attached
 from keelhaul.leader.handout import Handout
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.protocol import (
     Attach,
+    Drafted,
     Drop,
     Label,
     Learned,
@@ -27,6 +32,7 @@ from keelhaul.leader.protocol import (
     Setback,
     Status,
     Verdict,
+    Watch,
 )
 from keelhaul.leader.timekeeping import Timekeeping
 from keelhaul.replication.outbox import Applied, Event, Gained, Lost
@@ -61,6 +67,8 @@ class Leader:
         self.shards: set[int] = set()
         # The slots of new jobs that were just accepted, refused or lost. The driver clears it.
         self.decided: list[bytes] = []
+        # The slots of watched jobs that have new text. The driver clears it.
+        self.drafted: list[bytes] = []
         self._handout = Handout(replica, partition, partitions)
         self.executors = self._handout.executors
         self._timekeeping = Timekeeping(replica)
@@ -94,6 +102,27 @@ class Leader:
             job.ending = True
             self._handout.take_back(job, tell=True)
             self._replica.propose(now, job.shard, Failed(job.record.slot, code, message, job.nonce))
+
+    def append(self, now: float, job: LiveJob, record: Appended) -> bool:
+        """False unless the job is open, with as many steps as the record says."""
+        if job.ending or not job.is_open or record.after != job.total_steps:
+            return False
+        is_done = job.steps + (job.output is not None) == record.after + record.count
+        record = replace(record, last=record.close and is_done)
+        self._replica.propose(now, job.shard, record)
+        job.note_append(record, now - job.accepted_at)
+        job.ending = record.last
+        job.appending += 1
+        self._count_bytes(job, unpacked_bytes(record))
+        return True
+
+    def watch(self, now: float, job: LiveJob) -> Drafting:
+        """Have the job's provisional text sent here for the next while."""
+        if job.drafting is None:
+            job.drafting = Drafting(now)
+            self._handout.tell_watched(job)
+        job.drafting.watched_until = now + WATCHED_S
+        return job.drafting
 
     def label(self, history: list[Entry], correct: bool) -> None:
         if (executor := self.executors.emptiest()) is not None:
@@ -191,7 +220,7 @@ class Leader:
         self,
         now: float,
         executor: Attached,
-        notice: Verdict | Output | Setback | Obstacle | Release,
+        notice: Verdict | Output | Setback | Obstacle | Release | Drafted,
     ) -> None:
         named = notice.record if isinstance(notice, Output | Setback) else notice
         job = self._find(named.slot, named.nonce)
@@ -205,12 +234,23 @@ class Leader:
                 self._handout.queue(job)
             elif isinstance(notice, Obstacle):
                 job.obstacle = notice.text
+            elif isinstance(notice, Drafted):
+                self._take_draft(now, executor, job, notice)
             elif isinstance(notice, Verdict):
                 self._take_verdict(now, job, notice)
             elif job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
                 self._propose(now, job, notice)
         except Exception as error:
             self._blame(now, job, error)
+
+    def _take_draft(self, now: float, executor: Attached, job: LiveJob, notice: Drafted) -> None:
+        if job.drafting is None or now > job.drafting.watched_until:
+            job.drafting = None
+            unwatch = Watch(notice.slot, notice.nonce, is_watched=False)
+            self.executors.outbox[executor.connection].append(unwatch)
+        elif notice.draft.step == job.steps:
+            job.drafting.add(notice.draft)
+            self.drafted.append(notice.slot)
 
     def _take_verdict(self, now: float, job: LiveJob, verdict: Verdict) -> None:
         if job.stage is not Stage.OFFERED:
@@ -226,8 +266,13 @@ class Leader:
             self.fail(now, job, record.code, record.message)
         elif job.output is None and record.step == job.steps:
             if isinstance(notice, Output):
-                self._replica.propose(now, job.shard, record)
-                job.output, job.ending, job.failures = notice, notice.record.last, 0
+                done = notice.record
+                if job.total_steps:
+                    # The executor may not have heard of the latest append.
+                    is_last = not job.is_open and done.step + 1 == job.total_steps
+                    done = replace(done, last=is_last)
+                self._replica.propose(now, job.shard, done)
+                job.output, job.ending, job.failures = notice, done.last, 0
             elif isinstance(record, RetrySpent) and record.failures > job.failures:
                 self._replica.propose(now, job.shard, record)
                 job.failures = record.failures
@@ -243,7 +288,7 @@ class Leader:
         clock_s = self._replica.shards[event.shard].clock(now)
         for entry in event.entries:
             record = entry.record
-            if not isinstance(record, Accepted | StepDone | Failed):
+            if not isinstance(record, (StepDone, Accepted, Failed, Appended)):
                 continue
             self._tally.commit_duration.observe(clock_s - entry.time_s)
             if (job := self.jobs.get(record.slot)) is not None:
@@ -252,7 +297,9 @@ class Leader:
                 except Exception as error:
                     self._blame(now, job, error)
 
-    def _committed(self, now: float, job: LiveJob, record: Accepted | StepDone | Failed) -> None:
+    def _committed(
+        self, now: float, job: LiveJob, record: Accepted | StepDone | Failed | Appended
+    ) -> None:
         tally = self._tally
         if isinstance(record, Accepted):
             job.stage = Stage.ACCEPTED
@@ -262,18 +309,28 @@ class Leader:
         elif isinstance(record, Failed):
             self._forget(job)
             add(tally.jobs_failed, record.code)
+        elif isinstance(record, Appended):
+            job.appending -= 1
+            self._handout.queue(job)
+            if record.last:
+                self._complete(now, job)
         elif (output := job.output) is not None:
             job.output, job.steps = None, job.steps + 1
             self._handout.tell_committed(job, record.attempt)
             self.executors.demand.steps += 1
-            add(tally.steps_committed, output.model)
-            add(tally.output_tokens, output.model, output.tokens)
+            if output.model:
+                add(tally.steps_committed, output.model)
+                add(tally.output_tokens, output.model, output.tokens)
+            if job.drafting is not None:
+                job.drafting.text = None
             if record.last:
-                self._forget(job)
-                took_s = now - job.accepted_at
-                tally.jobs_completed += 1
-                tally.jobs_on_time += took_s <= job.deadline_s
-                tally.job_duration.observe(took_s)
+                self._complete(now, job)
+
+    def _complete(self, now: float, job: LiveJob) -> None:
+        self._forget(job)
+        self._tally.jobs_completed += 1
+        self._tally.jobs_on_time += now <= job.due_at
+        self._tally.job_duration.observe(now - job.accepted_at)
 
     def _take_over(self, now: float, number: int) -> None:
         self.shards.add(number)
@@ -290,6 +347,10 @@ class Leader:
                 continue
             job.steps, job.failures = steps_done(history), retries_spent(history)
             self._enter(job)
+            for entry in history if job.is_open else ():
+                if isinstance(entry.record, Appended):
+                    job.note_append(entry.record, entry.time_s - history[0].time_s)
+                    self._count_bytes(job, unpacked_bytes(entry.record))
             self._note_time_out(job)
             self._handout.queue(job)
         self._shards_changed_at = self._replica.roster.waking_s
@@ -328,6 +389,10 @@ class Leader:
     def _enter(self, job: LiveJob) -> None:
         self.jobs[job.record.slot] = job
         self.account.add(job.record.tenant, job.request_bytes)
+
+    def _count_bytes(self, job: LiveJob, more: int) -> None:
+        job.request_bytes += more
+        self.account.grow(job.record.tenant, more)
 
     def _forget(self, job: LiveJob) -> None:
         job.ending = True

@@ -7,6 +7,7 @@ if it fits the job as the leader's log has it. A job is named by its slot and it
 import msgspec
 
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.view import Draft
 from keelhaul.routing.interface import Refusal
 
 # A number of slots for each server's URL.
@@ -81,7 +82,15 @@ class Learned(_Message, frozen=True, tag=10):
     whole: bool = False
 
 
-Order = Invite | Resign | Hold | Offer | Assign | Committed | Drop | Shed | Label | Learned
+class Watch(_Message, frozen=True, tag=20):
+    """Send the job's provisional text, from the start of its running attempt, or stop that."""
+
+    slot: bytes
+    nonce: str
+    is_watched: bool = True
+
+
+Order = Invite | Resign | Hold | Offer | Assign | Committed | Drop | Shed | Label | Learned | Watch
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -165,7 +174,13 @@ class Release(_Message, frozen=True, tag=6):
     nonce: str
 
 
-Notice = Status | Attach | Verdict | Output | Setback | Obstacle | Release
+class Drafted(_Message, frozen=True, tag=20):
+    slot: bytes
+    nonce: str
+    draft: Draft
+
+
+Notice = Status | Attach | Verdict | Output | Setback | Obstacle | Release | Drafted
 
 
 class Orders(msgspec.Struct, array_like=True, tag=31):

@@ -10,7 +10,7 @@ import msgspec
 
 from keelhaul.admission.controller import Controller
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import Append, JobRequest
 from keelhaul.leader.leader import Leader
 from keelhaul.node import requests
 from keelhaul.node.disk.archiver import Archiver
@@ -69,6 +69,11 @@ class JobPath:
                 return await self.front.is_taken(request.slot)
             case requests.Stop():
                 return await self.front.cancel(request.job)
+            case requests.Extend():
+                append = msgspec.json.decode(request.json, type=Append)
+                return await self.front.append(request.job, append)
+            case requests.ReadDraft():
+                return await self.front.read_draft(request)
             case requests.Delete():
                 return await self.front.delete(request.job)
             case requests.Feedback():

@@ -3,7 +3,7 @@
 import msgspec
 
 from keelhaul.api.service import WantedNodes
-from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.records import Accepted, Appended
 from keelhaul.jobs.view import Status
 from keelhaul.replication.membership import Membership
 
@@ -39,8 +39,25 @@ class Label(_Request, frozen=True, tag=5):
     correct: bool
 
 
+class AddSteps(_Request, frozen=True, tag=6):
+    shard: int
+    slot: bytes
+    job_id: str
+    record: Appended
+
+
+class NextDraft(_Request, frozen=True, tag=7):
+    """Waits a moment for text beyond `offset` in the attempt `source`, or for another attempt's."""
+
+    shard: int
+    slot: bytes
+    job_id: str
+    source: int
+    offset: int
+
+
 # For a shard's owner.
-OwnerRequest = Accept | Cancel | Erase | Label
+OwnerRequest = Accept | Cancel | Erase | Label | AddSteps | NextDraft
 
 
 class Submit(_Request, frozen=True, tag=10):
@@ -55,6 +72,7 @@ class Read(_Request, frozen=True, tag=11):
     tenant: str | None
     wait_s: float = 0.0
     after_version: int | None = None
+    with_request: bool = False
 
 
 class Stop(_Request, frozen=True, tag=12):
@@ -68,6 +86,18 @@ class Delete(_Request, frozen=True, tag=13):
 class Feedback(_Request, frozen=True, tag=14):
     job: Read
     correct: bool
+
+
+class Extend(_Request, frozen=True, tag=42):
+    job: Read
+    # An `Append`, as JSON, since a step may hold numbers that MessagePack cannot.
+    json: bytes
+
+
+class ReadDraft(_Request, frozen=True, tag=43):
+    job: Read
+    source: int
+    offset: int
 
 
 class ListJobs(_Request, frozen=True, tag=15):
@@ -128,6 +158,16 @@ class LearnMembership(_Request, frozen=True, tag=41):
 
 
 JobsRequest = (
-    OwnerRequest | Submit | IsTaken | Read | Stop | Delete | Feedback | ListJobs | ReadArchive
+    OwnerRequest
+    | Submit
+    | IsTaken
+    | Read
+    | Stop
+    | Delete
+    | Feedback
+    | Extend
+    | ReadDraft
+    | ListJobs
+    | ReadArchive
 )
 Request = JobsRequest | Report | Health | CopyRow | Reconfigure | LearnMembership

@@ -10,8 +10,8 @@ from keelhaul.admission.door import Door
 from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
-from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
-from keelhaul.jobs.view import JobSummary, Rendered, Status
+from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
+from keelhaul.jobs.view import Draft, JobSummary, Rendered, Status
 from keelhaul.node import requests
 from keelhaul.node.formation import Formation
 from keelhaul.node.roles import Worker
@@ -20,6 +20,7 @@ from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_
 from keelhaul.telemetry.tally import Tally
 
 _T = TypeVar("_T")
+_MAYBE_DRAFT = cast(type[Draft], Draft | None)
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -59,11 +60,27 @@ class NodeService:
         return submitted[0], submitted[1] or key is None
 
     async def read(
-        self, job_id: str, tenant: str | None, wait_s: float = 0, after_version: int | None = None
+        self,
+        job_id: str,
+        tenant: str | None,
+        wait_s: float = 0,
+        after_version: int | None = None,
+        *,
+        with_request: bool = False,
     ) -> Rendered:
         lane, job = self._locate(job_id, tenant)
-        read = requests.Read(job.slot, job_id, tenant, wait_s, after_version)
+        read = requests.Read(job.slot, job_id, tenant, wait_s, after_version, with_request)
         return await self._ask(lane, read, Rendered, wait_s=wait_s)
+
+    async def read_draft(
+        self, job_id: str, tenant: str | None, source: int, offset: int
+    ) -> Draft | None:
+        lane, job = self._locate(job_id, tenant)
+        return await self._ask(lane, requests.ReadDraft(job, source, offset), _MAYBE_DRAFT)
+
+    async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
+        lane, job = self._locate(job_id, tenant)
+        return await self._ask(lane, requests.Extend(job, msgspec.json.encode(append)), Rendered)
 
     async def cancel(self, job_id: str, tenant: str | None) -> Rendered:
         lane, job = self._locate(job_id, tenant)

@@ -32,6 +32,11 @@ class Task:
     inherited_failures: int = 0
     # What last held the current step up, written by the router for the message of a time-out.
     obstacle: str = field(default="", kw_only=True)
+    # Whether the driver may commit some steps itself, and call `advance` only after them.
+    has_local_steps: bool = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.has_local_steps = any(step.may_be_local for step in self.request.steps)
 
 
 @dataclass(slots=True, eq=False)

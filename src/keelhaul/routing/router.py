@@ -4,8 +4,10 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs import steps
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.cell import Cell
+from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -17,6 +19,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
+from keelhaul.routing.learning.skips import Skips
 from keelhaul.routing.mechanics import admission, attempts, blame, vetting
 from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
@@ -37,6 +40,7 @@ class CellRouter:
         self.cell = cell = Cell(seed)
         self.policy = make_policy(cell)
         self._dispatcher = Dispatcher(cell, self.policy)
+        self._skips = Skips()
         self._retries = Retries(cell, self._dispatcher)
         self._watch = Watch(cell, self._dispatcher, self._retries)
 
@@ -72,15 +76,23 @@ class CellRouter:
             if job.step.index == index:
                 return
             self._dispatcher.stop(now, job.step)
+        if task.has_local_steps:
+            for passed in range(len(request.steps) - len(job.step_tokens), index):
+                self._skips.observe(request, passed, task.results[passed])
         if index == len(request.steps):
             self.cell.predictor.note_end(job.forecast)
             self._dispatcher.forget(now, job)
             return
         if done := len(job.step_tokens) - (len(request.steps) - index):
             self.cell.backlog.revise(job, job.step_tokens[done:])
-        prompt_chars = request.prompt_chars(index)
-        prompt_chars += sum([len(result.output) + 2 for result in task.results])
-        if prompt_chars >= SHORTEST_PREFIX_CHARS:
+        if request.steps[index].skip_if is not None:
+            # It is known by now to run.
+            own = self.cell.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
+            self.cell.backlog.revise(job, [own, *job.step_tokens[1:]])
+        prompt_chars = steps.prompt_chars(request, task.results)
+        if request.steps[index].prompt is not None:
+            job.prefix = None  # its prompt does not extend the last one
+        elif prompt_chars >= SHORTEST_PREFIX_CHARS:
             self._follow_prefix(job, request.steps[index].system)
         spent = 0 if job.last_server else task.inherited_failures
         job.step = Step(
@@ -206,9 +218,7 @@ class CellRouter:
         job = step.job
         tokens = output_tokens / self.cell.predictor.lengths.stretch(job.forecast, tier)
         step.tokens, step.priority = max(tokens, 1.0), None
-        later = self.cell.predictor.lengths.step_tokens(
-            job.forecast, job.task.request.steps, step.index + 1
-        )
+        later = self._step_tokens(job.task, job.forecast, step.index + 1)
         self.cell.backlog.revise(job, [step.tokens, *later])
 
     def _follow_prefix(self, job: Job, system: str) -> None:
@@ -218,7 +228,9 @@ class CellRouter:
                 job.prefix = Prefix(job.task.request, system)
 
     def _new_job(self, task: Task) -> Job:
-        forecast, lengths = self.cell.predictor.forecast(task), self.cell.predictor.lengths
-        return Job(
-            task, forecast, lengths.step_tokens(forecast, task.request.steps, len(task.results))
-        )
+        forecast = self.cell.predictor.forecast(task)
+        return Job(task, forecast, self._step_tokens(task, forecast, len(task.results)))
+
+    def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
+        tokens = self.cell.predictor.lengths.step_tokens(forecast, task.request.steps, first)
+        return self._skips.expected(task.request, first, tokens) if task.has_local_steps else tokens

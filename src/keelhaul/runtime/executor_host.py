@@ -3,13 +3,15 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
 from random import Random
 from typing import Any
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
-from keelhaul.executor.executor import Executor
+from keelhaul.executor.drafting import Follow
+from keelhaul.executor.executor import Executor, Request
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
@@ -101,11 +103,15 @@ class ExecutorHost:
             stop_process(error)
         if core.ready:
             self._starts.wake()
-        if core.attachment.outbox and not self._will_send:
-            # All that one turn of the loop yields goes in one message.
+        if core.attachment.outbox:
+            self._send_soon()
+        self._on_busy(now)
+
+    def _send_soon(self) -> None:
+        """All that one turn of the loop yields goes in one message."""
+        if not self._will_send:
             self._will_send = True
             self._loop.call_soon(self._send)
-        self._on_busy(now)
 
     def _log_changes(self) -> None:
         changes = self.core.holding.changes
@@ -121,7 +127,7 @@ class ExecutorHost:
         if notices and node in self.senders:
             self.senders[node](notices)
 
-    def _perform(self, now: float, request: Send | Close | Probe) -> None:
+    def _perform(self, now: float, request: Request) -> None:
         if isinstance(request, Send):
             try:
                 self._client.send(request.attempt, self._models[request.attempt.model])
@@ -129,6 +135,8 @@ class ExecutorHost:
                 self.core.raised(now, request.attempt, error)
         elif isinstance(request, Close):
             self._client.close(request.attempt)
+        elif isinstance(request, Follow):
+            self._client.watch(request.attempt, partial(self._drafted, request.attempt))
         else:
             self._spawn(self._probe(request))
 
@@ -142,6 +150,10 @@ class ExecutorHost:
         alive = await self._client.probe(probe.server, self._models[probe.model])
         self.core.probed(self._now(), probe, alive)
         self._pump()
+
+    def _drafted(self, attempt: Attempt, offset: int, text: str) -> None:
+        self.core.drafted(attempt, offset, text)
+        self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
         self.core.finished(self._now(), attempt, completion)

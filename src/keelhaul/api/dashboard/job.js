@@ -30,13 +30,14 @@ export function showJob(job) {
   );
 }
 
-function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated }) {
+function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated, waiting }) {
   const late_s = duration_s - (deadline_s ?? USUAL_DEADLINE_S);
   return [
     span(status, status.replace("_", " ")),
     duration_s === null ? "" : ` in ${seconds(duration_s)}`,
     deadline_s === null ? "" : `, deadline ${seconds(deadline_s)}`,
     late_s > 0 ? span("warn", `, late by ${seconds(late_s)}`) : "",
+    waiting ? ", waiting for more steps" : "",
     truncated ? span("warn", ", with an output that was cut short") : "",
     ...[tenant, workflow].filter(Boolean).map((label) => span("soft", " · ", el("bdi", {}, label))),
     error ? el("div", { className: "bad" }, `${error.code}: ${error.message}`) : "",
@@ -45,8 +46,10 @@ function headline({ status, duration_s, deadline_s, tenant, workflow, error, tru
 
 function stepRow(step, index, length_s, open) {
   const name = el("span", { title: step.kind }, `${index + 1}. ${step.kind}`);
-  if (step.status !== "completed") {
-    return el("details", { open }, el("summary", {}, name, el("div"), span("soft", "not committed")));
+  if (!step.model) {
+    const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
+    const text = step.output ? el("pre", { dir: "auto", tabIndex: 0 }, step.output) : "";
+    return el("details", { open }, el("summary", {}, name, el("div"), span("soft", state)), text);
   }
   const bars = step.routing.map((decision) => el("div", {
     className: `attempt ${decision.outcome === "committed" ? "" : "discarded"}`,

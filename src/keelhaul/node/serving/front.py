@@ -3,15 +3,35 @@
 import asyncio
 import time
 
+import msgspec
+
 from keelhaul.jobs.affinity import affinity
-from keelhaul.jobs.history import JobState, same_request, version_after
-from keelhaul.jobs.ledger import acceptance, steps_done
-from keelhaul.jobs.packing import pack_request
-from keelhaul.jobs.problem import Problem, not_found, unavailable
-from keelhaul.jobs.records import Accepted, Entry
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, JobRequest
-from keelhaul.jobs.view import Rendered
-from keelhaul.node.requests import Accept, Cancel, Erase, Feedback, Label, Read
+from keelhaul.jobs.history import JobState, same_request
+from keelhaul.jobs.ledger import acceptance, is_waiting, live_version
+from keelhaul.jobs.packing import pack_request, pack_steps
+from keelhaul.jobs.problem import Problem, conflict, not_found, unavailable
+from keelhaul.jobs.records import Accepted, Appended, Entry
+from keelhaul.jobs.request import (
+    DEFAULT_DEADLINE_S,
+    DEFAULT_TENANT,
+    DEFAULT_TIMEOUT_S,
+    MAX_STEPS_IN_ALL,
+    Append,
+    JobRequest,
+)
+from keelhaul.jobs.steps import caller_of, first_objection
+from keelhaul.jobs.view import Draft, Rendered
+from keelhaul.node.requests import (
+    Accept,
+    AddSteps,
+    Cancel,
+    Erase,
+    Feedback,
+    Label,
+    NextDraft,
+    Read,
+    ReadDraft,
+)
 from keelhaul.node.serving.condition import Condition
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs
@@ -56,7 +76,7 @@ class Front:
             return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
 
     async def read(self, read: Read) -> Rendered:
-        return (await self._read(read)).render()
+        return (await self._read(read)).render(with_request=read.with_request)
 
     async def cancel(self, job: Read) -> Rendered:
         async with in_time() as doubt:
@@ -65,6 +85,31 @@ class Front:
                 await self._owners.call(Cancel(self._shard(job), job.slot, job.job_id), doubt)
                 state = await self._read(job)
             return state.render()
+
+    async def append(self, job: Read, append: Append) -> Rendered:
+        async with in_time() as doubt:
+            state = await self._read(job)
+            _check_append(state, append)
+            record = Appended(
+                job.slot,
+                state.accepted.nonce,
+                append.after,
+                len(append.steps),
+                append.close,
+                pack_steps(append.steps),
+            )
+            await self._owners.call(AddSteps(self._shard(job), job.slot, job.job_id, record), doubt)
+            doubt.raised = True
+            return (await self._read(job)).render()
+
+    async def read_draft(self, read: ReadDraft) -> Draft | None:
+        job, shard = read.job, self._shard(read.job)
+        if (live := self._jobs.live(shard, job.slot)) is None or not _is_asked_for(live, job):
+            raise not_found()
+        wanted = NextDraft(shard, job.slot, job.job_id, read.source, read.offset)
+        async with in_time():
+            draft = await self._owners.call(wanted, Doubt())
+        return draft if isinstance(draft, Draft | None) else msgspec.convert(draft, Draft)
 
     async def delete(self, job: Read) -> None:
         async with in_time() as doubt:
@@ -89,10 +134,13 @@ class Front:
     ) -> tuple[Rendered, bool]:
         tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
         limits_s = request.timeout_s or DEFAULT_TIMEOUT_S, request.deadline_s or DEFAULT_DEADLINE_S
+        open_steps = len(request.steps) if request.open else 0
         tries: dict[str, Accepted] = {}
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
-            record = Accepted(slot, new_job_id(slot), tenant, time.time(), body, *limits_s)
+            record = Accepted(
+                slot, new_job_id(slot), tenant, time.time(), body, *limits_s, open_steps
+            )
             tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
             accept = Accept(shard, record, keyed or doubt.raised, affinity(request))
@@ -109,7 +157,7 @@ class Front:
             # None means that the job was erased just now, which frees its key.
             if (history := await self._find(Read(slot, job_id, tenant))) is not None:
                 job = await self._jobs.unpack(history)
-                if not same_request(job.request, request):
+                if not same_request(job.submitted, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
 
@@ -129,7 +177,8 @@ class Front:
                 if history is None:
                     raise not_found()
                 job = await self._jobs.unpack(history)
-            if job.ended or self._now() >= until or _is_news(len(job.results), read):
+            is_wanted = job.waiting if read.after_version is None else _is_news(job.version, read)
+            if job.ended or is_wanted or self._now() >= until:
                 return job
             if shard in self._condition.out_of_step:
                 await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
@@ -145,7 +194,7 @@ class Front:
         fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
         live = self._jobs.live(number, read.slot)
         # An ended job never changes, and a stream's first read has put it past all earlier reads.
-        will_do = fresh and (live is None or _is_news(steps_done(live), read))
+        will_do = fresh and (live is None or _is_news(live_version(live), read))
         if will_do and (history := await self._find(read)) is not None:
             return history
         await self._confirmations.catch_up(number)
@@ -163,7 +212,9 @@ class Front:
             or shard in self._condition.out_of_step
         ):
             return False
-        return not _is_news(steps_done(history), read)
+        if read.after_version is None:
+            return not is_waiting(history)
+        return not _is_news(live_version(history), read)
 
     def _is_proposed(self, number: int, slot: bytes) -> bool:
         shard = self._replica.shards[number]
@@ -176,8 +227,33 @@ class Front:
         return shard_of(read.slot, len(self._replica.shards))
 
 
-def _is_news(steps: int, read: Read) -> bool:
-    return read.after_version is not None and version_after(steps) > read.after_version
+def _is_news(version: int, read: Read) -> bool:
+    return read.after_version is not None and version > read.after_version
+
+
+def _check_append(job: JobState, append: Append) -> None:
+    """A job's steps never change, so what holds of them here holds at the leader."""
+    steps, count = job.request.steps, append.after + len(append.steps)
+    if not job.submitted.open:
+        raise conflict("The job is not open.")
+    if append.after > len(steps):
+        raise conflict(f"The job has {len(steps)} steps, not {append.after}.")
+    if append.after < len(steps) or not job.request.open or job.ended:
+        return  # it is a repeat or a conflict, and the leader says which
+    if count > MAX_STEPS_IN_ALL:
+        raise _invalid(f"`steps` would give the job {count}, and the limit is {MAX_STEPS_IN_ALL}.")
+    if found := first_objection(append.steps, steps):
+        raise _invalid(f"`steps[{found[0]}].{found[1].field}` {found[1].cause}.")
+    # Only while every step before it is known can a call be said never to have been made.
+    for index, step in enumerate(append.steps if job.waiting else ()):
+        if step.output is None:
+            break
+        if step.tool_call_id is not None and caller_of(step.tool_call_id, job.results) is None:
+            raise _invalid(f"`steps[{index}].tool_call_id` names no call that a step has made.")
+
+
+def _invalid(detail: str) -> Problem:
+    return Problem(422, "invalid_request", detail)
 
 
 def _is_asked_for(history: list[Entry], read: Read) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Hashable
 
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
+from keelhaul.jobs.ledger import is_waiting
 from keelhaul.jobs.records import Entry, Expired, Reconfigured, ends_job
 from keelhaul.node.serving.ended_jobs import EndedJobs
 from keelhaul.replication.outbox import Applied, Event, Lost, Replaced
@@ -52,6 +53,7 @@ class LocalJobs:
     def __init__(self, replica: Replica, archived: EndedJobs) -> None:
         # By slot.
         self.changed = Signals()
+        # Also when an open job begins to wait.
         self.ended = Signals()
         # By shard: its commit index rose, or its ownership here was lost.
         self.progressed = Signals()
@@ -62,7 +64,7 @@ class LocalJobs:
     def handle(self, event: Event) -> None:
         if isinstance(event, Applied):
             if self.changed.waiting or self.ended.waiting:
-                self._wake_jobs(event.entries)
+                self._wake_jobs(event.shard, event.entries)
         elif isinstance(event, Replaced):
             self.wake_jobs()
         elif not isinstance(event, Lost):
@@ -96,7 +98,7 @@ class LocalJobs:
                 await asyncio.sleep(0)
         return JobState.from_history(history)
 
-    def _wake_jobs(self, entries: list[Entry]) -> None:
+    def _wake_jobs(self, shard: int, entries: list[Entry]) -> None:
         changed, ended = self.changed.waiting, self.ended.waiting
         for entry in entries:
             record = entry.record
@@ -104,5 +106,7 @@ class LocalJobs:
                 continue
             if record.slot in changed:
                 self.changed.wake(record.slot)
-            if record.slot in ended and ends_job(record):
+            if record.slot in ended and (
+                ends_job(record) or ((live := self.live(shard, record.slot)) and is_waiting(live))
+            ):
                 self.ended.wake(record.slot)

@@ -6,12 +6,15 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from keelhaul.admission.controller import Controller, Storage
-from keelhaul.jobs.ledger import acceptance
-from keelhaul.jobs.problem import Problem, busy, not_found
-from keelhaul.jobs.records import Deleted, Entry
+from keelhaul.jobs.history import unpacked_bytes
+from keelhaul.jobs.ledger import acceptance, appends, open_steps
+from keelhaul.jobs.packing import expand
+from keelhaul.jobs.problem import Problem, busy, conflict, not_found
+from keelhaul.jobs.records import Appended, Deleted, Entry
+from keelhaul.jobs.view import Draft
 from keelhaul.leader.job import Stage
 from keelhaul.leader.leader import Leader
-from keelhaul.node.requests import Accept, Cancel, Erase, Label, OwnerRequest
+from keelhaul.node.requests import Accept, AddSteps, Cancel, Erase, Label, NextDraft, OwnerRequest
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
 from keelhaul.replication.replica import Replica
@@ -23,6 +26,9 @@ DEPOSED = "deposed"
 _MOVED = "The shard has moved."
 
 _LABELS_REMEMBERED = 16_384
+# A job with all that was appended to it is read, sent and stored as one piece.
+MAX_JOB_BYTES = 32 << 20
+_DRAFT_WAIT_S = 2.0
 
 
 class Owner:
@@ -47,12 +53,15 @@ class Owner:
         self._locked: set[bytes] = set()
         self._unlocked = Signals()
         self._decided = Signals()
+        self._drafted = Signals()
         self._labels: OrderedDict[Label, None] = OrderedDict()
 
-    async def serve(self, request: OwnerRequest) -> str | None:
+    async def serve(self, request: OwnerRequest) -> str | Draft | None:
         """`Accept` returns the id of the slot's job."""
         term = self._replica.shards[request.shard].term
         self._check(request.shard, term, NOT_OWNER)
+        if isinstance(request, NextDraft):
+            return await self._next_draft(request)
         if not isinstance(request, Accept):
             async with self._turn(request.slot):
                 await self._change(request, term)
@@ -79,6 +88,8 @@ class Owner:
             for slot in decided:
                 self._decided.wake(slot)
             decided.clear()
+        while self._leader.drafted:
+            self._drafted.wake(self._leader.drafted.pop())
 
     @asynccontextmanager
     async def _turn(self, slot: bytes) -> AsyncIterator[None]:
@@ -114,8 +125,11 @@ class Owner:
             raise Problem(500, "internal", "Admitting this job raised an error. It was not saved.")
         raise Problem(503, NOT_OWNER if job.stage is Stage.OFFERED else DEPOSED, _MOVED)
 
-    async def _change(self, request: Cancel | Erase | Label, term: int) -> None:
+    async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
         shard, slot = request.shard, request.slot
+        if isinstance(request, AddSteps):
+            # An earlier try of this append may still be on its way through the log.
+            await self._settle(shard, term, NOT_OWNER)
         history = await self._find(shard, term, slot, on_disk=True)
         if history is None or acceptance(history).job_id != request.job_id:
             await self._confirm(shard, term)
@@ -124,11 +138,51 @@ class Owner:
         if isinstance(request, Label):
             self._learn(request, history)
             return
-        if isinstance(request, Erase):
+        if isinstance(request, AddSteps):
+            if (problem := self._append(request.record, history)) is not None:
+                # A deposed leader may have missed this very append, made through its successor.
+                await self._confirm(shard, term)
+                raise problem
+        elif isinstance(request, Erase):
             self._replica.propose(now, shard, Deleted(slot))
         elif (job := self._leader.jobs.get(slot)) is not None:
             self._leader.fail(now, job, "cancelled", "The job was cancelled.")
         await self._settle(shard, term, DEPOSED)
+
+    def _append(self, record: Appended, history: list[Entry]) -> Problem | None:
+        """Propose the record, unless it repeats an earlier one or is refused."""
+        for earlier in appends(history):
+            if earlier.after == record.after:
+                is_same = (earlier.close, expand(earlier.body)) == (
+                    record.close,
+                    expand(record.body),
+                )
+                return None if is_same else conflict("Other steps were appended at that place.")
+        job, steps = self._leader.jobs.get(record.slot), open_steps(history)
+        if job is None or job.ending or not steps:
+            return conflict("The job is not open.")
+        if steps == record.after and record.count:
+            if job.request_bytes + unpacked_bytes(record) > MAX_JOB_BYTES:
+                limit = f"{MAX_JOB_BYTES >> 20} MiB"
+                return Problem(413, "too_large", f"The job would pass the size limit of {limit}.")
+            if refusal := self._admission.refusal(job.record.tenant, self._storage()):
+                return busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+        if not self._leader.append(self._now(), job, record):
+            return conflict(f"The job has {steps} steps, not {record.after}.")
+        return None
+
+    async def _next_draft(self, request: NextDraft) -> Draft | None:
+        job = self._leader.jobs.get(request.slot)
+        if job is None or job.record.job_id != request.job_id or job.stage is not Stage.ACCEPTED:
+            await asyncio.sleep(_DRAFT_WAIT_S)
+            return None
+        is_new = job.drafting is None
+        drafting = self._leader.watch(self._now(), job)
+        if is_new:
+            self._pump()
+        if (draft := drafting.after(request.source, request.offset)) is None:
+            await self._drafted.wait(request.slot, _DRAFT_WAIT_S)
+        return draft or drafting.after(request.source, request.offset)
 
     def _learn(self, label: Label, history: list[Entry]) -> None:
         """Clients repeat requests, and a repeated label is no more evidence than the first."""

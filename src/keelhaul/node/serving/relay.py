@@ -26,7 +26,7 @@ from keelhaul.peers.link import Link
 _SHUNNED_S = 1.0
 # Long enough to redial a process that has just started.
 _CONNECTING_S = 1.0
-_CHANGES = (requests.Submit, requests.Stop, requests.Delete, requests.Feedback)
+_CHANGES = (requests.Submit, requests.Stop, requests.Delete, requests.Feedback, requests.Extend)
 _NOTHING = msgspec.Raw(msgspec.msgpack.encode(None))
 
 
@@ -46,7 +46,7 @@ class Relay:
         """Ask each node at most once. The caller bounds the time, with `in_time`."""
         began_at, tried = self._now(), set[int]()
         wait_s = request.wait_s if isinstance(request, requests.Read) else 0.0
-        problem = None
+        is_wait, problem = wait_s > 0 or isinstance(request, requests.ReadDraft), None
         while True:
             links = self._links()
             if (node := self._choose(links, tried)) is None:
@@ -60,7 +60,7 @@ class Relay:
                 # The job may exist by now, and its slot finds it as a key would.
                 request = replace(request, keyed=True)
             tried.add(node)
-            outcome = await self._try(node, links[node], request, doubt, is_wait=wait_s > 0)
+            outcome = await self._try(node, links[node], request, doubt, is_wait=is_wait)
             if isinstance(outcome, msgspec.Raw):
                 return outcome
             problem, self._failed_at[node] = outcome, self._now()

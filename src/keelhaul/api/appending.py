@@ -1,0 +1,18 @@
+"""Adding steps to an open job."""
+
+from aiohttp import web
+
+from keelhaul.api import replies
+from keelhaul.api.call import Call
+from keelhaul.api.jobs import check_models
+from keelhaul.api.parsing import decode_body, invalid
+from keelhaul.jobs.request import Append
+
+
+async def append(call: Call) -> web.Response:
+    wanted = decode_body(await call.body(), Append)
+    if not wanted.steps and not wanted.close:
+        raise invalid("`steps` may be empty only with `close`.")
+    check_models(wanted.steps, call.service.config)
+    job = await call.service.append(call.id, call.tenant, wanted)
+    return replies.encoded(call.shown(job).json)

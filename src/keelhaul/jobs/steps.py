@@ -1,0 +1,111 @@
+"""How a job's steps depend on one another, and the steps that need no model server."""
+
+import json
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from msgspec import UNSET
+
+from keelhaul.jobs import template
+from keelhaul.jobs.request import JobBody, SkipIf, StepRequest
+from keelhaul.jobs.result import SKIPPED, StepResult
+
+
+class Objection(NamedTuple):
+    field: str
+    cause: str
+
+
+class UnknownCallError(Exception):
+    """A step answers a tool call that was never made."""
+
+
+def first_objection(
+    steps: Sequence[StepRequest], earlier: Sequence[StepRequest] = ()
+) -> tuple[int, Objection] | None:
+    """The first of `steps` that cannot follow those before it, and why."""
+    names = {step.name for step in earlier}
+    for index, step in enumerate(steps):
+        if objection := _objection(step, names):
+            return index, objection
+        names.add(step.name)
+    return None
+
+
+def _objection(step: StepRequest, names: set[str | None]) -> Objection | None:
+    if step.name is not None and (step.name in names or step.name == template.INPUT):
+        return Objection("name", f"is {step.name!r}, which is taken")
+    if step.output is not None:
+        bare = StepRequest()
+        for field in step.__struct_fields__:
+            is_allowed = field in ("name", "kind", "skip_if", "output", "tool_call_id")
+            if not is_allowed and getattr(step, field) != getattr(bare, field):
+                return Objection(field, "cannot go with `output`, since no server is called")
+    elif step.tool_call_id is not None:
+        return Objection("tool_call_id", "needs `output`")
+    elif step.prompt is not None and step.instruction:
+        return Objection("prompt", "takes the place of `instruction`, so give only one")
+    named = [("prompt", n) for n in template.names_in(step.prompt or "") if n != template.INPUT]
+    if step.skip_if is not None:
+        named += [("skip_if.step", step.skip_if.step), ("skip_if.use", step.skip_if.use)]
+    for field, name in named:
+        if name not in names:
+            return Objection(field, f"names {name[:80]!r}, which is not an earlier step")
+    return None
+
+
+def named_texts(request: JobBody, results: Sequence[StepResult]) -> dict[str, str]:
+    texts = {s.name: r.output for s, r in zip(request.steps, results, strict=False) if s.name}
+    return texts | {template.INPUT: request.input_text}
+
+
+def prompt_chars(request: JobBody, results: Sequence[StepResult]) -> int:
+    """About the size of the next step's prompt."""
+    chars, prompt = request.prompt_chars(len(results)), request.steps[len(results)].prompt
+    if prompt is None:
+        return chars + sum([result.chars for result in results])
+    texts = named_texts(request, results)
+    return chars - len(texts[template.INPUT]) + template.expanded_chars(prompt, texts)
+
+
+def caller_of(call_id: str, results: Sequence[StepResult]) -> int | None:
+    """The latest of these steps that made the tool call. Servers may use an id twice."""
+    for index in reversed(range(len(results))):
+        if any(call.id == call_id for call in results[index].tool_calls or ()):
+            return index
+    return None
+
+
+def local_result(request: JobBody, results: Sequence[StepResult]) -> StepResult | None:
+    """The next step's result if it needs no server. Raises UnknownCallError."""
+    step = request.steps[len(results)]
+    if step.skip_if is not None:
+        texts = named_texts(request, results)
+        if _holds(step.skip_if, texts[step.skip_if.step]):
+            return StepResult(texts[step.skip_if.use], "", None, 0, SKIPPED, 0)
+    if step.output is None:
+        return None
+    if step.tool_call_id is not None and caller_of(step.tool_call_id, results) is None:
+        raise UnknownCallError(f"No earlier step made the tool call {step.tool_call_id!r}.")
+    return StepResult(step.output, "", None, 0, "stop", 0)
+
+
+def _holds(test: SkipIf, output: str) -> bool:
+    if test.starts_with is not None:
+        return output.lstrip().startswith(test.starts_with.lstrip())
+    if test.contains is not None:
+        return test.contains in output
+    try:
+        members = json.loads(output)
+    except (ValueError, RecursionError):
+        return False
+    return isinstance(members, dict) and _is_same(members.get(test.field, UNSET), test.equals)
+
+
+def _is_same(found: Any, wanted: Any) -> bool:
+    """As JSON values. To Python, true and 1 are equal."""
+    if found != wanted or isinstance(found, bool) != isinstance(wanted, bool):
+        return False
+    if isinstance(found, dict):
+        return all(_is_same(value, wanted[name]) for name, value in found.items())
+    return not isinstance(found, list) or all(map(_is_same, found, wanted))

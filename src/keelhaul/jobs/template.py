@@ -1,0 +1,25 @@
+"""A step's `prompt`, in which `{{NAME}}` stands for the input or an earlier step's output."""
+
+import re
+from collections.abc import Mapping
+
+INPUT = "input"
+
+_ESCAPED_BRACES = "{{{{"
+_SPECIAL = re.compile(r"\{\{\{\{|\{\{([^\W\d]\w*)\}\}")
+
+
+def names_in(template: str) -> list[str]:
+    return [name for name in _SPECIAL.findall(template) if name]
+
+
+def expand(template: str, texts: Mapping[str, str]) -> str:
+    """One pass, so that inserted text is never expanded again."""
+    return _SPECIAL.sub(lambda found: texts[found[1]] if found[1] else "{{", template)
+
+
+def expanded_chars(template: str, texts: Mapping[str, str]) -> int:
+    """Without building the text, which a short template can make enormous."""
+    found = _SPECIAL.findall(template)
+    removed = sum(len(name) + len("{{}}") if name else len(_ESCAPED_BRACES) for name in found)
+    return len(template) - removed + sum(len(texts[name] if name else "{{") for name in found)
