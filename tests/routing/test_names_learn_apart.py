@@ -39,7 +39,7 @@ def test_every_name_has_a_position_of_its_own():
         features = reader.read(JobRequest("", (step,), workflow=f"name-{n}", tenant=f"name-{n}"))
         model, (_, kind, detail) = table.position(MODELS, f"name-{n}"), features.steps[0]
         pairs = reader.pairs(kind, features.workflow, model)
-        positions += [model, kind, detail, *features.job[:2], *pairs]
+        positions += [model, kind, detail, *features.words[:2], *pairs]
     assert len(set(positions)) == len(positions)
 
 

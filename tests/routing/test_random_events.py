@@ -80,7 +80,11 @@ class Storm:
             return
         score = pick([None, 0.0, 1.0, self.rng.random(), self.rng.random()])
         reason, tokens = pick(["stop", "stop", "length"]), pick([0, 1, 50, 10**7])
-        completion = Completion(pick(["", "text"]), reason, tokens, pick([None, 0, 10**6]), score)
+        # Most attempts at a step agree, so that side requests are made too.
+        answer = f"Answer: {attempt.task.id[-4:]}{len(attempt.task.results)}"
+        text = pick(["", "text", answer + pick("12"), *[answer] * 12])
+        reason = pick([reason, "stop", "stop"])
+        completion = Completion(text, reason, tokens, pick([None, 0, 10**6]), score)
         self.router.finished(self.now, attempt, completion)
 
     def commit(self):

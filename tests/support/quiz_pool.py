@@ -41,13 +41,11 @@ class QuizPool(ScriptedPool):
         self.run(seconds, 11, **job)
         return self.completed[completed:], self.sent[sent:]
 
+    def is_right(self, task, output):
+        return output.endswith(self.wording.format(random.Random(task.id).randrange(1000)))
+
     def share_wrong(self, tasks):
-        return sum(
-            not task.results[0].output.endswith(
-                self.wording.format(random.Random(task.id).randrange(1000))
-            )
-            for task in tasks
-        ) / len(tasks)
+        return sum(not self.is_right(task, task.results[0].output) for task in tasks) / len(tasks)
 
     def degraded(self):
         loads = self.router.model_loads(self.now)

@@ -4,8 +4,19 @@ from dataclasses import dataclass
 from functools import lru_cache
 from zlib import crc32
 
+import numpy as np
+
 from keelhaul.jobs.request import JobRequest
-from keelhaul.routing.estimates.table import DETAILS, GROUPS, KINDS, OVERALL, PAIRS, WORDS, Table
+from keelhaul.routing.estimates.table import (
+    DETAILS,
+    GROUPS,
+    KINDS,
+    OVERALL,
+    PAIRS,
+    WORDS,
+    Positions,
+    Table,
+)
 
 HEAD_CHARS = 1200
 TAIL_CHARS = 400
@@ -19,7 +30,7 @@ _WORD_BYTES = bytes(
 @dataclass(slots=True)
 class Features:
     # The words and labels of the whole job.
-    job: list[int]
+    words: Positions
     workflow: int
     # For each step: the overall weight, its kind, and its place in this workflow.
     steps: list[tuple[int, int, int]]
@@ -49,7 +60,7 @@ class FeatureReader:
             self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
             for step in request.steps
         ]
-        return Features(positions + groups, groups[0], steps)
+        return Features(np.array(positions + groups), groups[0], steps)
 
     def _locate_groups(
         self, workflow: str | None, tenant: str | None, size: int, deadline: int

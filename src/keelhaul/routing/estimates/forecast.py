@@ -5,12 +5,6 @@ from dataclasses import dataclass, field, replace
 from keelhaul.routing.estimates.effects import Effect
 from keelhaul.routing.estimates.features import Features
 
-# The chance that a wrong step spoils a sound job, and that a right one mends a spoiled job.
-HARM = 0.75
-REPAIR = 0.08
-# A job's longer steps are taken to carry more of its answer.
-BULK_HARM = 0.3
-
 
 @dataclass(slots=True)
 class Forecast:
@@ -20,11 +14,17 @@ class Forecast:
     ease: Effect
     # How much longer each step is than the job's others, again as a logarithm.
     bulks: list[float]
+    # For each step: the chance that being wrong spoils a sound job, and that being right mends one.
+    consequences: list[tuple[float, float]]
+    # By model: how much better than usual it does on jobs with these words, as a margin.
+    topics: dict[int, float]
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = field(default_factory=dict)
     # How kindly its outputs are scored, whether right or wrong, in deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
+    # Its last first score, as a standard normal.
+    last_rank: float = 0.0
     # The luck of the current step, once one of its outputs has lost to another.
     luck: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
@@ -41,6 +41,10 @@ class Forecast:
 
     def stakes(self, index: int) -> tuple[float, float]:
         """What `sound` becomes if this step is wrong, and how much higher if it is right."""
-        harm = HARM + BULK_HARM * self.bulks[index]
-        harm = 0.3 if harm < 0.3 else 1.0 if harm > 1 else harm
-        return self.sound * (1 - harm), self.sound * harm + (1 - self.sound) * REPAIR
+        harm, repair = self.consequences[index]
+        return self.sound * (1 - harm), self.sound * harm + (1 - self.sound) * repair
+
+    def advance(self, index: int, confidence: float) -> None:
+        """The step is committed, with this chance of being right."""
+        if_wrong, stake = self.stakes(index)
+        self.sound, self.luck = if_wrong + stake * confidence, None

@@ -4,14 +4,17 @@ Each weight is an independent Gaussian. A job's effect starts from its text, ten
 follows what its steps show, and teaches those weights when the job ends.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
-from operator import itemgetter
 
 import msgspec
 import numpy as np
 
 from keelhaul.routing.estimates.effects import Effect, Lesson
 from keelhaul.routing.estimates.table import CEILING, TABLE_SIZE, Positions, Table
+
+# By model: what a job's words predicted for that model alone.
+Topics = dict[int, float]
 
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
@@ -39,13 +42,12 @@ class Regression:
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
         self._has_news = False
-        self._usual_gradient = 0.0
+        self._levels = defaultdict[int, float](float)
         # Views give plain floats, which are several times faster than numpy's one at a time.
-        self.weights, self._job_weights, *self._views = [
+        self.weights, *self._views = [
             array.data.cast("B").cast("d")
             for array in (
                 self._means,
-                self._sparse_means,
                 self.precisions,
                 CEILING,
                 self._unshared_precisions,
@@ -53,9 +55,12 @@ class Regression:
             )
         ]
 
-    def job_mean(self, positions: Sequence[int]) -> float:
-        """`positions` holds two or more."""
-        return float(sum(itemgetter(*positions)(self._job_weights)))
+    def job_mean(self, positions: Positions) -> float:
+        return float(self._sparse_means.take(positions).sum())
+
+    def topics(self, positions: Positions, models: Sequence[int]) -> Topics:
+        sums = self._sparse_means[self._table.topics(positions, models)].sum(axis=1)
+        return dict(zip(models, sums.tolist(), strict=True))
 
     def observe(self, positions: Sequence[int], residual: float, noise: float) -> float:
         """Move the weights toward one step's value. Returns the residual's expected variance."""
@@ -85,19 +90,35 @@ class Regression:
         """What the weight stands for has changed, so let it move quickly again."""
         self.precisions[position] = min(self.precisions[position], precision)
 
-    def conclude(self, positions: Positions, effect: Effect) -> None:
-        """Credit what a job's steps showed, if anything, to its words and labels."""
+    def conclude(self, positions: Positions, effect: Effect, topics: Topics | None = None) -> None:
+        """Credit what a job's steps showed, if anything, to its words and labels.
+
+        With `topics`, what each model showed of its own goes to the words' weights for that model.
+        """
         if not effect.own:
             return
+        # For each set of weights: whose they are, their prediction, and a mean and two variances.
+        change = effect.mean - effect.prior_mean
+        rows = [(-1, effect.prior_mean, change, effect.variance, effect.prior_variance)]
+        places = [positions]
+        for model, (mean, variance) in zip(effect.own, effect.own_parts(), strict=True):
+            if topics and model in topics:
+                rows.append((model, topics[model], mean, variance, effect.own_variance))
+                places.append(self._table.topics(positions, [model])[0])
+        positions = np.array(places)
         means, variances = self._sparse_means[positions], self._sparse_variances[positions]
-        curvature = (1 - effect.variance / effect.prior_variance) / effect.prior_variance
-        gradient = (effect.mean - effect.prior_mean) / effect.prior_variance
-        gradient += curvature * (effect.prior_mean - float(means.sum()))
-        # The level of all jobs is the steps' to learn. Were both to try, they would drift apart.
-        gradient -= self._usual_gradient
-        self._usual_gradient += LEVEL_RATE * gradient
-        share = 1 / (1 + curvature * (float(variances.sum()) - variances))
-        gained, pulls = curvature * share, (gradient + curvature * means) * share
+        lessons = []
+        for (owner, predicted, change, variance, prior), sum_ in zip(
+            rows, means.sum(axis=1).tolist(), strict=True
+        ):
+            curvature = max(1 - variance / prior, 0.0) / prior
+            # The level of all jobs is the steps' to learn. If both tried, they would drift apart.
+            gradient = change / prior + curvature * (predicted - sum_) - self._levels[owner]
+            self._levels[owner] += LEVEL_RATE * gradient
+            lessons.append((gradient, curvature))
+        gradients, curvatures = np.array(lessons).T[:, :, None]
+        share = 1 / (1 + curvatures * (variances.sum(axis=1, keepdims=True) - variances))
+        gained, pulls = curvatures * share, (gradients + curvatures * means) * share
         self._unshared_precisions[positions] += gained
         self._unshared_pulls[positions] += pulls
         self._add(positions, gained, pulls)

@@ -25,7 +25,7 @@ LEAST_SCORES = 20
 SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
-TRUSTED_SCORES = 750
+TRUSTED_SCORES = 620
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
@@ -33,6 +33,7 @@ CHANCE_MISFIT = 0.65
 LEAST_SEPARATION = 2.0
 # A grader that is sure of itself is still wrong at times.
 MOST_SEPARATION = 3.2
+CLEAR_SEPARATION = 2.4
 # Scores that tell less than this are not read at all.
 TELLING_SEPARATION = 0.3
 # A scale is read anew when a correction to it has moved by this much.
@@ -118,6 +119,8 @@ class Scale:
         # The margin and separation that the histogram suggests, and what verdicts add to them.
         self._estimate: tuple[float, float] | None = None
         self._correction = (0.0, 0.0)
+        self._presumed: float | None = None
+        self._unbounded = 0.0
         self._ranks = [0.0] * BINS
         self._unshared: list[tuple[int, float]] = []
         self._fitted_total = 0.0
@@ -134,19 +137,27 @@ class Scale:
         """How many times likelier this score is for a right output than for a wrong one."""
         return self._odds[bisect(_INNER_EDGES, score)]
 
-    def rank(self, score: float) -> float | None:
+    def rank(self, score: float | None) -> float | None:
         """Its place among the model's scores, as a standard normal. None if that is unknown."""
-        return self._ranks[bisect(_INNER_EDGES, score)] if self._estimate else None
+        if score is None or self._estimate is None:
+            return None
+        return self._ranks[bisect(_INNER_EDGES, score)]
 
-    def correct(self, margin: float, separation: float) -> None:
-        if math.dist((margin, separation), self._correction) > CORRECTION_STEP:
-            self._correction = margin, separation
+    @property
+    def is_clear(self) -> bool:
+        """Whether its histogram alone shows two bells, one of right outputs and one of wrong."""
+        return self._estimate is not None and self._estimate[1] > CLEAR_SEPARATION
+
+    def correct(self, margin: float, separation: float, presumed: float | None) -> None:
+        """Add to the histogram's estimates. A `presumed` separation takes the place of its own."""
+        has_moved = math.dist((margin, separation), self._correction) > CORRECTION_STEP
+        if has_moved or presumed != self._presumed:
+            self._correction, self._presumed = (margin, separation), presumed
             self._read()
 
     def can_move(self, direction: float) -> bool:
         """Whether a correction of the separation in this direction would keep it in its range."""
-        separation = (self._estimate or (0.0, 0.0))[1] + self._correction[1]
-        return separation < MOST_SEPARATION if direction > 0 else separation > 0
+        return self._unbounded < MOST_SEPARATION if direction > 0 else self._unbounded > 0
 
     def share(self) -> News | None:
         if not self._unshared:
@@ -218,7 +229,9 @@ class Scale:
         if self._estimate is None:
             return
         self.margin = margin = bounded(self._estimate[0] + self._correction[0], _MARGINS[-1])
-        separation = min(self._estimate[1] + self._correction[1], MOST_SEPARATION)
+        estimate = self._estimate[1] if self._presumed is None else self._presumed
+        self._unbounded = estimate + self._correction[1]
+        separation = min(self._unbounded, MOST_SEPARATION)
         self.separation = separation = separation if separation >= TELLING_SEPARATION else 0.0
         # A score that has never been seen is read like its neighbours.
         shares = np.cumsum(self.counts + 0.5 / BINS) / (self.total + 0.5)

@@ -39,8 +39,10 @@ PAIRS = Region(10241, 4096, 0.01, 0.007, 0.001)
 RATES = Region(14337, 4096, 1.0, 0.03, 0.0003)
 CORRECTIONS = Region(18433, 2048, 1.0, 0.04, 0.0002)
 WORDS = Region(20481, 16381, 0.003, 0.002, 0.0003)
+# A word's effect on one model.
+TOPICS = Region(36862, 32749, 1.0, 0.001, 0.0003)
 _NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS)
-_REGIONS = (OVERALL, *_NAMED, WORDS)
+_REGIONS = (OVERALL, *_NAMED, WORDS, TOPICS)
 _SIZES = [region.size for region in _REGIONS]
 TABLE_SIZE = sum(_SIZES)
 # Each weight's precision at first, and at most.
@@ -75,6 +77,11 @@ class Table:
     def derived(self, region: Region, label: object, *positions: int) -> int:
         """The position for something that belongs to the names at `positions` together."""
         return self.position(region, label, *[int(self.keys[at]) for at in positions])
+
+    def topics(self, words: Positions, models: Sequence[int]) -> Positions:
+        """A row for each model: where its own weights for these words are."""
+        offsets = (self.keys[list(models)] % TOPICS.size).astype(np.intp)
+        return TOPICS.start + (offsets[:, None] + words) % TOPICS.size
 
     def locate(self, keys: Keys) -> Positions:
         """Raises ValueError for a key that no table gives out."""

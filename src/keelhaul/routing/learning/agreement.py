@@ -17,13 +17,17 @@ MOST_COINCIDENCE = 0.9
 LEAST_KAPPA = 0.25
 # A kind of step is new until this many of its steps have been compared.
 FIRST_COMPARISONS = 12
+LOOKING_STRIDE = 7
 # The chance that two wrong answers are the same, even where answers seldom coincide.
 COLLISION = 0.3
 # Of the outputs that lack an answer where most have one, a right one is about this many times as
 # likely to as the usual output.
 RIGHT_WITHOUT_ANSWER = 3.0
 LEAST_EVIDENCE = 0.15
+LEAST_CHANGE = 0.02
 _COIN_VARIANCE = 0.25
+# Lower than its true variance, so that a change of habit is followed within some hundred steps.
+_CHANGE_NOISE = 0.08
 
 
 class Agreement:
@@ -32,6 +36,7 @@ class Agreement:
         self._regression = regression
         self._rates = lru_cache(CACHED)(self._locate_rates)
         self._habits = lru_cache(CACHED)(self._locate_habits)
+        self._looks = 0
         # The last answer seen for each kind of step.
         self._latest: dict[int, int] = {}
         table.on_eviction += [self._rates.cache_clear, self._habits.cache_clear, self._latest.clear]
@@ -51,6 +56,12 @@ class Agreement:
         is_trusted = agreeing - coinciding > LEAST_KAPPA * (1 - coinciding)
         is_new = self._is_new(rates.agreeing[0])
         return Ballot(kind, rates, answered, collision, is_trusted, is_new)
+
+    def should_look(self, forecast: Forecast, index: int) -> bool:
+        """Whether to look for an answer where none is expected, which soon needs only a sample."""
+        self._looks += 1
+        rates = self._rates(forecast.features.steps[index][1], forecast.features.workflow, index)
+        return not self._looks % LOOKING_STRIDE or self._is_new(rates.answered[1])
 
     def note_output(self, forecast: Forecast, index: int, model: int, answer: int | None) -> None:
         """From the first output of a step on this model."""
@@ -90,17 +101,21 @@ class Agreement:
     def learn(self, ballot: Ballot, votes: list[Vote]) -> None:
         """From all of a step's answers, of which there are two or more."""
         first, second, *_ = votes
-        if first.model == second.model:
-            # The part of the expected disagreement that occurs is the part that is not repetition.
-            apart = Poll(ballot.collision).after(first.margin, 0).after(second.margin, 1).likelihood
-            positions = self._habits(ballot.kind, first.model)[1:]
-            self._observe(
-                positions, (first.answer != second.answer) / apart, _COIN_VARIANCE / apart
-            )
+        if (again := first_repeat(votes)) < len(votes):
+            self._learn_repetition(ballot, votes[:again], votes[again])
         if len({vote.model for vote in votes}) > 1 or first.answer != second.answer:
             self._observe(ballot.rates.agreeing, len({vote.answer for vote in votes}) < len(votes))
         elif self.repetition(ballot, first.model) < 0.8:
             self._observe(ballot.rates.agreeing, True)
+
+    def _learn_repetition(self, ballot: Ballot, votes: list[Vote], vote: Vote) -> None:
+        """Of the changes of answer that fresh attempts would bring, repetition prevents a part."""
+        before = self.poll(ballot, votes)
+        earlier = next(other.answer for other in votes if other.model == vote.model)
+        same = before.after(vote.margin, ballot.groups[earlier]).likelihood / before.likelihood
+        change = max(1 - same, LEAST_CHANGE)
+        positions = self._habits(ballot.kind, vote.model)[1:]
+        self._observe(positions, (vote.answer != earlier) / change, _CHANGE_NOISE / change)
 
     def _is_new(self, position: int) -> bool:
         known = float(self._regression.precisions[position]) - 1 / RATES.margin_variance
@@ -133,3 +148,9 @@ class Agreement:
             derived(RATES, "fresh", model),
             derived(RATES, "fresh", kind, model),
         )
+
+
+def first_repeat(votes: list[Vote]) -> int:
+    """The index of the first vote from a model that had voted already, or else their number."""
+    models = [vote.model for vote in votes]
+    return next((n for n, model in enumerate(models) if model in models[:n]), len(votes))

@@ -15,11 +15,16 @@ from keelhaul.routing.estimates.table import CORRECTIONS, Table
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Signals
 
-# Each correction's size for a weight of 1. They are in a score's deviations, in a margin, and in
-# log-odds for a unit of overrun.
+# Each correction's size for a weight of 1. They are in a score's deviations, and in log-odds for a
+# unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
-MARGIN_UNIT = 1.0
+# Scores miss some mistakes, so their histogram understates the error rate by about this margin.
+PESSIMISM = 0.2
 LENGTH_UNIT = 0.5
+# The precision at which verdicts say more about scores than anything else does.
+MEASURED = 100.0
+# Mean token probability has an AUC of about 0.6, so it starts out as a weak score.
+LOGPROBS_SEPARATION = 0.4
 # Log-odds rise about this much faster than a margin does.
 _LOG_ODDS_A_MARGIN = 1.9
 
@@ -37,23 +42,35 @@ class Calibration:
         self._positions = lru_cache(CACHED)(self._locate)
         table.on_eviction.append(self._positions.cache_clear)
 
-    def correct(self, tier: Tier) -> None:
+    @property
+    def has_measured_scores(self) -> bool:
+        return bool(self._regression.precisions[self._positions(0).separation[0]] > MEASURED)
+
+    def correct(self, tier: Tier, is_useless: bool) -> None:
+        """`is_useless` says that the pool's scores have failed the test that needs no verdicts."""
         positions = self._positions(tier.position)
+        presumed = LOGPROBS_SEPARATION if tier.model.quality == "logprobs" else None
         tier.scale.correct(
-            MARGIN_UNIT * self._sum(positions.margin),
+            self._sum(positions.margin) - PESSIMISM,
             SEPARATION_UNIT * self._sum(positions.separation),
+            0.0 if is_useless else presumed,
         )
         tier.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
 
-    def learn(self, tier: Tier, signals: Signals, lesson: Lesson) -> None:
-        """`lesson` is for the log-odds that the output is right."""
+    def learn(self, tier: Tier, signals: Signals, lesson: Lesson, *, of_output: bool) -> None:
+        """`lesson` is for the log-odds that the output is right.
+
+        A verdict that is not `of_output` alone, but of its whole job, corrects only what all
+        models' scores share. It would blame the model that is called in on jobs already spoiled.
+        """
         positions, learn = self._positions(tier.position), self._regression.learn
+        count = 2 if of_output else 1
         if signals.rank is not None:
             # A correction that has nothing left to correct must not wind up further.
             if tier.scale.can_move(lesson[0] * signals.rank):
-                learn(positions.separation, SEPARATION_UNIT * signals.rank, lesson)
+                learn(positions.separation[:count], SEPARATION_UNIT * signals.rank, lesson)
             if tier.scale.separation:
-                learn(positions.margin, MARGIN_UNIT * _LOG_ODDS_A_MARGIN, lesson)
+                learn(positions.margin[:count], _LOG_ODDS_A_MARGIN, lesson)
         if signals.overrun and (tier.length_slope or lesson[0] * signals.overrun < 0):
             learn(positions.length, LENGTH_UNIT * signals.overrun, lesson)
 

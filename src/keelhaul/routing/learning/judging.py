@@ -4,27 +4,26 @@ import math
 
 from keelhaul.routing.estimates import odds
 from keelhaul.routing.estimates.effects import Effect, Lesson, Limits
-from keelhaul.routing.estimates.forecast import HARM, Forecast
+from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect
 from keelhaul.routing.estimates.scores import Scale
 from keelhaul.routing.learning.decline import Declines
 from keelhaul.routing.learning.quality import Quality
+from keelhaul.routing.learning.validity import Validity
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Draft, Signals, Step
 
 OVERRUN = Limits(-0.6, 0.6, 3000.0)
 EXCESS = Limits(-5.0, 5.0, 10.0)
-LASTING_LUCK = Limits(0.1, 0.95, 1000.0)
 MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score that moves an output's chance of being right by this much.
 SURPRISE = 0.35
-# Below this a label hardly moves a margin, so it could never climb back.
-HOPELESS_MARGIN = -1.0
 
 
 class Judge:
-    def __init__(self, quality: Quality, declines: Declines) -> None:
+    def __init__(self, quality: Quality, declines: Declines, validity: Validity) -> None:
+        self._validity = validity
         self._declines = declines
         self._quality = quality
 
@@ -43,7 +42,9 @@ class Judge:
             # A model that is given the hard steps will score low, and its scale allows for that.
             tier.scale.add(score, odds.chance(odds.probit(expected) - draft.prospect.learned))
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
-        rank = None if score is None or best is not None else tier.scale.rank(score)
+        rank = tier.scale.rank(score) if best is None else None
+        if rank is not None:
+            self._validity.note(step.job.forecast, tier, rank, draft.prospect.learned)
         if score is None or not tier.scale.separation:
             length = odds.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
@@ -70,7 +71,7 @@ class Judge:
             gradient, curvature = odds.lesson(unscored, by_score, tier.scale.separation)
             lesson = weight * gradient, weight * curvature
             slope.learn(length, lesson, limits)
-            self._learn(step, tier, _in_margin(lesson, prior, draft.prospect))
+            self._learn(step, tier, in_margin(lesson, prior, draft.prospect))
 
     def keep(self, step: Step, draft: Draft) -> None:
         """Add an output to the step's. Of two, the loser lives on only as news of the step."""
@@ -87,8 +88,7 @@ class Judge:
         gain = (1 - best.prospect.chance) * if_wrong * draft.evidence
         if gain > best.prospect.chance * (1 - if_right) * best.evidence:
             best, draft = draft, best
-        forecast.luck = forecast.luck or self._quality.luck(forecast)
-        _absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease, forecast.luck)
+        self._lose(forecast, draft.run.choice.tier, draft.prospect, draft.evidence)
         tier = best.run.choice.tier
         step.prospects = self._quality.prospects(forecast, step.index, [tier])
         step.best, best.prospect = best, step.prospects[tier]
@@ -96,25 +96,32 @@ class Judge:
     def commit(self, step: Step, draft: Draft) -> None:
         forecast = step.job.forecast
         if not step.is_polled:
-            _absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease)
-        if_wrong, stake = forecast.stakes(step.index)
-        forecast.sound, forecast.luck = if_wrong + stake * draft.confidence, None
+            absorb(draft.run.choice.tier, draft.prospect, draft.evidence, forecast.ease)
+        forecast.advance(step.index, draft.confidence)
 
-    def learn_label(self, forecast: Forecast, steps: list[tuple[int, Tier]], correct: bool) -> None:
-        """A label speaks of each step in so far as the others leave the job's fate open."""
-        prospects = [self._quality.prospects(forecast, n, [tier])[tier] for n, tier in steps]
-        survivals = [1 - HARM * (1 - prospect.chance) for prospect in prospects]
-        for (index, tier), prospect, survival in zip(steps, prospects, survivals, strict=True):
-            others = math.prod(survivals) / survival
-            evidence = 1 / (1 - HARM) if correct else (1 - others) / (1 - others * (1 - HARM))
-            if prospect.margin < HOPELESS_MARGIN:
-                if not correct:
-                    continue
-                prospect.margin, prospect.chance = HOPELESS_MARGIN, odds.chance(HOPELESS_MARGIN)
-            lesson = odds.lesson(prospect.chance, evidence, 0.5 + 2 * others)
-            lesson = _in_margin(lesson, prospect.chance, prospect)
-            self._quality.learn(forecast, index, tier, lesson)
-            _absorb(tier, prospect, evidence, forecast.ease)
+    def recall(
+        self,
+        forecast: Forecast,
+        tier: Tier,
+        prospect: Prospect,
+        score: float | None,
+        overrun: float,
+    ) -> tuple[Signals, float]:
+        """The signals and the evidence of a recorded output, which teaches nothing this time."""
+        rank, length = tier.scale.rank(score), odds.bounded(overrun, MOST_OVERRUN)
+        if score is None or not tier.scale.separation:
+            return Signals(rank, length), math.exp(tier.length_slope * length)
+        by_length = math.exp(self._quality.traits.overrun.value * length)
+        unscored = odds.judged(prospect.chance, by_length)
+        return Signals(rank), by_length * _read_score(score, tier.scale, forecast, unscored)[0]
+
+    def recall_loser(self, forecast: Forecast, index: int, tier: Tier, score: float | None) -> None:
+        prospect = self._quality.prospects(forecast, index, [tier])[tier]
+        self._lose(forecast, tier, prospect, self.recall(forecast, tier, prospect, score, 0.0)[1])
+
+    def _lose(self, forecast: Forecast, tier: Tier, prospect: Prospect, evidence: float) -> None:
+        forecast.luck = forecast.luck or self._quality.luck(forecast)
+        absorb(tier, prospect, evidence, forecast.ease, forecast.luck)
 
     def _learn(self, step: Step, tier: Tier, lesson: Lesson) -> None:
         best, forecast = step.best, step.job.forecast
@@ -123,7 +130,9 @@ class Judge:
         elif len(step.drafts) == 1:
             luck = odds.surprise(best.prospect, best.evidence) / best.prospect.deviation
             lasting_luck = self._quality.traits.lasting_luck
-            lasting_luck.learn(luck * forecast.step_variance, lesson, LASTING_LUCK)
+            lasting_luck.learn(
+                luck * forecast.step_variance, lesson, self._quality.bounds.lasting_luck
+            )
         if best is None:
             self._quality.learn_spreads(forecast.ease, tier, lesson)
 
@@ -146,13 +155,13 @@ def _read_score(
     return evidence, chance
 
 
-def _in_margin(lesson: Lesson, prior: float, prospect: Prospect) -> Lesson:
+def in_margin(lesson: Lesson, prior: float, prospect: Prospect) -> Lesson:
     """Turn a lesson for the log-odds into one for the margin."""
     steepness = odds.density(odds.probit(prior)) / (prior * (1 - prior) * prospect.deviation)
     return lesson[0] * steepness, lesson[1] * steepness * steepness
 
 
-def _absorb(tier: Tier, prospect: Prospect, evidence: float, *effects: Effect) -> None:
+def absorb(tier: Tier, prospect: Prospect, evidence: float, *effects: Effect) -> None:
     if evidence != 1:
         gradient = odds.surprise(prospect, evidence)
         curvature = max(gradient * (gradient + prospect.margin), 0.0) / prospect.deviation**2

@@ -38,7 +38,7 @@ class Lengths:
         self.variances = Variances()
 
     def size(self, features: Features) -> Effect:
-        mean = self.regression.job_mean(features.job)
+        mean = self.regression.job_mean(features.words)
         return Effect(mean, self.variances.job, self.variances.model)
 
     def conclude(self, words: Positions, size: Effect) -> None:
@@ -81,29 +81,43 @@ class Lengths:
 
     def learn(self, forecast: Forecast, index: int, tier: Tier, completion: Completion) -> float:
         """From a step's first output. Returns its log-error over that error's variance."""
-        weights, model = self.regression.weights, tier.position
-        overall, kind, detail = forecast.features.steps[index]
-        mean, shared, own = forecast.size.on(model)
-        mean += weights[overall] + weights[kind] + weights[detail] + weights[model]
-        residual = bounded(_log_tokens(completion) - GUESSED_LOG_TOKENS - mean, MOST_RESIDUAL)
+        model = tier.position
+        residual, unknown = self._residual(forecast, index, model, completion.output_tokens)
         # An output that was cut short shows only that the step is at least this long.
         if residual < 0 and completion.finish_reason == "length":
             return 0.0
         variance = self.variances.step
-        positions = overall, kind, detail, model
-        spread = self.regression.observe(positions, residual, variance + shared + own)
+        positions = *forecast.features.steps[index], model
+        spread = self.regression.observe(positions, residual, variance + unknown)
         surprise = min(residual * residual / spread, 9.0) - 1
         variance *= 1 + STEP_RATE * surprise * variance / spread
         self.variances.step = max(variance, LEAST_VARIANCE)
         _observe(forecast, model, residual, spread)
         return residual / spread
 
+    def recall(self, forecast: Forecast, index: int, tier: Tier, tokens: int) -> float:
+        """As `learn`, for a recorded output, which tells only about its own job this time."""
+        residual, unknown = self._residual(forecast, index, tier.position, tokens)
+        spread = self.variances.step + unknown
+        _observe(forecast, tier.position, residual, spread)
+        return residual / spread
+
+    def _residual(
+        self, forecast: Forecast, index: int, model: int, tokens: int
+    ) -> tuple[float, float]:
+        """The error in a predicted log length, and the variance of the job's part in it."""
+        weights = self.regression.weights
+        overall, kind, detail = forecast.features.steps[index]
+        mean, shared, own = forecast.size.on(model)
+        mean += weights[overall] + weights[kind] + weights[detail] + weights[model]
+        return bounded(_log(tokens) - GUESSED_LOG_TOKENS - mean, MOST_RESIDUAL), shared + own
+
     def compare(
         self, forecast: Forecast, tier: Tier, completion: Completion, earlier: Draft
     ) -> float:
         """From a further output. Returns how far it overran the earlier one, as a logarithm."""
         other, weights, size = earlier.run.choice.tier, self.regression.weights, forecast.size
-        residual = _log_tokens(completion) - _log_tokens(earlier.completion)
+        residual = _log(completion.output_tokens) - _log(earlier.completion.output_tokens)
         if tier is not other:
             mean, shared, own = size.on(tier.position)
             residual -= mean + weights[tier.position]
@@ -127,5 +141,5 @@ def _follow(variance: float, mean: float, left: float) -> float:
     return min(max(variance, LEAST_VARIANCE), MOST_VARIANCE)
 
 
-def _log_tokens(completion: Completion) -> float:
-    return math.log(completion.output_tokens) if completion.output_tokens > 1 else 0.0
+def _log(tokens: int) -> float:
+    return math.log(tokens) if tokens > 1 else 0.0

@@ -4,7 +4,6 @@ from collections import deque
 from collections.abc import Sequence
 
 import msgspec
-import numpy as np
 
 from keelhaul.routing.estimates import scores
 from keelhaul.routing.estimates.features import FeatureReader
@@ -18,13 +17,16 @@ from keelhaul.routing.learning.agreement import Agreement
 from keelhaul.routing.learning.calibration import Calibration
 from keelhaul.routing.learning.decline import Declines
 from keelhaul.routing.learning.judging import Judge
+from keelhaul.routing.learning.labels import Labels
 from keelhaul.routing.learning.lengths import Lengths, Variances
 from keelhaul.routing.learning.quality import Quality, Traits
+from keelhaul.routing.learning.stakes import Stakes
+from keelhaul.routing.learning.validity import Traces, Trial, Validity
 from keelhaul.routing.learning.voting import Voting
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Draft, Run
 
-FORMAT = 5
+FORMAT = 6
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -35,6 +37,7 @@ class _Shared(msgspec.Struct, array_like=True):
     lengths: bytes
     quality: bytes
     scales: dict[str, scores.News]
+    traces: Traces
 
 
 class _Saved(msgspec.Struct):
@@ -43,6 +46,7 @@ class _Saved(msgspec.Struct):
     quality: SavedRegression
     models: dict[str, tuple[Speed, scores.Histogram]]
     grants: dict[str, int]
+    trial: Trial
     traits: Traits
     variances: Variances
 
@@ -58,8 +62,13 @@ class Predictor:
         self.agreement = Agreement(self._table, regression)
         self._calibration = Calibration(self._table, regression)
         self._declines = Declines(tiers, regression)
-        self.judge = Judge(self.quality, self._declines)
+        self._validity = Validity()
+        self._stakes = Stakes(self._table, regression)
+        self.judge = Judge(self.quality, self._declines, self._validity)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
+        self._labels = Labels(
+            self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
+        )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
 
@@ -69,7 +78,9 @@ class Predictor:
     def forecast(self, task: Task) -> Forecast:
         features = self._reader.read(task.request)
         size, ease = self.lengths.size(features), self.quality.ease(features)
-        return Forecast(features, size, ease, self.lengths.bulks(features))
+        bulks = self.lengths.bulks(features)
+        topics = self.quality.regression.topics(features.words, [t.position for t in self._tiers])
+        return Forecast(features, size, ease, bulks, self._stakes.predict(features, bulks), topics)
 
     def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
@@ -90,15 +101,9 @@ class Predictor:
         self._ended.append(forecast)
 
     def feedback(self, task: Task, correct: bool) -> None:
-        """A label teaches about the steps that had no score. A score has said more already."""
         forecast, tiers = self.forecast(task), {tier.name: tier for tier in self._tiers}
-        steps = [
-            (index, tiers[result.model])
-            for index, result in enumerate(task.results)
-            if result.model in tiers and result.quality_score is None
-        ]
-        self.judge.learn_label(forecast, steps, correct)
-        self._conclude(forecast)
+        self._labels.learn(forecast, task.results, tiers, correct)
+        self.quality.regression.conclude(forecast.features.words, forecast.ease, forecast.topics)
 
     def tick(self, now: float) -> None:
         self._ticks += 1
@@ -110,24 +115,32 @@ class Predictor:
             self._calibrate()
             return
         self._declines.tick(now)
+        is_vouched_for = self._calibration.has_measured_scores or any(
+            tier.scale.is_clear for tier in self._tiers
+        )
+        if self._validity.review(is_vouched_for):
+            self.quality.forget_scores()
+            self._declines.forget()
         while self._ended:
             self._conclude(self._ended.popleft())
 
     def _conclude(self, forecast: Forecast) -> None:
-        words = np.array(forecast.features.job)
+        words = forecast.features.words
         self.lengths.conclude(words, forecast.size)
-        self.quality.regression.conclude(words, forecast.ease)
+        self.quality.regression.conclude(words, forecast.ease, forecast.topics)
 
     def _calibrate(self) -> None:
         scores.calibrate([tier.scale for tier in self._tiers])
+        self.quality.follow_lengths(self.lengths.variances.step)
         for tier in self._tiers:
-            self._calibration.correct(tier)
+            self._calibration.correct(tier, self._validity.trial.is_lost)
 
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
         news = {tier.name: news for tier in self._tiers if (news := tier.scale.share())}
-        if lengths or quality or news:
-            return msgspec.msgpack.encode(_Shared(FORMAT, lengths, quality, news))
+        traces = self._validity.share()
+        if lengths or quality or news or traces.count:
+            return msgspec.msgpack.encode(_Shared(FORMAT, lengths, quality, news, traces))
         return None
 
     def absorb(self, data: bytes) -> None:
@@ -136,6 +149,7 @@ class Predictor:
             return
         self.lengths.regression.absorb(shared.lengths)
         self.quality.regression.absorb(shared.quality)
+        self._validity.absorb(shared.traces)
         for tier in self._tiers:
             if tier.name in shared.scales:
                 tier.scale.absorb(shared.scales[tier.name])
@@ -147,6 +161,7 @@ class Predictor:
             self.quality.regression.save(),
             {tier.name: (tier.speed, tier.scale.save()) for tier in self._tiers},
             {tier.name: tier.allowance.grant for tier in self._tiers},
+            self._validity.trial,
             self.quality.traits,
             self.lengths.variances,
         )
@@ -159,7 +174,7 @@ class Predictor:
         self.lengths.regression.restore(saved.lengths)
         self.lengths.variances = saved.variances
         self.quality.regression.restore(saved.quality)
-        self.quality.traits = saved.traits
+        self.quality.traits, self._validity.trial = saved.traits, saved.trial
         for tier in self._tiers:
             if tier.name in saved.models:
                 tier.speed, histogram = saved.models[tier.name]

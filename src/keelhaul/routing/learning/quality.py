@@ -7,8 +7,10 @@ has a variance of 1, split between the job, the step and the attempt, and betwee
 
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from keelhaul.routing.estimates import odds
 from keelhaul.routing.estimates.effects import Effect, Lesson, Limits, Slope
@@ -16,7 +18,18 @@ from keelhaul.routing.estimates.features import FeatureReader, Features
 from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.odds import Prospect
 from keelhaul.routing.estimates.regression import Regression
-from keelhaul.routing.estimates.table import MARGIN_PRIOR, Table
+from keelhaul.routing.estimates.table import (
+    DETAILS,
+    GROUPS,
+    KINDS,
+    MARGIN_PRIOR,
+    MODELS,
+    OVERALL,
+    PAIRS,
+    TOPICS,
+    WORDS,
+    Table,
+)
 from keelhaul.routing.pool.tier import Tier
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
@@ -27,8 +40,27 @@ MOST_MARGIN = 3.2
 SHARED_LUCK = 0.5
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
 SIZE_SLOPE = -0.18
-JOB_SPREAD = Limits(math.log(0.3), math.log(9), 300.0)
-KNACK_SPREAD = Limits(math.log(0.02), math.log(9), 300.0)
+# Steps whose log lengths vary less than this within a job are taken to be one task, repeated.
+REPEATED_VARIANCE = 0.05
+
+
+class Bounds(NamedTuple):
+    lasting_luck: Limits
+    job_spread: Limits
+    knack_spread: Limits
+
+
+def _bounds(lasting_luck: float, job_spread: float, knack_spread: float) -> Bounds:
+    return Bounds(
+        Limits(0.1, lasting_luck, 1000.0),
+        Limits(math.log(0.3), math.log(job_spread), 300.0),
+        Limits(math.log(0.02), math.log(knack_spread), 300.0),
+    )
+
+
+# A job's scores share noise as well as rightness, so they overstate how alike its attempts are.
+USUAL_BOUNDS = _bounds(0.7, 0.6, 0.3)
+REPEATED_BOUNDS = _bounds(0.95, 9.0, 9.0)
 
 
 def _slope(value: float, precision: float) -> Slope:
@@ -42,7 +74,7 @@ class Traits(msgspec.Struct):
     overrun: Slope = _slope(-0.15, 30.0)
     excess: Slope = _slope(-1.0, 0.3)
     # The part of a step's luck that a second attempt on the same model has again.
-    lasting_luck: Slope = _slope(0.75, 30.0)
+    lasting_luck: Slope = _slope(0.7, 30.0)
     # How much jobs vary, and models on one job, against the steps of a job. Logarithms of variance.
     job_spread: Slope = _slope(math.log(0.4), 3.0)
     knack_spread: Slope = _slope(math.log(0.1), 1.0)
@@ -57,11 +89,21 @@ class Quality:
         self.regression = Regression(MARGIN_PRIOR, table)
         self._pairs = reader.pairs
         self.traits = Traits()
+        self.bounds = USUAL_BOUNDS
+
+    def follow_lengths(self, step_variance: float) -> None:
+        self.bounds = REPEATED_BOUNDS if step_variance < REPEATED_VARIANCE else USUAL_BOUNDS
 
     def ease(self, features: Features) -> Effect:
         job, knack = (math.exp(s.value) for s in (self.traits.job_spread, self.traits.knack_spread))
         total = 1 + job + knack
-        return Effect(self.regression.job_mean(features.job), job / total, knack / total)
+        return Effect(self.regression.job_mean(features.words), job / total, knack / total)
+
+    def forget_scores(self) -> None:
+        """Scores have proved useless, so what they taught is noise."""
+        taught = [OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS, TOPICS]
+        self.regression.forget(np.concatenate([r.start + np.arange(r.size) for r in taught]))
+        self.traits = Traits()
 
     def luck(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""
@@ -87,6 +129,7 @@ class Quality:
             model = tier.position
             by_kind, by_workflow = self._pairs(kind, workflow, model)
             learned = base + weights[model] + weights[by_kind] + weights[by_workflow]
+            learned += forecast.topics.get(model, 0.0)
             job_mean, job_shared, job_own = ease.on(model)
             if luck is not None:
                 step_mean, step_shared, step_own = luck.on(model)
@@ -111,14 +154,9 @@ class Quality:
         pairs = self._pairs(labels[1], forecast.features.workflow, tier.position)
         self.regression.learn((*labels, tier.position, *pairs), 1.0, lesson)
 
-    def learn_from_poll(self, forecast: Forecast, index: int, lessons: dict[Tier, Lesson]) -> None:
-        for tier, lesson in lessons.items():
-            self.learn(forecast, index, tier, lesson)
-            self.learn_spreads(forecast.ease, tier, lesson)
-        for tier, lesson in lessons.items():
-            forecast.ease.observe(tier.position, *lesson)
-
     def learn_spreads(self, ease: Effect, tier: Tier, lesson: Lesson) -> None:
         """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""
-        self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, JOB_SPREAD)
-        self.traits.knack_spread.learn(ease.on(tier.position)[0] - ease.mean, lesson, KNACK_SPREAD)
+        self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, self.bounds.job_spread)
+        self.traits.knack_spread.learn(
+            ease.on(tier.position)[0] - ease.mean, lesson, self.bounds.knack_spread
+        )

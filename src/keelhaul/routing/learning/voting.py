@@ -3,20 +3,24 @@
 import math
 from collections.abc import Sequence
 
+from keelhaul.jobs.result import Decision
 from keelhaul.routing.estimates import odds
 from keelhaul.routing.estimates.ballot import Ballot, Vote
 from keelhaul.routing.estimates.final_answer import final_answer
-from keelhaul.routing.learning.agreement import Agreement
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.learning.agreement import Agreement, first_repeat
 from keelhaul.routing.learning.calibration import Calibration
 from keelhaul.routing.learning.decline import MARGIN_FALL, Declines
 from keelhaul.routing.learning.quality import Quality
+from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Choice, Draft, Step
 
 # About this part of the uncertainty in whether an output is right is removed by other answers.
 REVEALED = 0.5
 # Agreement says little about how two good models differ, and left alone that would drift. So each
 # lesson also pulls its model toward its place in the configured order, with this weight.
-ANCHOR = 0.5
+ANCHOR = 0.3
 # The pull stops growing at this distance, so that clear evidence overcomes it.
 ANCHOR_REACH = 0.3
 # The step in a margin by which the likelihood is differentiated.
@@ -36,17 +40,18 @@ class Voting:
         """Find the output's answer, if it will be compared or will teach where answers occur."""
         step, tier = draft.run.step, draft.run.choice.tier
         teaches = teaches and step.best is None
-        if step.ballot is None and not teaches:
+        if step.ballot is None and not (
+            teaches and self._agreement.should_look(step.job.forecast, step.index)
+        ):
             return
-        completion = draft.completion
-        text = final_answer(completion.text) if completion.finish_reason == "stop" else None
-        answer = None if text is None else hash(text)
+        answer = _answer(draft.completion)
         if teaches:
             self._agreement.note_output(step.job.forecast, step.index, tier.position, answer)
         if step.ballot is None:
             return
         if answer is not None:
-            draft.vote = Vote(tier.position, draft.prospect.margin, answer, draft.evidence)
+            margin = draft.prospect.margin - tier.standing.doubt
+            draft.vote = Vote(tier.position, margin, answer, draft.evidence)
         elif step.ballot.is_trusted:
             draft.evidence *= self._agreement.evidence_of_no_answer(step.ballot, tier.position)
 
@@ -78,6 +83,26 @@ class Voting:
             for c in choices
         ]
 
+    def recall(
+        self,
+        forecast: Forecast,
+        index: int,
+        drafts: Sequence[tuple[Tier, Decision]],
+        evidence: float,
+    ) -> float | None:
+        """The chance of a recorded step's committed output, which had `evidence` of its own."""
+        if (ballot := self._agreement.ballot(forecast, index)) is None:
+            return None
+        prospects = self._quality.prospects(forecast, index, [tier for tier, _ in drafts])
+        votes, committed = [], 0
+        for tier, decision in drafts:
+            if decision.answer:
+                is_committed = decision.outcome == "committed"
+                committed = decision.answer if is_committed else committed
+                margin, own = prospects[tier].margin, evidence if is_committed else 1.0
+                votes.append(Vote(tier.position, margin, decision.answer, own))
+        return self._agreement.poll(ballot, votes).chances()[ballot.groups[committed]]
+
     def conclude(self, step: Step) -> None:
         """Learn from the answers, once the step is committed and its side requests have ended."""
         ballot, voters, votes = step.ballot, step.voters, step.votes
@@ -87,35 +112,41 @@ class Voting:
         self._agreement.learn(ballot, votes)
         if not ballot.is_trusted:
             return
-        forecast, hosts = step.job.forecast, {}
-        for draft in reversed(voters):
-            hosts[draft.run.choice.tier] = draft.run.host
+        # A model that agrees with itself may be right or merely set in its ways. So models are
+        # judged only by the answers that came before any was asked again.
+        drafts = voters[: first_repeat(votes)]
+        if len(drafts) > 1:
+            self._judge_models(step, ballot, drafts, votes[: len(drafts)])
+
+    def _judge_models(
+        self, step: Step, ballot: Ballot, drafts: list[Draft], votes: list[Vote]
+    ) -> None:
+        forecast, tiers = step.job.forecast, [draft.run.choice.tier for draft in drafts]
         # Many steps are in flight at once, and must not all correct the same outdated prediction.
-        prospects = self._quality.prospects(forecast, step.index, hosts)
-        votes = [
-            vote._replace(margin=prospects[draft.run.choice.tier].margin)
-            for draft, vote in zip(voters, votes, strict=True)
-        ]
+        prospects = list(self._quality.prospects(forecast, step.index, tiers).values())
+        votes = [v._replace(margin=p.margin) for v, p in zip(votes, prospects, strict=True)]
         chances = self._agreement.poll(ballot, votes).chances()
-        for draft, vote in zip(voters, votes, strict=True):
-            own = odds.judged(odds.chance(vote.margin), vote.evidence)
-            lesson = chances[ballot.groups[vote.answer]] - own, REVEALED * own * (1 - own)
-            self._calibration.learn(draft.run.choice.tier, draft.signals, lesson)
-        as_predicted, lessons = self._log_likelihood(ballot, votes), {}
-        level = sum([prospect.learned for prospect in prospects.values()]) / len(prospects)
-        for tier, prospect in prospects.items():
-            nudged, fallen = (
-                self._log_likelihood(ballot, _shifted(votes, tier.position, shift)) - as_predicted
-                for shift in (NUDGE, -MARGIN_FALL)
-            )
-            self._declines.note(hosts[tier], fallen)
-            curvature = REVEALED * odds.information(prospect.margin)
-            gradient = nudged / NUDGE - ANCHOR * curvature * odds.bounded(
-                prospect.learned - level, ANCHOR_REACH
-            )
-            lessons[tier] = gradient / prospect.deviation, curvature / prospect.deviation**2
+        level = sum([prospect.learned for prospect in prospects]) / len(prospects)
+        for draft, tier, vote, prospect in zip(drafts, tiers, votes, prospects, strict=True):
             tier.compared = True
-        self._quality.learn_from_poll(forecast, step.index, lessons)
+            own = odds.judged(prospect.chance, vote.evidence)
+            verdict = chances[ballot.groups[vote.answer]] - own, REVEALED * own * (1 - own)
+            self._calibration.learn(tier, draft.signals, verdict, of_output=True)
+            self._declines.note(draft.run.host, self._log_ratio(ballot, votes, tier, -MARGIN_FALL))
+            curvature = REVEALED * odds.information(prospect.margin)
+            gradient = self._log_ratio(ballot, votes, tier, NUDGE) / NUDGE
+            gradient -= ANCHOR * curvature * odds.bounded(prospect.learned - level, ANCHOR_REACH)
+            lesson = gradient / prospect.deviation, curvature / prospect.deviation**2
+            self._quality.learn(forecast, step.index, tier, lesson)
+            forecast.ease.observe(tier.position, *lesson)
+
+    def _log_ratio(self, ballot: Ballot, votes: list[Vote], tier: Tier, shift: float) -> float:
+        """How much likelier the answers would be if the model's margin were higher by `shift`."""
+        shifted = [
+            vote._replace(margin=vote.margin + shift) if vote.model == tier.position else vote
+            for vote in votes
+        ]
+        return self._log_likelihood(ballot, shifted) - self._log_likelihood(ballot, votes)
 
     def _log_likelihood(self, ballot: Ballot, votes: list[Vote]) -> float:
         """Of the answers' pattern, given what each output showed by itself."""
@@ -123,5 +154,9 @@ class Voting:
         return math.log(self._agreement.poll(ballot, votes).likelihood / math.prod(alone))
 
 
-def _shifted(votes: list[Vote], model: int, shift: float) -> list[Vote]:
-    return [v._replace(margin=v.margin + shift) if v.model == model else v for v in votes]
+def _answer(completion: Completion) -> int | None:
+    if completion.tool_calls:
+        calls = [call.function for call in completion.tool_calls]
+        return hash(tuple([(call.name, final_answer(call.arguments)) for call in calls]))
+    text = final_answer(completion.text) if completion.finish_reason == "stop" else None
+    return None if text is None else hash(text)

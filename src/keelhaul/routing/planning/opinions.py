@@ -30,7 +30,8 @@ class Opinions:
     ) -> tuple[float, Choice | None]:
         """The worth and the model of a second draft, with a third if the two disagree."""
         repetition = self._cell.predictor.agreement.repetition
-        seconds, margin = first.seconds + first.wait_s, poll.rounded(first.prospect.margin)
+        seconds = first.seconds + first.wait_s
+        margin = poll.rounded(first.prospect.margin - first.tier.standing.doubt)
         right, alone = outlook.right(first.prospect.chance), outlook.if_right(seconds)
         repeats_first = round(repetition(ballot, first.tier.position), 1)
         best, most = None, 0.0

@@ -6,7 +6,6 @@ The later steps are taken to be as hard as this one, and to run on the model tha
 import math
 from collections.abc import Sequence
 
-from keelhaul.routing.estimates.forecast import HARM, REPAIR
 from keelhaul.routing.learning.lengths import Lengths
 from keelhaul.routing.planning import preferences
 from keelhaul.routing.pool.work import Choice, Plan, Step
@@ -73,10 +72,11 @@ def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
     # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
     wrong = (1 - usual.prospect.chance) * math.pow(later, -usual.prospect.persistent)
     wrong *= UNMENDED if usual.tier.scale.separation else 1.0
-    mending = REPAIR * (1 - wrong)
-    keeping = 1 - HARM * wrong - mending
-    kept = keeping**later
-    plan = Plan(mending * (1 - kept) / (1 - keeping), kept)
+    plan = Plan(mended=0.0, kept=1.0)
+    for harm, repair in step.job.forecast.consequences[step.index + 1 :]:
+        mending = repair * (1 - wrong)
+        keeping = 1 - harm * wrong - mending
+        plan.mended, plan.kept = mending + keeping * plan.mended, keeping * plan.kept
     for choice, share in (usual, COMMITMENT), (fastest, 1 - COMMITMENT):
         token_s = choice.tier.speed.token_s
         fixed_s = choice.seconds - choice.tokens * token_s + choice.tier.wait_s()

@@ -15,7 +15,7 @@ LEAST_DOUBT = 0.04
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
 # A second output also tells more about the first, which the arithmetic leaves out.
-SECOND_OPINION = 1.2
+SECOND_OPINION = 0.2
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
 MOST_MENDED = 0.55
 # Second attempts are ranked as if about this part of the needless ones were made.
@@ -85,11 +85,10 @@ class Planner(Pacing):
             if_wrong, if_right = odds.second_chances(
                 draft.prospect, choice.prospect, choice.tier is tier
             )
-            gain = SECOND_OPINION * odds.worth_of_looking(
-                (1 - confidence) * if_wrong,
-                confidence * (1 - if_right),
-                choice.tier.scale.separation,
-            )
+            won, lost = (1 - confidence) * if_wrong, confidence * (1 - if_right)
+            separation = choice.tier.scale.separation
+            gain = odds.worth_of_looking(won, lost, separation)
+            gain *= 1 + SECOND_OPINION * min(separation / 2, 1.0) ** 2
             worth = outlook.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))
             worth = worth * outlook.if_right(choice.seconds + choice.wait_s) - choice.cost
             if worth > most:
@@ -140,4 +139,4 @@ def _second_chance(
             if won > 0 and (promise := won * won / (won + FALSE_ALARMS * lost)) > most:
                 best, most = (won, lost), promise
     looking = odds.worth_of_looking(*best, first.tier.scale.separation) if best else 0.0
-    return looking, harmless_doubt / SECOND_OPINION
+    return looking, harmless_doubt / (1 + SECOND_OPINION)

@@ -12,6 +12,8 @@ class Standing:
     # While it is under suspicion: the lead that it had, and when the evidence was last strong.
     former_lead: float | None = None
     suspected_at: float = -math.inf
+    # The margin that it may have lost, on the evidence so far.
+    doubt: float = 0.0
     is_degraded: bool = False
     # Since one of its outputs was last judged.
     idle_ticks: int = 0

@@ -1,0 +1,120 @@
+"""Learns from a label on a whole job.
+
+The job is judged again from its record, by what is known now, which gives its chance of being
+right. The label's error is passed back to each step in proportion to its effect on that chance. So
+a label that comes late, or many that come at once, cannot correct the same error twice.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from keelhaul.jobs.result import StepResult
+from keelhaul.routing.estimates import odds
+from keelhaul.routing.estimates.effects import Lesson
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.estimates.odds import Prospect
+from keelhaul.routing.learning import judging
+from keelhaul.routing.learning.calibration import Calibration
+from keelhaul.routing.learning.judging import Judge
+from keelhaul.routing.learning.lengths import Lengths
+from keelhaul.routing.learning.quality import Quality
+from keelhaul.routing.learning.stakes import Stakes
+from keelhaul.routing.learning.voting import Voting
+from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.work import Signals
+
+# Labels are wrong at times too.
+LABEL_NOISE = 0.01
+
+
+class _Judged(NamedTuple):
+    step: int
+    tier: Tier
+    prospect: Prospect
+    signals: Signals
+    confidence: float
+    # The job's chance of being sound before the step.
+    sound: float
+
+
+class Labels:
+    def __init__(
+        self,
+        lengths: Lengths,
+        quality: Quality,
+        judge: Judge,
+        voting: Voting,
+        calibration: Calibration,
+        stakes: Stakes,
+    ) -> None:
+        self._lengths = lengths
+        self._quality = quality
+        self._judge = judge
+        self._voting = voting
+        self._calibration = calibration
+        self._stakes = stakes
+
+    def learn(
+        self,
+        forecast: Forecast,
+        results: Sequence[StepResult],
+        tiers: Mapping[str, Tier],
+        correct: bool,
+    ) -> None:
+        steps = [
+            self._judge_again(forecast, index, result, tiers)
+            for index, result in enumerate(results)
+            if result.model in tiers
+        ]
+        chance = LABEL_NOISE + (1 - 2 * LABEL_NOISE) * forecast.sound
+        error, variance = correct - chance, chance * (1 - chance)
+
+        def lesson(slope: float) -> Lesson:
+            return error * slope / variance, slope * slope / variance
+
+        # How much of a change in the job's soundness after a step lasts to its end.
+        lasting = 1.0
+        for index, tier, prospect, signals, confidence, sound in reversed(steps):
+            harm, repair = chances = forecast.consequences[index]
+            self._stakes.learn(
+                forecast.features.steps[index][1],
+                index == len(forecast.consequences) - 1,
+                chances,
+                (
+                    lesson(-lasting * sound * (1 - confidence)),
+                    lesson(lasting * (1 - sound) * confidence),
+                ),
+            )
+            stake = lasting * (sound * harm + (1 - sound) * repair)
+            in_log_odds = lesson(stake * confidence * (1 - confidence))
+            self._calibration.learn(tier, signals, in_log_odds, of_output=False)
+            in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)
+            self._quality.learn(forecast, index, tier, in_margin)
+            forecast.ease.observe(tier.position, *in_margin)
+            lasting *= 1 - harm * (1 - confidence) - repair * confidence
+
+    def _judge_again(
+        self, forecast: Forecast, index: int, result: StepResult, tiers: Mapping[str, Tier]
+    ) -> _Judged:
+        tier, sound = tiers[result.model], forecast.sound
+        drafts = [
+            (tiers[decision.model], decision)
+            for decision in result.routing
+            if decision.model in tiers and decision.outcome in ("committed", "outscored")
+        ]
+        is_polled = any(d.answer for _, d in drafts if d.outcome == "committed")
+        if not is_polled:
+            for other, decision in drafts:
+                if decision.outcome == "outscored":
+                    self._judge.recall_loser(forecast, index, other, decision.quality_score)
+        prospect = self._quality.prospects(forecast, index, [tier])[tier]
+        overrun = self._lengths.recall(forecast, index, tier, result.output_tokens)
+        signals, evidence = self._judge.recall(
+            forecast, tier, prospect, result.quality_score, overrun
+        )
+        confidence = odds.judged(prospect.chance, evidence)
+        if is_polled:
+            confidence = self._voting.recall(forecast, index, drafts, evidence) or confidence
+        judging.absorb(tier, prospect, evidence, forecast.ease)
+        forecast.advance(index, confidence)
+        return _Judged(index, tier, prospect, signals, confidence, sound)

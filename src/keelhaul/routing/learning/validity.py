@@ -1,0 +1,97 @@
+"""Tests, with no labels, whether the pool's scores have anything to do with being right.
+
+A score that tells right from wrong leaves two traces that noise does not. It is lower on the steps
+that other jobs' scores predicted to be hard. And since mistakes cluster in hard jobs, a job's low
+scores go together more than its high ones do: successive scores have a negative coskewness.
+"""
+
+import math
+from collections import defaultdict
+
+import msgspec
+
+from keelhaul.routing.estimates.forecast import Forecast
+from keelhaul.routing.pool.tier import Tier
+
+COSKEWNESS_WEIGHT = 0.7
+# The mean trace is about 0 for a useless score, and 0.05 or more for one with an AUC of 0.75.
+LEAST_TRACE = 0.022
+TRACE_DEVIATION = 1.25
+CONFIDENCE = 1.0
+# In scores: those that only teach the predictions, the fewest to judge by, the most that are
+# remembered, and those after which a useless score is tried again.
+LEARNING = 8000
+FEWEST = 20_000
+MOST = 80_000
+RETRIAL = 400_000
+MEAN_RATE = 0.002
+# Jobs in flight and other cells go on teaching what the scores said, for about this many reviews.
+FORGETTING_REVIEWS = 40
+
+
+class Traces(msgspec.Struct, array_like=True):
+    count: float = 0.0
+    total: float = 0.0
+
+
+class Trial(msgspec.Struct, array_like=True):
+    # Since the trial began or ended.
+    scores: float = 0.0
+    traces: Traces = msgspec.field(default_factory=Traces)
+    is_lost: bool = False
+
+
+class Validity:
+    def __init__(self) -> None:
+        self.trial = Trial()
+        self._fresh, self._unshared = Traces(), Traces()
+        # For each model, the running means of a score's rank and of its step's prediction.
+        self._means = defaultdict[Tier, list[float]](lambda: [0.0, 0.0])
+        self._variance = 0.1
+        self._forgetting = 0
+
+    def note(self, forecast: Forecast, tier: Tier, rank: float, predicted: float) -> None:
+        """From a step's first output. `predicted` is the margin that other jobs suggested."""
+        means = self._means[tier]
+        rank, predicted, earlier = rank - means[0], predicted - means[1], forecast.last_rank
+        means[0] += MEAN_RATE * rank
+        means[1] += MEAN_RATE * predicted
+        self._variance += MEAN_RATE * (predicted * predicted + 1e-6 - self._variance)
+        trace = rank * predicted / math.sqrt(self._variance)
+        self._fresh.total += trace - COSKEWNESS_WEIGHT * rank * earlier * (rank + earlier) / 2
+        self._fresh.count += 1
+        forecast.last_rank = rank
+
+    def share(self) -> Traces:
+        news, self._unshared = self._unshared, Traces()
+        return news
+
+    def absorb(self, news: Traces) -> None:
+        trial = self.trial
+        trial.scores += news.count
+        if trial.scores > LEARNING and not trial.is_lost:
+            _add(trial.traces, news)
+
+    def review(self, is_vouched_for: bool) -> bool:
+        """True for a while after the scores are found useless. They never are if vouched for."""
+        self.absorb(self._fresh)
+        _add(self._unshared, self._fresh)
+        self._fresh, trial = Traces(), self.trial
+        count, total = trial.traces.count, trial.traces.total
+        if trial.is_lost and trial.scores > RETRIAL:
+            self.trial = Trial()
+        elif count > MOST:
+            trial.traces = Traces(count / 2, total / 2)
+        elif count > FEWEST and not is_vouched_for and _upper_bound(trial.traces) < LEAST_TRACE:
+            self.trial, self._forgetting = Trial(is_lost=True), FORGETTING_REVIEWS
+        self._forgetting = max(self._forgetting - 1, 0)
+        return self._forgetting > 0
+
+
+def _upper_bound(traces: Traces) -> float:
+    return traces.total / traces.count + CONFIDENCE * TRACE_DEVIATION / math.sqrt(traces.count)
+
+
+def _add(traces: Traces, more: Traces) -> None:
+    traces.count += more.count
+    traces.total += more.total
