@@ -190,3 +190,13 @@ def test_patient_jobs_that_a_cell_takes_over_get_no_urgent_one_refused(
     pool.run(5)
     assert not pool.refusals
     assert max(took_s(pool, task) for task in urgent) < 6
+
+
+def test_one_model_that_has_yet_to_be_measured_does_not_let_a_whole_flood_in():
+    pool = ScriptedPool()
+    pool.run(10, 5, step=StepRequest("Do it.", min_model="large"))
+    pool.run(2)
+    assert [tier.speed.samples > 0 for tier in pool.router.cell.tiers] == [False, True]
+    admitted = [task for _ in range(3000) if (task := pool.submit(deadline_s=60))]
+    pool.run(300)
+    assert sum(took_s(pool, task) <= 60 for task in admitted) > max(0.9 * len(admitted), 400)

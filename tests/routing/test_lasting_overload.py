@@ -130,3 +130,13 @@ def test_a_loose_deadline_is_admitted_while_others_are_shed():
     )
     assert was_shed(pool)
     assert all(loose)
+
+
+def test_a_job_with_no_deadline_gets_in_at_last_however_long_it_is():
+    pool, admitted = warm_pool(), []
+    offer(pool, 120)
+    while not any(admitted) and len(admitted) < 1000:
+        admitted.append(pool.submit(steps=64))
+        pool.run(0.1, 30, steps=3)
+    assert any(admitted)
+    assert was_shed(pool)[-1].accepted_at > pool.now - 1

@@ -14,6 +14,8 @@ from keelhaul.routing.pool.work import Job
 # Steps that wait may be this much longer than those that were measured.
 STEP_MARGIN = 1.3
 DETOUR_MARGIN = 3.0
+# A model that has yet to be measured is taken to be at most this many times as fast as the others.
+UNMEASURED_SPEED = 2.0
 LATELY_S = 60.0
 DRAFTS_RATE = 0.005
 # Jobs for each slot. A hand-over alone can bring a cell nearly this many for a few seconds.
@@ -160,7 +162,7 @@ class Backlog:
         tiers = [tier for tier in self._tiers if tier.slots]
         job_steps = self._steps / self._active
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
-        steps_per_s = sum([t.slots / max(t.speed.least_step_s, 1e-6) for t in tiers])
+        steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in tiers])
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
         if self.tokens_per_s and any(tier.speed.samples for tier in tiers):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
@@ -179,11 +181,17 @@ class Backlog:
                 + max(coming, 0) / slots
                 - 1
             )
-            * tier.speed.least_step_s
+            * self._least_step_s(tier)
             for tier in tiers
             if tier.slots
         ]
         return max(min(waits, default=0.0), 0.0)
+
+    def _least_step_s(self, tier: Tier) -> float:
+        if tier.speed.samples:
+            return tier.speed.least_step_s
+        others = [t.speed.least_step_s for t in self._tiers if t.speed.samples]
+        return max(tier.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
     def _add(self, job: Job, sign: int) -> None:
         self._active += sign

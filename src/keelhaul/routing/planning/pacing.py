@@ -117,7 +117,10 @@ class Pacing(Policy):
         if not self._tenants.may_be_shed(job.tenant):
             return False
         # Its place can be filled, so a job that may well be late is not worth one.
-        return self._spare_s(job, self.cell.backlog.run_s(job)) < 0 or not shedding.lets_in(job)
+        has_deadline = job.task.request.deadline_s is not None
+        if has_deadline and self._spare_s(job, self.cell.backlog.run_s(job)) < 0:
+            return True
+        return not shedding.lets_in(job)
 
     def note_verdict(self, now: float, job: Job, *, is_admitted: bool) -> None:
         backlog, shedding = self.cell.backlog, self._shedding
