@@ -86,3 +86,16 @@ def test_the_cluster_secret_rotates_by_reloads(tmp_path):
             cluster.restart("n3")
             cluster.wait_ready()
         assert servers_used(cluster, pool)
+
+
+def test_servers_come_and_go_with_a_watched_file(tmp_path):
+    with running_cluster(tmp_path, counts=(2, 1, 1)) as (cluster, pool):
+        model, listing = cluster.config.models[0], tmp_path / "small.txt"
+        first, second = model.servers
+        listing.write_text("")
+        apply(cluster, models=(replace(model, servers=(), servers_file=listing.name),))
+        eventually(lambda: b"has no servers" in fetch(f"{cluster.urls[0]}/v1/status")[1])
+        for url in (first, second):
+            listing.write_text(f"{url}\n")
+            states_everywhere(cluster, {url: "up"})
+            assert servers_used(cluster, pool) == {url}

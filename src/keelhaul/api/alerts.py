@@ -171,6 +171,9 @@ def _about_jobs(recent: Tally) -> Iterator[Alert]:
 
 
 def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
+    if not model.servers:
+        message = f"Model {model.name} has no servers. Its file or DNS name gives none."
+        yield Alert("no_servers", "page", message, (model.name,))
     by_state = defaultdict(list)
     for server in servers:
         if server.state != "up" and server.url in model.servers:

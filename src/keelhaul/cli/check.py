@@ -8,6 +8,7 @@ import msgspec
 import uvloop
 
 from keelhaul.backends.inspection import Finding, inspect_servers
+from keelhaul.config.discovery import Discovery
 from keelhaul.config.load import ConfigError, load_config
 from keelhaul.config.rules import is_loopback
 from keelhaul.config.schema import Config, split_address
@@ -50,6 +51,9 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     except ConfigError as error:
         report.errors.append(str(error))
     else:
+        discovery = Discovery()
+        discovery.refresh(config)
+        config, report.errors = discovery.apply(config), list(discovery.errors.values())
         report.summary = f"{path} is valid: {_contents(config)}"
         report.warnings = _warnings(config)
         if not offline:
@@ -85,7 +89,7 @@ def _warnings(config: Config) -> list[str]:
     warnings += [
         f"every server of the model {model.name} is draining"
         for model in config.models
-        if set(model.servers) <= set(model.draining)
+        if model.servers and set(model.servers) <= set(model.draining)
     ]
     return warnings
 

@@ -172,5 +172,7 @@ def _secret(written: str, folder: Path) -> str:
 
 def _resolve_paths(document: dict[str, Any], folder: Path) -> None:
     tls = document.get("tls", {})
-    for name, written in tls.items():
-        tls[name] = str(folder / os.path.expanduser(written))
+    places = [(tls, name) for name in tls]
+    places += [(model, "servers_file") for model in document["models"] if "servers_file" in model]
+    for table, name in places:
+        table[name] = str(folder / os.path.expanduser(table[name]))

@@ -161,12 +161,14 @@ def _check_model(model: Model, key: str) -> None:
     _require(model.model != "", f"{key}.model", "must not be empty")
     _require(model.slots >= 1, f"{key}.slots", "must be 1 or more")
     _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
-    _require(bool(model.servers), f"{key}.servers", "needs at least one server")
+    holds = bool(model.servers or model.servers_file or model.servers_dns)
+    _require(holds, f"{key}.servers", "needs at least one server")
     for index, url in enumerate(model.servers):
-        _check_url(url, f"{key}.servers[{index}]")
-        cause = 'must stop before "/chat/completions", as in "http://127.0.0.1:9000/v1"'
-        holds = not urlsplit(url).path.rstrip("/").endswith("/chat/completions")
-        _require(holds, f"{key}.servers[{index}]", cause)
+        check_server_url(url, f"{key}.servers[{index}]")
+    if model.servers_dns is not None:
+        check_server_url(model.servers_dns, f"{key}.servers_dns")
+        cause = "must be http://, since each server is called by an address and not by this name"
+        _require(urlsplit(model.servers_dns).scheme == "http", f"{key}.servers_dns", cause)
     servers = set(model.servers)
     for index, url in enumerate(model.draining):
         cause = f"must be written exactly as in {key}.servers"
@@ -186,6 +188,12 @@ def _check_model(model: Model, key: str) -> None:
     else:
         _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
         _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def check_server_url(url: str, key: str) -> None:
+    _check_url(url, key)
+    cause = 'must stop before "/chat/completions", as in "http://127.0.0.1:9000/v1"'
+    _require(not urlsplit(url).path.rstrip("/").endswith("/chat/completions"), key, cause)
 
 
 def _check_url(url: str, key: str) -> None:

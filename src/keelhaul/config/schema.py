@@ -37,7 +37,7 @@ class Node(Section, frozen=True):
 
 class Model(Section, frozen=True):
     name: str
-    servers: tuple[str, ...]
+    servers: tuple[str, ...] = ()
     model: str | None = None
     slots: int = 16
     context_tokens: int = 32_768
@@ -53,6 +53,9 @@ class Model(Section, frozen=True):
     reasoning_tag: str | None = None
     # Options that a step's `sampling` may send to this model, beside the standard ones.
     extra_sampling: tuple[str, ...] = ()
+    # More servers: a file with a URL on each line, and a URL whose host has an address for each.
+    servers_file: str | None = None
+    servers_dns: str | None = None
 
 
 class Workflow(Section, frozen=True):

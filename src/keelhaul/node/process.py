@@ -12,6 +12,7 @@ from pathlib import Path
 import uvloop
 
 from keelhaul.api.server import ApiServer, start_api
+from keelhaul.config.discovery import Discovery
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, Node, split_address
@@ -34,6 +35,7 @@ _DRAIN_S = 22.0
 _FINISH_S = 26.0
 # What is left after that for peers to witness the stop.
 _WITNESS_S = 2.0
+_DISCOVER_S = 2.0
 
 
 class Process(ABC):
@@ -41,6 +43,11 @@ class Process(ABC):
         self, file: Path, config: Config, own: Node, profile: Profile, workers: int | None
     ) -> None:
         """Worker 0 decides how many `workers` there are, and tells the others."""
+        # The file's settings in force. The service has them with the discovered servers added.
+        self._settings = config
+        self._discovery = Discovery()
+        self._discovery.refresh(config)
+        config = self._discovery.apply(config)
         self.service = NodeService(own.name, config, is_runner=profile.is_runner)
         self._file = file
         self._own = own
@@ -99,10 +106,12 @@ class Process(ABC):
             async with asyncio.TaskGroup() as tasks:
                 working = tasks.create_task(self._start_working(tasks))
                 collecting = tasks.create_task(collect_garbage())
+                discovering = tasks.create_task(self._discover())
                 await self._stop.wait()
                 await self._stop_working(api)
                 working.cancel()
                 collecting.cancel()
+                discovering.cancel()
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
 
@@ -140,20 +149,32 @@ class Process(ABC):
         await siblings.wait()
 
     def _reload(self, *, quietly: bool = False) -> None:
-        service = self.service
         try:
             config = load_config(self._file)
             self.check(config)
-            config = take_reloadable(service.config, config, self._own)
+            self._settings = take_reloadable(self._settings, config, self._own)
         except (ConfigError, CannotStart) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
             return
-        service.config = config
-        if service.worker is not None:
-            service.worker.configure()
+        self._configure(self._discovery.apply(self._settings))
         self._siblings.signal(signal.SIGHUP)
         if not quietly:
             _log.info("reloaded the settings")
+
+    async def _discover(self) -> None:
+        while True:
+            await asyncio.sleep(_DISCOVER_S)
+            if any(model.servers_file or model.servers_dns for model in self._settings.models):
+                await asyncio.to_thread(self._discovery.refresh, self._settings)
+                if (config := self._discovery.apply(self._settings)) != self.service.config:
+                    counts = {model.name: len(model.servers) for model in config.models}
+                    _log.info("the servers changed", extra={"servers": counts})
+                    self._configure(config)
+
+    def _configure(self, config: Config) -> None:
+        self.service.config = config
+        if self.service.worker is not None:
+            self.service.worker.configure()
 
 
 def cores_for(config: Config, peer: str) -> int:
