@@ -8,7 +8,7 @@ we should use it.
 
 ## Speed and cost
 
-`benchmarks/etcd/speed.py`. Twelve writer processes offer the records of 4 KB jobs, six records to a
+`benchmarks/etcd/speed.py` at commit 42d7c25, when every node led a shard. Twelve writer processes offer the records of 4 KB jobs, six records to a
 job, as Poisson arrivals for 20 s. Latency runs from a record's arrival until its writer knows that
 it is committed, so it includes batching.
 
