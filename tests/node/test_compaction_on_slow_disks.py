@@ -17,7 +17,7 @@ from keelhaul.node.disk.group_commit import GroupCommit
 async def test_compaction_waits_for_slow_disks_but_not_for_ever(
     is_slow, short_of_space, age_s, compacts
 ):
-    replica = Mock(has_slow_disks=is_slow, roster=Mock(peers={0: None}, me=0))
+    replica = Mock(has_slow_disks=is_slow, me=0, detector=Mock(peers={0: None}))
     commits = GroupCommit(replica, Mock(segment_bytes=0), Mock(), Mock(), Mock())
     commits.compact_if_due(commits._loop.time() + age_s, short_of_space=short_of_space)
     assert replica.compact.called == compacts

@@ -11,7 +11,7 @@ from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.node.disk.opening import open_worker_disk
 from keelhaul.node.identity import DISK_FORMAT, CannotStart, Identity
-from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
+from keelhaul.replication.messages import NO_SERIAL, Batch, DurableState, Transfer
 
 ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
 LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}
@@ -34,8 +34,8 @@ def folder(tmp_path):
     disk = open_disk(tmp_path)
     disk.archive.store([Run(0, [job_row(0, 4)], 4)])
     checkpoint = Transfer(0, 5, 1, 0.0, [], LedgerImage(LIVE, [], 4, -1.0, 0.0))
-    standing = Standing(False, False, (1, 1), [1], [NO_SERIAL], [1], [1], [5])
-    disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], standing, [5], [0.0], "")))
+    durable = DurableState(False, False, (1, 1), {0: 1}, {0: NO_SERIAL}, [1], [1], [5])
+    disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], durable, [5], [0.0], "")))
     disk.archive.close()
     disk.log.close()
     assert live_jobs(tmp_path) == LIVE

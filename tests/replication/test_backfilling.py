@@ -20,10 +20,10 @@ FOR_EVER_S = 1000.0
 
 def end_jobs(cluster, count):
     for _ in range(count):
-        (owner,) = cluster.owners(0)
-        slot = b"%d" % owner.replica.shards[0].log.last_index
-        owner.replica.propose(owner.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(1000)))
-        owner.replica.propose(owner.now, 0, Failed(slot, "cancelled", ""))
+        (leader,) = cluster.leaders(0)
+        slot = b"%d" % leader.replica.shards[0].log.last_index
+        leader.replica.propose(leader.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(1000)))
+        leader.replica.propose(leader.now, 0, Failed(slot, "cancelled", ""))
         cluster.commit(0)
 
 
@@ -53,7 +53,7 @@ def test_a_backfilling_node_completes_a_bare_majority_for_as_long_as_it_takes():
     cluster.restart(11)
     assert cluster.within(3, lambda: cluster.nodes[11].up)
     assert cluster.replica(11).backfilling
-    assert 11 not in cluster.owner_numbers()
+    assert 11 not in cluster.leader_numbers()
 
 
 def test_a_backfilling_node_leads_only_while_no_whole_one_is_fit():
@@ -119,14 +119,14 @@ def test_only_vouching_gives_up_jobs_that_were_lost_with_every_whole_archive(vou
 @pytest.mark.parametrize("shards", [3, 12])
 @pytest.mark.parametrize("delay_s", [0.001, 0.2])
 @pytest.mark.parametrize("bytes_per_s", [2e6, 2e7])
-def test_pages_use_a_slow_link_without_holding_frames_up(shards, delay_s, bytes_per_s):
+def test_pages_use_a_slow_link_without_holding_heartbeats_up(shards, delay_s, bytes_per_s):
     page, queued_s = PageSize(shards), []
-    page.frame_arrived(0, delay_s)
+    page.heartbeat_arrived(0, delay_s)
     for _ in range(200):
         queued_s.append(page.bytes * shards / bytes_per_s)
         for _ in range(shards):
             page.page_arrived(0)
-        page.frame_arrived(0, delay_s + queued_s[-1])
+        page.heartbeat_arrived(0, delay_s + queued_s[-1])
     assert max(queued_s) < 0.2
     assert max(queued_s[100:]) > 0.05
 
@@ -135,7 +135,7 @@ def test_pages_grow_on_a_wide_link_though_busy_nodes_are_slow_to_serve_and_store
     page, random = PageSize(12), Random(0)
     for turn in range(400):
         node = turn % 11
-        page.frame_arrived(node, 1000 * node + random.expovariate(1 / 0.03))
+        page.heartbeat_arrived(node, 1000 * node + random.expovariate(1 / 0.03))
         page.page_arrived(node)
     assert page.bytes > 400_000
 
@@ -143,14 +143,14 @@ def test_pages_grow_on_a_wide_link_though_busy_nodes_are_slow_to_serve_and_store
 def test_a_peer_that_returns_with_another_clock_is_not_taken_for_a_queue():
     page = PageSize(3)
     least = page.bytes
-    page.frame_arrived(0, 0.0)
+    page.heartbeat_arrived(0, 0.0)
     page.disconnected(0)
     page.page_arrived(0)
-    page.frame_arrived(0, 1000.0)
+    page.heartbeat_arrived(0, 1000.0)
     assert page.bytes > least
 
 
-def test_a_replica_asks_for_larger_pages_once_the_first_have_held_up_no_frame():
+def test_a_replica_asks_for_larger_pages_once_the_first_have_held_up_no_heartbeat():
     cluster = with_an_archive(3)
     assert refill_slowly(cluster, 2)
     cluster.wait(5)
@@ -174,7 +174,7 @@ def test_a_node_far_behind_pulls_from_a_whole_peer_before_one_that_is_backfillin
 
     def asked_for(shard):
         outbox = Outbox()
-        CatchUp(3, replica.roster, outbox, replica.limits).pull(shard, 2)
+        CatchUp(3, replica.detector, outbox, replica.limits).pull(shard, 2)
         return [event.node for event in outbox.events]
 
     assert asked_for(Shard(0, cluster.founding, Coverage(), Outbox())) == [0]

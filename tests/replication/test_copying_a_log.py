@@ -11,7 +11,7 @@ from keelhaul.jobs.records import Accepted, Entry, Failed
 from keelhaul.replication.encoding import encode_in_pieces
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import Membership
-from keelhaul.replication.messages import Append, Batch, Message, Standing, Transfer
+from keelhaul.replication.messages import Append, Batch, DurableState, Message, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.replica import Replica
 from keelhaul.replication.shard import Shard
@@ -23,7 +23,7 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
     cluster = Script(5)
     cluster.commit(0)
     cluster.wipe(1)
-    assert cluster.within(1, lambda: len(cluster.replica(1).roster.in_reach()) > 0)
+    assert cluster.within(1, lambda: len(cluster.replica(1).detector.in_reach()) > 0)
     # Its Fetch is lost, though it goes on hearing the node that it asked.
     cluster.nodes[1].process.pause()
     cluster.wait(0.05)
@@ -35,7 +35,7 @@ def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
 def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
     shard = Shard(0, FIVE, Coverage(), Outbox())
     shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, {}), confirmed_at=99.8)
-    # The new owner's clock resumed from the last entry, 30 s behind the old one's.
+    # The new leader's clock resumed from the last entry, 30 s behind the old one's.
     shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, {}), confirmed_at=-math.inf)
     assert 110.0 - shard.current_at == pytest.approx(10.2)
 
@@ -53,8 +53,8 @@ def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_rep
     abandoned, winning = Entry(3, 2.0), [Entry(3, 1.0), Entry(4, 3.0), Entry(4, 4.0)]
     checkpoint = Transfer(0, 1, 3, 1.0, [abandoned], LedgerImage({}, [], 1, -1.0, -1.0))
     rest = [0] * 4
-    standing = Standing(False, False, (1, 9), {}, {}, [3, *rest], [3, *rest], [2, *rest])
-    payloads = [msgspec.msgpack.encode(Batch([checkpoint], standing, [1, *rest], [0.0] * 5, ""))]
+    durable = DurableState(False, False, (1, 9), {}, {}, [3, *rest], [3, *rest], [2, *rest])
+    payloads = [msgspec.msgpack.encode(Batch([checkpoint], durable, [1, *rest], [0.0] * 5, ""))]
 
     def start_without_archive():
         replica = Replica(FIVE, 0, 5, archived={}, random=Random(0))
@@ -72,12 +72,12 @@ def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_rep
 
 def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():
     cluster = Script(3, limits=Limits(tail_bytes=10_000, backlog_bytes=100_000))
-    owner, slots = cluster.nodes[0].process, [b"%d" % number for number in range(8)]
+    leader, slots = cluster.nodes[0].process, [b"%d" % number for number in range(8)]
     for slot in slots:
-        owner.replica.propose(owner.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(30_000)))
+        leader.replica.propose(leader.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(30_000)))
         cluster.commit(0)
     for slot in slots:
-        owner.replica.propose(owner.now, 0, Failed(slot, "cancelled", ""))
+        leader.replica.propose(leader.now, 0, Failed(slot, "cancelled", ""))
     cluster.commit(0)
     cluster.wait(0.3)
     assert not any(process.replica.congested for process in cluster.running())

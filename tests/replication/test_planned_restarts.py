@@ -26,7 +26,7 @@ def test_each_node_of_a_bare_majority_restarts_in_turn(size):
         cluster.stop(number)
         cluster.wait(1)
         assert comes_up(cluster, number)
-        assert cluster.within(4, lambda: cluster.owners(0))
+        assert cluster.within(4, lambda: cluster.leaders(0))
         cluster.commit(0)
 
 

@@ -27,7 +27,7 @@ def test_a_bare_majority_of_an_even_cluster_recovers_from_a_power_loss():
         cluster.cut_power(node)
     for node in cluster.pick(0, 1, 2):
         cluster.start(node)
-    assert cluster.within(6, lambda: None not in cluster.owner_numbers())
+    assert cluster.within(6, lambda: None not in cluster.leader_numbers())
     cluster.commit(3)
 
 
@@ -38,7 +38,7 @@ def test_a_bare_majority_of_an_odd_cluster_waits_until_the_operator_vouches():
     cluster.wait(5)
     assert "2 other nodes with intact disks" in cluster.replica(1).recovery.waiting_for
     cluster.restart(1, vouched=True)
-    assert cluster.within(4, lambda: None not in cluster.owner_numbers())
+    assert cluster.within(4, lambda: None not in cluster.leader_numbers())
 
 
 def test_two_empty_disks_of_three_do_not_recover_from_each_other():
@@ -75,7 +75,7 @@ def test_recovery_needs_word_that_its_first_reporter_outlived_the_last_report():
     cluster.wait(0.01)
     mend_2()
     cluster.wait(0.5)
-    assert len(cluster.replica(0).roster.in_reach()) == 2
+    assert len(cluster.replica(0).detector.in_reach()) == 2
     assert not cluster.nodes[0].up
     mend()
     assert cluster.within(1, lambda: cluster.nodes[0].up)

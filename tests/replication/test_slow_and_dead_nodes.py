@@ -74,7 +74,7 @@ def test_a_shard_does_not_return_to_a_node_that_keeps_falling_silent():
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_any_five_of_twelve_fall_silent_and_every_shard_soon_has_an_owner(seed):
+def test_any_five_of_twelve_fall_silent_and_every_shard_soon_has_a_leader(seed):
     cluster = Script(12, seed=seed)
     for node in [cluster.nodes[0], *cluster.random.sample(cluster.nodes[1:], 4)]:
         cluster.timeline.after(cluster.random.uniform(0, 0.1), node.process.pause)
@@ -111,12 +111,12 @@ def test_each_move_names_its_cause():
     cluster.replica(0).leaving = True
     cluster.wait(1)
     assert moves == [
-        (2, Gained(0, "its owner fell silent")),
+        (2, Gained(0, "its leader fell silent")),
         (0, Lost(0, "another node stood for it")),
         (2, Lost(0, "it returns to its home node")),
-        (0, Gained(0, "its owner handed it over")),
+        (0, Gained(0, "its leader handed it over")),
         (0, Lost(0, "this node is stopping")),
-        (2, Gained(0, "its owner handed it over")),
+        (2, Gained(0, "its leader handed it over")),
     ]
 
 

@@ -46,7 +46,7 @@ def test_a_partition_returns_home_only_if_there_are_others_to_balance(partitions
 def test_a_shard_that_another_node_wins_rejoins_the_first():
     cluster = Script(3)
     cluster.replica(2).elections.stand(cluster.replica(2).shards[1], "a test")
-    assert cluster.within(0.1, lambda: cluster.owner_numbers()[1] == 2)
+    assert cluster.within(0.1, lambda: cluster.leader_numbers()[1] == 2)
     assert cluster.within(0.2, lambda: cluster.leader() == 0)
 
 
@@ -76,7 +76,7 @@ def test_a_leader_that_only_stuck_disks_keep_in_office_hands_over():
     cluster.cut([0], [2, 4])
     cluster.nodes[3].disk_failures = 1
     cluster.propose(0)
-    assert cluster.within(2.5, lambda: cluster.owner_numbers()[0] in (1, 2, 4))
+    assert cluster.within(2.5, lambda: cluster.leader_numbers()[0] in (1, 2, 4))
     cluster.commit(0)
 
 
@@ -116,7 +116,7 @@ def test_an_even_split_stops_work_and_healing_resumes_it():
     mend = cluster.cut([0, 1], [2, 3])
     committed = cluster.propose(0)
     cluster.wait(3)
-    assert cluster.owner_numbers() == [None] * 4
+    assert cluster.leader_numbers() == [None] * 4
     assert not committed()
     mend()
     assert cluster.within(1, cluster.is_led)

@@ -43,23 +43,23 @@ class Checks:
         # By shard: its newest committed membership, and where that stands in its log.
         self.memberships = [cluster.founding for _ in shards]
         self._changed_at = [0 for _ in shards]
-        # By shard and term: the one life that owned it, and its shard clock less real time.
-        self._owners = [{} for _ in shards]
+        # By shard and term: the one life that led it, and its shard clock less real time.
+        self._leaders = [{} for _ in shards]
         self._leads_s = [{} for _ in shards]
 
     def started(self, process):
         for shard in process.replica.shards:
             self.check_copy(process, shard)
 
-    def note_owner(self, process):
-        for shard, ownership in process.replica.elections.owned.items():
-            term = ownership.shard.term
-            if term not in self._owners[shard]:
-                self._owners[shard][term] = process
-                clock_s = ownership.shard.clock(process.now)
+    def note_leader(self, process):
+        for shard, leadership in process.replica.elections.led.items():
+            term = leadership.shard.term
+            if term not in self._leaders[shard]:
+                self._leaders[shard][term] = process
+                clock_s = leadership.shard.clock(process.now)
                 self._leads_s[shard][term] = clock_s - self._cluster.timeline.now
                 self._cluster.note("election", f"shard {shard} term {term} node {process.me}")
-            require(self._owners[shard][term] is process, "one owner a term", shard, term)
+            require(self._leaders[shard][term] is process, "one leader a term", shard, term)
 
     def ticked(self, process):
         """Ended jobs are served with no confirmation, on the strength of this claim."""
@@ -75,9 +75,9 @@ class Checks:
                 self._cluster.tally["ticks spent backfilling"] += 1
                 self._check_kept(shard)
 
-    def synced(self, process, standing):
+    def synced(self, process, durable):
         node = process.node
-        if not standing.recovering and node.loss is not None:
+        if not durable.recovering and node.loss is not None:
             self._cluster.note("lost disk refilled", node.number)
             node.loss = None
             for shard in range(self._cluster.shards):
@@ -160,7 +160,7 @@ class Checks:
                 node.number
                 for node in self._cluster.nodes
                 if node.loss is not None
-                or (node.disk.standing and node.disk.standing.position(shard) >= position)
+                or (node.disk.durable and node.disk.durable.position(shard) >= position)
             ]
             holds = is_majority(holders, self.memberships[shard].eligible)
             require(holds, "commits are on a majority", shard, position)
@@ -215,7 +215,7 @@ class Checks:
     def _check_gained(self, shard):
         committed = self.committed[shard.number]
         superseded = committed[-1].term > shard.log.last.term
-        require(superseded or shard.commit == len(committed), "an owner has every commit")
+        require(superseded or shard.commit == len(committed), "a leader has every commit")
 
     def _check_clock(self, shard, earlier_term, term):
         """A clock that gained on real time at a fail-over would end a time-out early."""

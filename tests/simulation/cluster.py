@@ -109,7 +109,7 @@ class Cluster:
     def running(self):
         return [n.process for n in self.nodes if n.process is not None and n.process.running]
 
-    def owners(self, shard):
+    def leaders(self, shard):
         return [process for process in self.running() if process.replica.serves(shard)]
 
     def links_from(self, senders, targets):
@@ -168,7 +168,7 @@ class Cluster:
         process.stop()
         if process.writing is not None and not node.disk_failures and self.random.random() < 0.3:
             node.disk.append(process.writing)
-            self.checks.synced(process, process.writing.standing)
+            self.checks.synced(process, process.writing.durable)
         elif process.writing is not None:
             self.tally["unsynced writes lost"] += 1
         return True

@@ -46,7 +46,7 @@ class Disk:
         self.archive = Archive(size)
         self.damaged = False
         # What the last record says of the node. Only the checks may look.
-        self.standing = None
+        self.durable = None
         # By shard: the last checkpoint leaves out the rows through here.
         self._rows_after = [0] * size
 
@@ -54,7 +54,7 @@ class Disk:
         if write.starts_segment:
             self.segments.append([])
         self.segments[-1].append(write.payload)
-        self.standing = write.standing
+        self.durable = write.durable
         self.damaged = False
         for change in _decode(write.payload).changes:
             if type(change) is Transfer:
@@ -67,7 +67,7 @@ class Disk:
 
     def keeps(self, shard, index):
         """Whether the archive or the log has what that entry ended."""
-        logged = self.standing.last_indexes[shard] if self.standing else 0
+        logged = self.durable.last_indexes[shard] if self.durable else 0
         return (
             self.archive.coverage[shard].holds(index) or self._rows_after[shard] < index <= logged
         )
@@ -87,6 +87,6 @@ class Disk:
     def __copy__(self):
         twin = Disk(0, self.membership)
         twin.segments = [list(segment) for segment in self.segments]
-        twin.archive, twin.damaged, twin.standing = copy(self.archive), self.damaged, self.standing
+        twin.archive, twin.damaged, twin.durable = copy(self.archive), self.damaged, self.durable
         twin._rows_after = list(self._rows_after)
         return twin

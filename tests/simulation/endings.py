@@ -35,7 +35,7 @@ def minority_stays_faulty(cluster):
     _await(
         cluster,
         "a node whose disk is stuck holds no shard",
-        lambda: not any(process.writing and process.replica.elections.owned for process in stuck),
+        lambda: not any(process.writing and process.replica.elections.led for process in stuck),
     )
 
 
@@ -54,8 +54,8 @@ def nobody_is_unseated(cluster):
     ends = {end for link in links for end in (link.sender, link.target)}
     # When one pair of nodes is apart, neither is more at fault than the other.
     faulty = ends if len(ends) == 2 else {node.number}
-    shards = [n for n in range(cluster.shards) if cluster.owners(n)[0].me not in faulty]
-    before = [cluster.owners(shard)[0].replica.shards[shard].term for shard in shards]
+    shards = [n for n in range(cluster.shards) if cluster.leaders(n)[0].me not in faulty]
+    before = [cluster.leaders(shard)[0].replica.shards[shard].term for shard in shards]
     cluster.timeline.run(3 * cluster.setup.limits.silence_s)
     healthy = [process for process in cluster.running() if process.me not in faulty]
     _await(cluster, "a half-connected node holds no shard", lambda: _all_follow(healthy))
@@ -115,7 +115,7 @@ def a_bare_majority_restarts_in_turn(cluster):
         _await(
             cluster,
             "peers are seen to be up",
-            lambda r=replica, w=witnesses: r.roster.up_nodes() >= w,
+            lambda r=replica, w=witnesses: r.detector.up_nodes() >= w,
         )
         replica.stop()
         _await(cluster, "a planned stop ends", lambda r=replica: r.has_stopped)
@@ -194,7 +194,7 @@ def waits_rather_than_loses(cluster):
 
 
 def _lift_backlog_limit(cluster):
-    """A tiny one is a fault of its own, which leaves a node unfit to own shards."""
+    """A tiny one is a fault of its own, which leaves a node unfit to lead shards."""
     for process in cluster.running():
         replica = process.replica
         replica.limits = replace(replica.limits, backlog_bytes=Limits().backlog_bytes)
@@ -215,7 +215,7 @@ def _await_commits(cluster, rule):
         log = committed[number]
         if any(i <= len(log) and log[i - 1].term == term for term, i in probes[number].items()):
             return True
-        for process in cluster.owners(number):
+        for process in cluster.leaders(number):
             shard = process.replica.shards[number]
             if shard.term not in probes[number]:
                 probes[number][shard.term] = shard.log.last_index + 1
@@ -246,9 +246,9 @@ def _all_whole(cluster):
 def _all_home(cluster):
     """One node leads every shard, and it is the home node if the partition has one."""
     shards = range(cluster.shards)
-    leaders = {node.process.replica.owner_of(shard) for node in cluster.nodes for shard in shards}
+    leaders = {node.process.replica.leader_of(shard) for node in cluster.nodes for shard in shards}
     is_home = cluster.setup.partitions == 1 or leaders == {cluster.nodes[0].number}
-    return len(leaders) == 1 and is_home and all(map(cluster.owners, shards))
+    return len(leaders) == 1 and is_home and all(map(cluster.leaders, shards))
 
 
 def _all_follow(processes):

@@ -35,20 +35,20 @@ BUGS = {
         "replication.recovery", "return is_intact(node,", "return True or is_intact(node,"
     ),
     "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
-    "no crash vector": Bug("replication.replica", "ownership.forget(node)", "pass", size=5),
+    "no crash vector": Bug("replication.replica", "leadership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
         "replication.replica",
         "write = self._writes.take(self.recovery)",
-        "write = self._writes.take(self.recovery); self.saved = write.standing",
+        "write = self._writes.take(self.recovery); self.saved = write.durable",
     ),
     "a quorum of half": Bug(
         "replication.membership", "[(len(voters) - 1) // 2]", "[len(voters) // 2]", size=4
     ),
-    "a deposed owner stays": Bug("replication.elections", "self._step_down(shard.number, ", "("),
+    "a deposed leader stays": Bug("replication.elections", "self._step_down(shard.number, ", "("),
     "acks of another term's log count": Bug(
-        "replication.ownership", " == standing.last_terms[number] == ", " == "
+        "replication.leadership", " == durable.last_terms[number] == ", " == "
     ),
-    "no read round": Bug("replication.replica", "return self.roster.stamp", "return -math.inf"),
+    "no read round": Bug("replication.replica", "return self.detector.stamp", "return -math.inf"),
     "reads need no majority": Bug(
         "replication.read_index",
         "unconfirmed[0][0] <= echoed",
@@ -60,13 +60,13 @@ BUGS = {
         "            if known < 0:\n",
         "            if known < 0:\n                self.current_at = confirmed_at\n",
     ),
-    "a read trusts a new leader": Bug("replication.ownership", "if self.is_open else {}", ""),
+    "a read trusts a new leader": Bug("replication.leadership", "if self.is_open else {}", ""),
     "a stamp outlives its clock": Bug(
-        "replication.ownership", "self.read_index.forget(node)", "pass"
+        "replication.leadership", "self.read_index.forget(node)", "pass"
     ),
     "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
-    "no pre-vote": Bug("replication.elections", "if not frame.following[shard.number]]", "]"),
-    "an isolated owner stays": Bug(
+    "no pre-vote": Bug("replication.elections", "if not heartbeat.following[shard.number]\n", "\n"),
+    "an isolated leader stays": Bug(
         "replication.elections", "> self._limits.isolation_s", "> math.inf"
     ),
     "stuck disks count as sound": Bug("replication.replica", "self._writes.stuck or ", "", size=5),
@@ -156,8 +156,8 @@ BUGS = {
         "next_expiry(ledger.last_expiry,",
         "next_expiry(type(ledger.last_expiry)(0.0),",
     ),
-    "a new owner forgets committed steps": _job_bug("executor.run", "job.results,", "[],"),
-    "a new owner misreads the clock": _job_bug(
+    "a new leader forgets committed steps": _job_bug("executor.run", "job.results,", "[],"),
+    "a new leader misreads the clock": _job_bug(
         "leader.leader", "history[0].time_s - shard.clock_offset_s", "history[0].time_s"
     ),
     "an executor takes another's output for its own": _job_bug(

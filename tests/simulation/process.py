@@ -19,7 +19,7 @@ class Process:
         self._timeline, self._setup = cluster.timeline, cluster.setup
         self._random = cluster.random.random
         self._disk = disk = node.disk
-        self._archiving = self._framing = False
+        self._archiving = self._will_send = False
         self.replica = replica = Replica(
             cluster.founding,
             self.me,
@@ -63,7 +63,7 @@ class Process:
 
     def receive(self, sender, message):
         if self.may_run(self.receive, sender, message):
-            if sender not in self.replica.roster.peers:
+            if sender not in self.replica.detector.peers:
                 self._greet(self.cluster.machines[sender].process)
             self.replica.receive(self.now, sender, message)
             self.settle()
@@ -86,7 +86,7 @@ class Process:
             return
         replica = self.replica
         if replica.wants_write or replica.leaving:
-            self.cluster.checks.note_owner(self)
+            self.cluster.checks.note_leader(self)
         while events := replica.take_events():
             self.cluster.checks.observe(self, events)
             for event in events:
@@ -95,15 +95,15 @@ class Process:
         if self.writing is None and replica.wants_write:
             self.writing = replica.take_write()
             self._timeline.after(self.disk_delay_s(), self._written)
-        if not self._framing and replica.wants_frame:
-            self._framing = True
-            self._timeline.after(self._setup.batching_s * self._random(), self._send_frame)
+        if not self._will_send and replica.wants_heartbeat:
+            self._will_send = True
+            self._timeline.after(self._setup.batching_s * self._random(), self._send_heartbeat)
 
     def _greet(self, stranger):
         """The greetings that open a connection tell each end the other's membership."""
         if stranger is not None and stranger.running:
-            self.replica.learn(stranger.replica.roster.membership)
-            stranger.replica.learn(self.replica.roster.membership)
+            self.replica.learn(stranger.replica.membership)
+            stranger.replica.learn(self.replica.membership)
 
     def _perform(self, event):
         kind = type(event)
@@ -125,12 +125,12 @@ class Process:
             return
         self._timeline.after(self._setup.tick_s, self._tick)
         replica = self.replica
-        if replica.roster.membership.has_removed(self.me):
+        if replica.membership.has_removed(self.me):
             self.cluster.note("removed node exits", self.me)
             self.cluster.kill(self.node)
             return
-        if replica.roster.membership is not self._disk.membership and self._random() < 0.3:
-            self._disk.membership = replica.roster.membership
+        if replica.membership is not self._disk.membership and self._random() < 0.3:
+            self._disk.membership = replica.membership
         replica.tick(self.now)
         replica.changes.advance(self.now, [])
         if not self._archiving and not replica.electing and (batches := replica.unarchived()):
@@ -140,13 +140,13 @@ class Process:
         self.cluster.checks.ticked(self)
         self.application.tick()
 
-    def _send_frame(self):
-        if not self.may_run(self._send_frame):
+    def _send_heartbeat(self):
+        if not self.may_run(self._send_heartbeat):
             return
-        self._framing = False
-        if (taken := self.replica.take_frame(self.now)) is not None:
-            frame, targets = taken
-            self.cluster.network.send(self.me, targets, frame)
+        self._will_send = False
+        if (taken := self.replica.take_heartbeat(self.now)) is not None:
+            heartbeat, targets = taken
+            self.cluster.network.send(self.me, targets, heartbeat)
         self.settle()
 
     def disk_delay_s(self):
@@ -163,7 +163,7 @@ class Process:
         if write.frees_older:
             self._disk.drop_older()
             self.cluster.tally["compactions"] += 1
-        self.cluster.checks.synced(self, write.standing)
+        self.cluster.checks.synced(self, write.durable)
         self.replica.synced(self.now, write)
         if len(self._disk.segments[-1]) > self._setup.segment_records:
             self.replica.compact()

@@ -11,7 +11,7 @@ _MOST_NODES = 5
 
 def ask_for(cluster, names):
     """Whether the change to these nodes has begun."""
-    for process in cluster.owners(0):
+    for process in cluster.leaders(0):
         began = process.replica.changes.begin(process.now, [Member(name) for name in names], [])
         process.settle()
         return began

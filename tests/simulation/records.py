@@ -1,4 +1,4 @@
-"""The cheap workload: made-up records, put to whoever thinks it is the owner, and reads."""
+"""The cheap workload: made-up records, put to whoever thinks it is the leader, and reads."""
 
 from itertools import count
 

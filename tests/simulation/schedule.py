@@ -64,7 +64,7 @@ def _describe(process):
     state = replica.recovery.waiting_for if replica.recovery else "up" if replica.up else "saving"
     shards = "".join(
         f"\n  shard {s.number}: term {s.term} position {s.log.position} commit {s.commit} "
-        f"archived {s.archived} owner {replica.owner_of(s.number)} "
+        f"archived {s.archived} leader {replica.leader_of(s.number)} "
         f"membership {s.membership.version}"
         for s in replica.shards
     )

@@ -43,7 +43,7 @@ class Script(Cluster):
 
     def leader(self):
         """The one running node that serves every shard, or None."""
-        leader, *others = set(self.owner_numbers())
+        leader, *others = set(self.leader_numbers())
         return None if others else leader
 
     def is_led(self):
@@ -61,16 +61,16 @@ class Script(Cluster):
     def pick(self, *numbers):
         return [self.machines[number] for number in numbers]
 
-    def owner_numbers(self):
+    def leader_numbers(self):
         """By shard: the one running node that serves it, or None."""
-        owners = [self.owners(shard) for shard in range(self.shards)]
-        return [found[0].me if len(found) == 1 else None for found in owners]
+        leaders = [self.leaders(shard) for shard in range(self.shards)]
+        return [found[0].me if len(found) == 1 else None for found in leaders]
 
     def propose(self, shard):
         """Returns a function that tells whether the new entry has been committed."""
-        (owner,) = self.owners(shard)
-        self.workload.write(owner, shard)
-        log = owner.replica.shards[shard].log
+        (leader,) = self.leaders(shard)
+        self.workload.write(leader, shard)
+        log = leader.replica.shards[shard].log
         index, entry = log.last_index, log.last
         return lambda: self.checks.committed[shard][index - 1 : index] == [entry]
 
@@ -86,7 +86,7 @@ class Script(Cluster):
         """As on SIGTERM."""
         replica = self.replica(number)
         replica.leaving = True
-        self.within(1, lambda: not replica.elections.owned)
+        self.within(1, lambda: not replica.elections.led)
         replica.stop()
         assert self.within(1.5, lambda: replica.has_stopped)
         self.kill(self.machines[number])

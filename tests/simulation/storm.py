@@ -55,9 +55,9 @@ class Storm:
         random.choice(self._kinds)(self._victim())
 
     def _victim(self):
-        owners = self._cluster.owners(self._random.randrange(self._cluster.shards))
-        if owners and self._random.random() < 0.5:
-            return owners[0].node
+        leaders = self._cluster.leaders(self._random.randrange(self._cluster.shards))
+        if leaders and self._random.random() < 0.5:
+            return leaders[0].node
         return self._random.choice(self._cluster.nodes)
 
     def _group_with(self, node):

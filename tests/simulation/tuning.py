@@ -44,7 +44,7 @@ def draw_setup(random, size):
     limits = BRISK if brisk else Limits()
     limits = replace(
         limits,
-        # An owner that is slow to step down overlaps its successor for longer.
+        # A leader that is slow to step down overlaps its successor for longer.
         isolation_s=limits.isolation_s * random.choice([1, 1, 3]),
         tail_s=random.choice([0.0, 0.1, 0.5, 8.0]),
         tail_bytes=random.choice([100, 1000, 1 << 20]),

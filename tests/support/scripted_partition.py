@@ -125,9 +125,9 @@ class ScriptedPartition:
     def _pump_leader(self):
         replica = self.replica
         while write := replica.take_write():
-            replica.take_frame(self.now)
+            replica.take_heartbeat(self.now)
             replica.synced(self.now, write)
-        replica.take_frame(self.now)
+        replica.take_heartbeat(self.now)
         for event in (events := replica.take_events()):
             for listener in self.leader, *self.listeners:
                 listener.handle(self.now, event)

@@ -33,7 +33,7 @@ class Handout:
         if (executor := self.executors.next_in_turn(job.affinity)) is None:
             return False
         self.take_back(job, tell=True)
-        now = self._replica.roster.waking_s
+        now = self._replica.detector.waking_s
         job.is_unasked = executor.has_room(now)
         self._give(job, executor)
         if not job.is_unasked:

@@ -64,7 +64,7 @@ class Coordinator:
         async with in_time() as doubt:
             if self._replica.changes.coordinates:
                 return await self._reconfigure(request.wanted)
-            leader = self._replica.owner_of(0)
+            leader = self._replica.leader_of(0)
             link = None if leader is None else self._peers.mesh.outgoing.get(leader)
             if link is None or request.is_passed_on:
                 raise unavailable("The cluster has no leader in reach.")
@@ -78,7 +78,7 @@ class Coordinator:
     async def _keep_identity(self) -> None:
         introduced = self._own.identity
         while True:
-            await self._own.learn(self._replica.roster.membership)
+            await self._own.learn(self._replica.membership)
             if self._own.identity is not introduced:
                 self._peers.introduce(introduced := self._own.identity)
             await asyncio.sleep(_STEP_S)
@@ -87,11 +87,11 @@ class Coordinator:
         replica, settled_version = self._replica, 0
         while True:
             await asyncio.sleep(_STEP_S)
-            membership = replica.roster.membership
+            membership = replica.membership
             if membership.version == settled_version or not replica.changes.coordinates:
                 continue
             others = await self._tell_partitions(membership)
-            if others is None or replica.roster.membership is not membership:
+            if others is None or replica.membership is not membership:
                 continue
             if membership.stage is not Stage.STABLE:
                 replica.changes.advance(self._now(), others)
@@ -103,7 +103,7 @@ class Coordinator:
         replica = self._replica
         # A deposed leader might take a change for done that has since been undone.
         await self._confirm(0)
-        membership = replica.roster.membership
+        membership = replica.membership
         waiting_for = self._waiting_for(membership, await self._tell_partitions(membership))
         goal = membership.names(membership.after)
         if goal == sorted(node.name for node in wanted.nodes):
@@ -119,13 +119,13 @@ class Coordinator:
 
     async def _begin(self, wanted: list[Member]) -> MembershipChange:
         replica = self._replica
-        membership = replica.roster.membership
+        membership = replica.membership
         replica.changes.plan(wanted)
         joining = {m.name: m.peer for m in wanted if membership.id_of(m.name) is None}
         if absent := await self._absent(joining):
             return self._answer("waiting", absent)
         others = await self._tell_partitions(membership)
-        is_unchanged = replica.roster.membership is membership
+        is_unchanged = replica.membership is membership
         if others is None or not (
             is_unchanged and replica.changes.begin(self._now(), wanted, others)
         ):
@@ -159,7 +159,7 @@ class Coordinator:
     def _answer(
         self, state: Literal["waiting", "changing", "done"], waiting_for: str
     ) -> MembershipChange:
-        membership = self._replica.roster.membership
+        membership = self._replica.membership
         nodes = membership.names(membership.voters)
         return MembershipChange(self._cluster_id, state, nodes, waiting_for)
 

@@ -22,9 +22,9 @@ from keelhaul.node.requests import Request
 from keelhaul.peers.calls import Abandon, Call, CallMessage, Calls, Refused, Reply
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.membership import Membership
 from keelhaul.replication.messages import Message
-from keelhaul.replication.roster import Roster
 
 _ASK_ALL_S = 1.0
 _decode = msgspec.msgpack.Decoder(Message | CallMessage | DiskTrouble | Notices).decode
@@ -41,7 +41,7 @@ class LanePeers:
         config: Callable[[], Config],
         guests: Guests,
         *,
-        roster: Roster,
+        detector: FailureDetector,
         serve: Callable[[Request], Awaitable[Any]],
         on_message: Callable[[int, Message | DiskTrouble], None],
         on_disconnect: Callable[[int], None],
@@ -54,7 +54,7 @@ class LanePeers:
         self._lane = lane
         self._guests = guests
         self._config = config
-        self._roster = roster
+        self._detector = detector
         self._on_message = on_message
         self._on_disconnect = on_disconnect
         self._on_membership = on_membership
@@ -65,7 +65,7 @@ class LanePeers:
 
     def members(self) -> dict[str, str]:
         """The peer address of every member of the cluster, by name."""
-        members = self._roster.membership.members.values()
+        members = self._detector.membership.members.values()
         return self._address_book.addresses(
             {m.name: m.peer or self._identity.addresses.get(m.name, "") for m in members}
         )
@@ -76,7 +76,7 @@ class LanePeers:
 
     async def ask_all(self, request: Request) -> list[msgspec.Raw]:
         """The answers of the other nodes in reach, leaving out those that are slow."""
-        links = [self.mesh.outgoing.get(node) for node in self._roster.in_reach()]
+        links = [self.mesh.outgoing.get(node) for node in self._detector.in_reach()]
         return await self.ask([link for link in links if link is not None], request)
 
     async def ask(self, links: list[Link], request: Request) -> list[msgspec.Raw]:
@@ -100,9 +100,9 @@ class LanePeers:
         if peer.charter != own.charter:
             raise Unwelcome("its disk belongs to another cluster")
         self._on_membership(peer.current)
-        if peer.number not in self._roster.membership.members or peer.is_removed:
+        if peer.number not in self._detector.membership.members or peer.is_removed:
             raise Unwelcome("it was removed from the cluster")
-        if self._roster.membership.has_removed(own.number):
+        if self._detector.membership.has_removed(own.number):
             raise Unwelcome("")
         if peer.name != own.name and hello.lane == self._lane:
             return peer.number
@@ -129,7 +129,7 @@ class LanePeers:
             (self._guests.disconnected if link.peer < 0 else self._on_disconnect)(link.peer)
 
     def _addresses(self) -> dict[int, tuple[str, int]]:
-        by_name, members = self.members(), self._roster.membership.members
-        names = {node: members[node].name for node in self._roster.others}
+        by_name, members = self.members(), self._detector.membership.members
+        names = {node: members[node].name for node in self._detector.others}
         bases = {node: split_address(by_name[n]) for node, n in names.items() if n in by_name}
         return {node: (host, port + self._lane) for node, (host, port) in bases.items()}

@@ -82,7 +82,7 @@ class Partition:
             number,
             config,
             self.guests,
-            roster=replica.roster,
+            detector=replica.detector,
             serve=self.serve,
             on_message=self._received,
             on_disconnect=self._disconnected,
@@ -93,7 +93,7 @@ class Partition:
         self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
         self._keeper = DiskKeeper(disk, self._commits, self._archiver)
         self.space, self.backfill = self._keeper.space, self._archiver.progress
-        self._troubles = DiskTroubles(replica.roster)
+        self._troubles = DiskTroubles(replica.detector)
         self._admission = Controller(leader.account)
         self.path = JobPath(
             replica,
@@ -145,8 +145,10 @@ class Partition:
         until = self._now() + _HAND_OVER_S
         # The next leader needs this node's vote too, so stay until every shard has one again.
         while replica.has_majority and self._now() < until:
-            settled = not replica.elections.owned and all(replica.elections.following)
-            if settled or not any(frame.fit for frame in replica.roster.up_peers().values()):
+            settled = not replica.elections.led and all(replica.elections.following)
+            if settled or not any(
+                heartbeat.fit for heartbeat in replica.detector.up_peers().values()
+            ):
                 break
             await asyncio.sleep(limits.TICK_S)
 
@@ -154,7 +156,7 @@ class Partition:
         """Have the peers witness the disk's last state. Only the process's exit may follow."""
         self.replica.stop()
         self._pump()
-        until = min(until, self._now() + _WITNESS_S + 2 * self.replica.roster.quorum_sync_s)
+        until = min(until, self._now() + _WITNESS_S + 2 * self.replica.detector.quorum_sync_s)
         while not self.replica.has_stopped and self._now() < until:
             await asyncio.sleep(limits.TICK_S / 5)
 
@@ -284,7 +286,7 @@ class Partition:
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
             if (news := self._troubles.news(self._keeper.trouble)) is not None:
-                self.peers.mesh.send(self.replica.roster.others, _encode(news))
+                self.peers.mesh.send(self.replica.detector.others, _encode(news))
             self.guests.tell_members(self.peers.members())
             await asyncio.sleep(_REPORT_S)
 
@@ -299,7 +301,7 @@ class Partition:
 
     def _unready(self) -> str | None:
         # A node whose own disk is in trouble still accepts jobs for the shards that others lead.
-        refuses = self.replica.elections.owned or self._troubles.are_too_many
+        refuses = self.replica.elections.led or self._troubles.are_too_many
         trouble = self._disk_trouble() if refuses else ""
         return self._commits.failure or self.condition.unready() or trouble or None
 

@@ -9,11 +9,11 @@ If not, it pages through a peer's archive first.
 import math
 from typing import NamedTuple
 
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.messages import Fetch, FetchPage, Page
 from keelhaul.replication.outbox import Outbox, ReadPage, SendTo, StorePage
 from keelhaul.replication.page_size import PageSize
-from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 
@@ -24,8 +24,10 @@ class _Asked(NamedTuple):
 
 
 class CatchUp:
-    def __init__(self, shards: int, roster: Roster, outbox: Outbox, limits: Limits) -> None:
-        self._roster = roster
+    def __init__(
+        self, shards: int, detector: FailureDetector, outbox: Outbox, limits: Limits
+    ) -> None:
+        self._detector = detector
         self._outbox = outbox
         self._limits = limits
         # By shard, and whether it is for a backfill. That way a page which the node needs before it
@@ -48,7 +50,7 @@ class CatchUp:
         """The peers in reach that have the rows just past `after`, or the first that is missing."""
         after = shard.archived.whole_through if after is None else after
         return [
-            node for node, whole in self._roster.archives(shard.number).items() if whole > after
+            node for node, whole in self._detector.archives(shard.number).items() if whole > after
         ]
 
     def pull(self, shard: Shard, source: int) -> None:
@@ -66,7 +68,7 @@ class CatchUp:
     def give_up(self, shard: Shard) -> None:
         """Go on without the ended jobs that this node lacks."""
         nothing = Page(shard.number, shard.archived.whole_through, shard.missing_through, [])
-        self.paged(shard, self._roster.me, nothing)
+        self.paged(shard, self._detector.me, nothing)
 
     def serve(self, shard: Shard, node: int, fetch: Fetch | FetchPage) -> None:
         if isinstance(fetch, Fetch) and fetch.commit >= shard.log.base_index:
@@ -112,12 +114,12 @@ class CatchUp:
 
     def _kept_by_enough(self, shard: Shard) -> int:
         """How far the archives go on more than any minority of voters, and on more than one."""
-        membership = self._roster.membership
+        membership = self._detector.membership
         # A peer with a newer membership may no longer be the voter that this node takes it for.
         archives = {
-            node: frame.archived[shard.number]
-            for node, frame in self._roster.in_reach().items()
-            if frame.membership_version <= membership.version
+            node: heartbeat.archived[shard.number]
+            for node, heartbeat in self._detector.in_reach().items()
+            if heartbeat.membership_version <= membership.version
         }
         kept = []
         for voters in membership.voter_sets:
@@ -140,27 +142,27 @@ class CatchUp:
 
     def _stand_in(self, shard: Shard, source: int) -> int:
         """A backfilling source has pages only as it gets them, so a whole one goes first."""
-        frames, number = self._roster.up_peers(), shard.number
-        if source in frames and frames[source].backfilling:
-            for node, frame in frames.items():
+        heartbeats, number = self._detector.up_peers(), shard.number
+        if source in heartbeats and heartbeats[source].backfilling:
+            for node, heartbeat in heartbeats.items():
                 if (
-                    not frame.backfilling
-                    and frame.archived[number] > shard.commit
-                    and frame.standing.position(number) > shard.log.position
+                    not heartbeat.backfilling
+                    and heartbeat.archived[number] > shard.commit
+                    and heartbeat.durable.position(number) > shard.log.position
                 ):
                     return node
         return source
 
     def _awaits(self, shard: Shard, *, is_backfill: bool) -> bool:
-        roster, key = self._roster, (shard.number, is_backfill)
+        detector, key = self._detector, (shard.number, is_backfill)
         return key in self._storing or (
             (asked := self._asked.get(key)) is not None
-            and roster.waking_s < asked.at + self._limits.fetch_s
-            and asked.node in roster.in_reach()
+            and detector.waking_s < asked.at + self._limits.fetch_s
+            and asked.node in detector.in_reach()
         )
 
     def _ask(self, source: int, fetch: Fetch | FetchPage, *, is_backfill: bool) -> None:
-        if source in self._roster.in_reach():
-            asked = _Asked(source, fetch.archived, self._roster.waking_s)
+        if source in self._detector.in_reach():
+            asked = _Asked(source, fetch.archived, self._detector.waking_s)
             self._asked[fetch.shard, is_backfill] = asked
             self._outbox.events.append(SendTo(source, fetch))

@@ -11,6 +11,7 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from keelhaul.replication.elections import Elections
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import (
     MAX_IDS,
@@ -21,7 +22,6 @@ from keelhaul.replication.membership import (
     is_majority,
 )
 from keelhaul.replication.membership_log import as_record
-from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _NOT_SETTLED = "every shard to commit the last stage of a change"
@@ -46,13 +46,13 @@ class Changes:
     def __init__(
         self,
         shards: list[Shard],
-        roster: Roster,
+        detector: FailureDetector,
         elections: Elections,
         limits: Limits,
         partition: int,
     ) -> None:
         self._shards = shards
-        self._roster = roster
+        self._detector = detector
         self._elections = elections
         self._limits = limits
         self._ordering = shards[0].number if partition == 0 else None
@@ -66,21 +66,23 @@ class Changes:
 
     def review(self, now: float) -> None:
         """Copy a newly ordered stage to the other shards that this node leads."""
-        roster = self._roster
-        ordered = roster.membership
-        for number in self._elections.owned:
+        detector = self._detector
+        ordered = detector.membership
+        for number in self._elections.led:
             if number != self._ordering and self._may_follow(self._shards[number], ordered):
-                self._elections.owned[number].propose(now, as_record(ordered))
+                self._elections.led[number].propose(now, as_record(ordered))
         is_lacking = ordered.stage is Stage.LEARNING and self._absent(ordered)
-        self._lacking_since = min(self._lacking_since, roster.waking_s) if is_lacking else math.inf
+        self._lacking_since = (
+            min(self._lacking_since, detector.waking_s) if is_lacking else math.inf
+        )
 
     def progress(self) -> Progress:
         version = min(shard.memberships.at(shard.commit).version for shard in self._shards)
-        membership = self._roster.membership
+        membership = self._detector.membership
         if version != membership.version:
             return Progress(version, _NOT_SETTLED)
         if membership.stage is Stage.LEARNING:
-            is_hopeless = self._roster.waking_s - self._lacking_since > self._limits.absence_s
+            is_hopeless = self._detector.waking_s - self._lacking_since > self._limits.absence_s
             return Progress(version, self._learners_lack(membership), is_hopeless)
         if membership.stage is Stage.RETIRING and not self._rows_are_copied(membership):
             return Progress(version, "a majority of the remaining nodes to copy the ended jobs")
@@ -92,16 +94,16 @@ class Changes:
         `others` holds a report from each other partition. The caller has checked that the nodes
         to be added are running.
         """
-        current = self._roster.membership
+        current = self._detector.membership
         if current.stage is not Stage.STABLE or not self._may_order(others):
             return False
         first = self.plan(wanted)
-        self._elections.owned[0].propose(now, as_record(first))
+        self._elections.led[0].propose(now, as_record(first))
         return True
 
     def plan(self, wanted: Collection[Member]) -> Membership:
         """The first stage of that change, unless it is unsafe."""
-        current = self._roster.membership
+        current = self._detector.membership
         first = current.with_learners(wanted)
         if first.before.isdisjoint(first.after):
             raise UnsafeChange(
@@ -110,7 +112,7 @@ class Changes:
             )
         if first.next_id > MAX_IDS or first.version + len(Stage) > MAX_VERSIONS:
             raise UnsafeChange(f"A cluster can have {MAX_IDS} nodes, and as many changes, in all.")
-        present = self._roster.up_nodes() | (first.after - first.before)
+        present = self._detector.up_nodes() | (first.after - first.before)
         if not is_majority(present, first.after):
             down = ", ".join(first.names(first.after - present))
             raise UnsafeChange(f"The new membership would have no majority without {down}.")
@@ -118,17 +120,17 @@ class Changes:
 
     def advance(self, now: float, others: Sequence[Progress]) -> None:
         """Order the next stage if every partition is ready for it. Call often during a change."""
-        current = self._roster.membership
+        current = self._detector.membership
         if current.stage is Stage.STABLE or not self._may_order(others):
             return
         reports = [self.progress(), *others]
         if any(report.is_hopeless for report in reports):
-            self._elections.owned[0].propose(now, as_record(current.settled_on(current.before)))
+            self._elections.led[0].propose(now, as_record(current.settled_on(current.before)))
         elif not any(report.waiting_for for report in reports):
-            self._elections.owned[0].propose(now, as_record(current.advanced()))
+            self._elections.led[0].propose(now, as_record(current.advanced()))
 
     def _may_order(self, others: Sequence[Progress]) -> bool:
-        version = self._roster.membership.version
+        version = self._detector.membership.version
         return (
             self.coordinates
             and self._shards[0].membership.version == version
@@ -144,7 +146,7 @@ class Changes:
 
     def _absent(self, membership: Membership) -> list[str]:
         """The nodes out of reach without which the change cannot go on."""
-        present = {self._roster.me, *self._roster.in_reach()}
+        present = {self._detector.me, *self._detector.in_reach()}
         learners = membership.after - membership.before
         needed = learners if is_majority(present, membership.after) else membership.after
         return membership.names(needed - present)
@@ -152,20 +154,20 @@ class Changes:
     def _learners_lack(self, membership: Membership) -> str:
         if absent := self._absent(membership):
             return f"{', '.join(absent)} to be in reach"
-        up = self._roster.up_peers()
+        up = self._detector.up_peers()
         learners = membership.after - membership.before
         if behind := [node for node in learners if node not in up or up[node].backfilling]:
             return f"{', '.join(membership.names(behind))} to copy the jobs"
-        if not is_majority(self._roster.up_nodes(), membership.after):
+        if not is_majority(self._detector.up_nodes(), membership.after):
             return "a majority of the new membership to recover"
         return ""
 
     def _rows_are_copied(self, membership: Membership) -> bool:
         """Whether the voters can do without the archives of the nodes that are leaving."""
-        roster = self._roster
+        detector = self._detector
         for shard in self._shards:
-            archives = {node: f.archived[shard.number] for node, f in roster.up_peers().items()}
-            archives[roster.me] = shard.archived.whole_through
+            archives = {node: f.archived[shard.number] for node, f in detector.up_peers().items()}
+            archives[detector.me] = shard.archived.whole_through
             if membership.reached_by_quorum(archives, 0) < shard.memberships.newest_index:
                 return False
         return True

@@ -1,7 +1,7 @@
-"""Who owns each shard: standing, winning, handing over and stepping down.
+"""Who leads each shard: standing, winning, handing over and stepping down.
 
-A node votes by saving the candidate's term, which its next standing shows. It stands only if a
-majority says that the shard has no owner, so a node that is cut off unseats nobody.
+A node votes by saving the candidate's term, which its next heartbeat shows. It stands only if a
+majority says that the shard has no leader, so a node that is cut off unseats nobody.
 """
 
 import math
@@ -9,14 +9,14 @@ from dataclasses import dataclass
 from random import Random
 
 from keelhaul.replication.catch_up import CatchUp
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.fitness import Fitness
+from keelhaul.replication.leadership import Leadership
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import leader_of_term, next_term
-from keelhaul.replication.messages import Frame, Standing, TakeOver
+from keelhaul.replication.messages import DurableState, Heartbeat, TimeoutNow
 from keelhaul.replication.outbox import Lost, Outbox, SendTo
-from keelhaul.replication.ownership import Ownership
 from keelhaul.replication.placement import Placement
-from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _MAX_DOUBLINGS = 4
@@ -25,20 +25,20 @@ _WRITES_AN_ELECTION = 3
 
 
 @dataclass(slots=True)
-class _Seat:
+class _Timers:
     """One shard's election timers, on the waking clock."""
 
     # Why this node is standing, if it is.
-    standing: str = ""
-    # Terms that began since this node last saw an owner.
+    candidacy: str = ""
+    # Terms that began since this node last saw a leader.
     failed_terms: int = 0
-    # When the current term began here, if no owner has come of it yet.
+    # When the current term began here, if no leader has come of it yet.
     contested_since: float = -math.inf
     vacant_since: float = math.inf
     jitter: float = 1.0
     confirmed_at: float = 0.0
     # To whom this node is handing the shard over, and why.
-    heir: int | None = None
+    transferee: int | None = None
     cause: str = ""
     hand_over_by: float = 0.0
 
@@ -47,21 +47,21 @@ class Elections:
     def __init__(
         self,
         shards: list[Shard],
-        roster: Roster,
+        detector: FailureDetector,
         catch_up: CatchUp,
         outbox: Outbox,
         limits: Limits,
         placement: Placement,
         random: Random,
     ) -> None:
-        self.owned: dict[int, Ownership] = {}
-        # By shard: the term of its live owner, or 0.
+        self.led: dict[int, Leadership] = {}
+        # By shard: the term of its live leader, or 0.
         self.following = [0] * len(shards)
-        # Whether any shard is mid-election or mid-hand-over here, so that each frame matters.
+        # Whether any shard is mid-election or mid-hand-over here, so that each heartbeat matters.
         self.unsettled = False
-        self._seats = [_Seat() for _ in shards]
+        self._timers = [_Timers() for _ in shards]
         self._shards = shards
-        self._roster = roster
+        self._detector = detector
         self._catch_up = catch_up
         self._outbox = outbox
         self._limits = limits
@@ -73,167 +73,175 @@ class Elections:
             return
         self._step_down(shard.number, "another node stood for it")
         shard.term = term
-        self._outbox.standing_changed = True
-        seat = self._seats[shard.number]
-        seat.standing = ""
-        seat.failed_terms += 1
-        seat.contested_since = self._roster.waking_s
+        self._outbox.state_changed = True
+        timers = self._timers[shard.number]
+        timers.candidacy = ""
+        timers.failed_terms += 1
+        timers.contested_since = self._detector.waking_s
 
     def stand(self, shard: Shard, cause: str) -> None:
-        self.observe_term(shard, next_term(shard.term, self._roster.me))
+        self.observe_term(shard, next_term(shard.term, self._detector.me))
         # The voters save the term while this node does, and not after it.
         self._outbox.tell_all = True
-        self._seats[shard.number].standing, self.unsettled = cause, True
+        self._timers[shard.number].candidacy, self.unsettled = cause, True
 
     def resign(self) -> None:
-        for number, seat in enumerate(self._seats):
-            seat.standing = ""
+        for number, timers in enumerate(self._timers):
+            timers.candidacy = ""
             self._step_down(number, "this node must recover again")
 
     def serves(self, number: int) -> bool:
-        ownership = self.owned.get(number)
-        return ownership is not None and ownership.serving
+        leadership = self.led.get(number)
+        return leadership is not None and leadership.serving
 
     def confirmed(self, number: int) -> None:
-        self._seats[number].confirmed_at = self._roster.waking_s
+        self._timers[number].confirmed_at = self._detector.waking_s
 
-    def watch_owners(self) -> None:
-        """Refresh `following` from the owners' own frames."""
-        roster = self._roster
+    def watch_leaders(self) -> None:
+        """Refresh `following` from the leaders' own heartbeats."""
+        detector = self._detector
         for shard in self._shards:
             number, term = shard.number, shard.term
-            owner = leader_of_term(term)
-            frame = roster.peers[owner].frame if roster.audible(owner) else None
-            live = number in self.owned or (frame is not None and frame.following[number] == term)
+            leader = leader_of_term(term)
+            heartbeat = detector.peers[leader].heartbeat if detector.audible(leader) else None
+            live = number in self.led or (
+                heartbeat is not None and heartbeat.following[number] == term
+            )
             self._follow(number, term if live else 0)
 
-    def review(self, now: float, saved: Standing, fitness: Fitness) -> None:
+    def review(self, now: float, saved: DurableState, fitness: Fitness) -> None:
         """Move every shard's election or hand-over along. Only for a node that is up."""
         peers = fitness.up_peers
         for shard in self._shards:
             number = shard.number
-            if number in self.owned:
-                self._review_owned(shard, fitness)
+            if number in self.led:
+                self._review_led(shard, fitness)
             elif not self.following[number]:
-                if self._seats[number].standing:
+                if self._timers[number].candidacy:
                     self._count_votes(now, shard, saved, peers)
-                if (fitness.willing or 0 in self.owned) and number not in self.owned:
+                if (fitness.willing or 0 in self.led) and number not in self.led:
                     self._review_vacant(shard, fitness)
-        self.unsettled = any(seat.standing or seat.heir is not None for seat in self._seats)
+        self.unsettled = any(
+            timers.candidacy or timers.transferee is not None for timers in self._timers
+        )
 
     def _follow(self, number: int, term: int) -> None:
         if self.following[number] != term:
             self.following[number] = term
             self._outbox.tell_all = True
-            self._seats[number].vacant_since = math.inf
+            self._timers[number].vacant_since = math.inf
             if term:
-                self._seats[number] = _Seat(confirmed_at=self._roster.waking_s)
+                self._timers[number] = _Timers(confirmed_at=self._detector.waking_s)
 
-    def _patience_s(self, seat: _Seat) -> float:
-        backed_off_s = self._limits.election_s * (1 << min(seat.failed_terms, _MAX_DOUBLINGS))
-        return backed_off_s + _WRITES_AN_ELECTION * self._roster.quorum_sync_s
+    def _patience_s(self, timers: _Timers) -> float:
+        backed_off_s = self._limits.election_s * (1 << min(timers.failed_terms, _MAX_DOUBLINGS))
+        return backed_off_s + _WRITES_AN_ELECTION * self._detector.quorum_sync_s
 
-    def _holder(self, shard: Shard, peers: dict[int, Frame]) -> int | None:
-        node, seat = leader_of_term(shard.term), self._seats[shard.number]
+    def _holder(self, shard: Shard, peers: dict[int, Heartbeat]) -> int | None:
+        node, timers = leader_of_term(shard.term), self._timers[shard.number]
         if self.following[shard.number]:
-            return node if seat.heir is None else seat.heir
-        winning = self._roster.waking_s - seat.contested_since < self._patience_s(seat)
-        return node if winning and not self._roster.gone(node, peers) else None
+            return node if timers.transferee is None else timers.transferee
+        winning = self._detector.waking_s - timers.contested_since < self._patience_s(timers)
+        return node if winning and not self._detector.gone(node, peers) else None
 
-    def _anchor(self, shard: Shard, peers: dict[int, Frame]) -> int | None:
+    def _anchor(self, shard: Shard, peers: dict[int, Heartbeat]) -> int | None:
         """Every other shard goes where the first one is, so that a partition has one leader."""
         node = self._holder(self._shards[0], peers) if shard.number else None
-        return node if node == self._roster.me or node in peers else None
+        return node if node == self._detector.me or node in peers else None
 
     def _review_vacant(self, shard: Shard, fitness: Fitness) -> None:
-        roster, seat, peers = self._roster, self._seats[shard.number], fitness.up_peers
-        leaderless = [node for node, frame in peers.items() if not frame.following[shard.number]]
-        is_vacant = roster.membership.is_quorum({roster.me, *leaderless})
+        detector, timers, peers = self._detector, self._timers[shard.number], fitness.up_peers
+        leaderless = [
+            node for node, heartbeat in peers.items() if not heartbeat.following[shard.number]
+        ]
+        is_vacant = detector.membership.is_quorum({detector.me, *leaderless})
         if not is_vacant or self._holder(shard, peers) is not None:
-            seat.vacant_since = math.inf
+            timers.vacant_since = math.inf
             return
-        if seat.vacant_since == math.inf or roster.newly_up(roster.me):
-            seat.vacant_since, seat.jitter = roster.waking_s, self._random.uniform(1, 2)
+        if timers.vacant_since == math.inf or detector.newly_up(detector.me):
+            timers.vacant_since, timers.jitter = detector.waking_s, self._random.uniform(1, 2)
         candidates = fitness.candidates()
-        wait_s = self._patience_s(seat) * seat.jitter * (1 if roster.me in candidates else 4)
+        wait_s = self._patience_s(timers) * timers.jitter * (1 if detector.me in candidates else 4)
         chosen = self._anchor(shard, peers) if shard.number else self._successor(candidates)
-        if chosen == roster.me or roster.waking_s - seat.vacant_since >= wait_s:
+        if chosen == detector.me or detector.waking_s - timers.vacant_since >= wait_s:
             self.stand(shard, self._vacancy(shard))
 
     def _successor(self, candidates: set[int]) -> int | None:
-        roster, voters = self._roster, self._roster.membership.eligible
+        detector, voters = self._detector, self._detector.membership.eligible
         if (home := self._placement.home(voters)) is not None:
             # Just after a start of the whole cluster, the home node is probably a moment away.
-            candidates = {node for node in candidates if node == home or not roster.newly_up(node)}
+            candidates = {
+                node for node in candidates if node == home or not detector.newly_up(node)
+            }
         return self._placement.choose(voters, candidates)
 
     def _vacancy(self, shard: Shard) -> str:
-        roster, last = self._roster, leader_of_term(shard.term)
-        if not shard.term or last == roster.me or roster.audible(last):
-            return "it had no owner"
-        closed = roster.heard.get(last, -math.inf) == -math.inf
-        return "its owner's connection closed" if closed else "its owner fell silent"
+        detector, last = self._detector, leader_of_term(shard.term)
+        if not shard.term or last == detector.me or detector.audible(last):
+            return "it had no leader"
+        closed = detector.heard.get(last, -math.inf) == -math.inf
+        return "its leader's connection closed" if closed else "its leader fell silent"
 
     def _count_votes(
-        self, now: float, shard: Shard, saved: Standing, peers: dict[int, Frame]
+        self, now: float, shard: Shard, saved: DurableState, peers: dict[int, Heartbeat]
     ) -> None:
-        roster, number = self._roster, shard.number
+        detector, number = self._detector, shard.number
         votes = [
-            (frame.standing.position(number), node)
-            for node, frame in peers.items()
-            if frame.standing.terms[number] == shard.term
+            (heartbeat.durable.position(number), node)
+            for node, heartbeat in peers.items()
+            if heartbeat.durable.terms[number] == shard.term
         ]
         if saved.terms[number] != shard.term:
             return
         backers = [node for position, node in votes if position <= shard.log.position]
-        if not shard.membership.is_quorum({roster.me, *backers}):
+        if not shard.membership.is_quorum({detector.me, *backers}):
             if len(backers) < len(votes):
                 self._catch_up.pull(shard, max(votes)[1])
             return
-        cause = self._seats[number].standing
-        self.owned[number] = Ownership(now, shard, roster.me, self._outbox, cause)
+        cause = self._timers[number].candidacy
+        self.led[number] = Leadership(now, shard, detector.me, self._outbox, cause)
         self._follow(number, shard.term)
 
-    def _review_owned(self, shard: Shard, fitness: Fitness) -> None:
-        roster, number = self._roster, shard.number
-        seat, ownership = self._seats[number], self.owned[number]
-        if shard.membership.voters == {roster.me}:
+    def _review_led(self, shard: Shard, fitness: Fitness) -> None:
+        detector, number = self._detector, shard.number
+        timers, leadership = self._timers[number], self.led[number]
+        if shard.membership.voters == {detector.me}:
             self.confirmed(number)
-        if (roster.waking_s - seat.confirmed_at) / roster.slowness > self._limits.isolation_s:
+        if (detector.waking_s - timers.confirmed_at) / detector.slowness > self._limits.isolation_s:
             self._step_down(number, "no majority answered this node")
             return
-        if seat.heir is None and (ownership.serving or fitness.flaw):
-            seat.heir, seat.cause = self._better_leader(shard, fitness)
-            seat.hand_over_by = roster.waking_s + self._limits.hand_over_s
-        heir = seat.heir
-        if heir is None:
+        if timers.transferee is None and (leadership.serving or fitness.flaw):
+            timers.transferee, timers.cause = self._better_leader(shard, fitness)
+            timers.hand_over_by = detector.waking_s + self._limits.hand_over_s
+        transferee = timers.transferee
+        if transferee is None:
             return
-        self._stop_serving(ownership, seat.cause)
-        if shard.commit == shard.log.last_index or roster.waking_s >= seat.hand_over_by:
-            self._step_down(number, seat.cause)
-            self._outbox.events.append(SendTo(heir, TakeOver(number, shard.term)))
+        self._stop_serving(leadership, timers.cause)
+        if shard.commit == shard.log.last_index or detector.waking_s >= timers.hand_over_by:
+            self._step_down(number, timers.cause)
+            self._outbox.events.append(SendTo(transferee, TimeoutNow(number, shard.term)))
 
     def _better_leader(self, shard: Shard, fitness: Fitness) -> tuple[int | None, str]:
         """To whom this node should hand the shard over, if anyone, and why."""
-        peers, voters = fitness.up_peers, self._roster.membership.eligible
+        peers, voters = fitness.up_peers, self._detector.membership.eligible
         if (anchor := self._anchor(shard, peers)) is not None:
             cause = fitness.flaw or "it joins the rest of its partition"
-            return (anchor if anchor != self._roster.me else None), cause
-        able = fitness.heirs()
-        in_step = {n for n in able if peers[n].standing.last_terms[shard.number] == shard.term}
+            return (anchor if anchor != self._detector.me else None), cause
+        able = fitness.transferees()
+        in_step = {n for n in able if peers[n].durable.last_terms[shard.number] == shard.term}
         if fitness.flaw:
             return self._placement.choose(voters, in_step or able), fitness.flaw
         home = self._placement.home(voters)
         goes_home = shard.number == 0 and home in in_step
         return (home if goes_home else None), "it returns to its home node"
 
-    def _stop_serving(self, ownership: Ownership, cause: str) -> None:
-        if ownership.serving:
-            ownership.serving = False
-            self._outbox.events.append(Lost(ownership.shard.number, cause))
+    def _stop_serving(self, leadership: Leadership, cause: str) -> None:
+        if leadership.serving:
+            leadership.serving = False
+            self._outbox.events.append(Lost(leadership.shard.number, cause))
 
     def _step_down(self, number: int, cause: str) -> None:
-        if (ownership := self.owned.pop(number, None)) is not None:
-            self._stop_serving(ownership, cause)
-        self._seats[number].heir = None
+        if (leadership := self.led.pop(number, None)) is not None:
+            self._stop_serving(leadership, cause)
+        self._timers[number].transferee = None
         self._follow(number, 0)

@@ -5,10 +5,10 @@ Those numbers are now the nodes' ids. Its terms need no change, since each new o
 
 import msgspec
 
-from keelhaul.replication.messages import Batch, Extend, Serial, Standing, Transfer
+from keelhaul.replication.messages import Batch, DurableState, Extend, Serial, Transfer
 
 
-class _Standing(msgspec.Struct, array_like=True):
+class _DurableState(msgspec.Struct, array_like=True):
     recovering: bool
     vouched: bool
     serial: Serial
@@ -21,7 +21,7 @@ class _Standing(msgspec.Struct, array_like=True):
 
 class _Batch(msgspec.Struct, array_like=True):
     changes: list[Extend | Transfer]
-    standing: _Standing
+    durable: _DurableState
     commits: list[int]
     clock_offsets_s: list[float]
     clock_id: str
@@ -33,8 +33,8 @@ _decode = msgspec.msgpack.Decoder(_Batch).decode
 
 def read_batch(payload: bytes) -> Batch:
     batch = _decode(payload)
-    old = batch.standing
-    standing = Standing(
+    old = batch.durable
+    durable = DurableState(
         old.recovering,
         old.vouched,
         old.serial,
@@ -46,7 +46,7 @@ def read_batch(payload: bytes) -> Batch:
     )
     return Batch(
         batch.changes,
-        standing,
+        durable,
         batch.commits,
         batch.clock_offsets_s,
         batch.clock_id,

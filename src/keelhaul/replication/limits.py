@@ -14,7 +14,7 @@ class Limits:
     most_slowness: float = 5.0
     # The logarithm of that factor falls by e in this time.
     forgiveness_s: float = 10.0
-    # An owner that no majority confirms for this long steps down.
+    # A leader that no majority confirms for this long steps down.
     isolation_s: float = 1.2
     # How long the chosen candidate has before others stand. Doubles with each failed election.
     election_s: float = 0.4

@@ -15,7 +15,7 @@ Serial = tuple[int, int]
 NO_SERIAL: Serial = (0, 0)
 
 
-class Standing(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class DurableState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a node has on disk. Published after the fsync, it is its vote, ack and report."""
 
     recovering: bool
@@ -41,7 +41,8 @@ class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
     entries: list[Entry]
     commit: int
     clock_s: float
-    # By node: one of its stamps. `commit` covers all that was committed before it sent that frame.
+    # By node: one of its stamps. `commit` covers all that was committed before it sent that
+    # heartbeat.
     confirmed: dict[int, float]
 
 
@@ -61,16 +62,16 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True):
     stop: Stopped
 
 
-class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
-    """A node's whole state in brief, the same for every peer, so any frame may be lost."""
+class Heartbeat(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A node's whole state in brief, the same for every peer, so any heartbeat may be lost."""
 
-    standing: Standing
-    # Rises with each frame. `heard` echoes the newest stamp from each node.
+    durable: DurableState
+    # Rises with each heartbeat. `heard` echoes the newest stamp from each node.
     stamp: float
     heard: dict[int, float]
     # By shard: the highest term that the sender has seen, saved or not.
     terms: list[int]
-    # By shard: the term of the live owner that the sender follows or is, or 0.
+    # By shard: the term of the live leader that the sender follows or is, or 0.
     following: list[int]
     # The other nodes that are not up and in the sender's reach.
     misses: list[int]
@@ -130,18 +131,18 @@ class Page(msgspec.Struct, frozen=True, array_like=True, tag=4):
     rows: list[Row]
 
 
-class TakeOver(msgspec.Struct, frozen=True, array_like=True, tag=5):
+class TimeoutNow(msgspec.Struct, frozen=True, array_like=True, tag=5):
     shard: int
     term: int
 
 
 class Announce(msgspec.Struct, frozen=True, array_like=True, tag=9):
-    """A committed membership, for a peer whose frame showed an older one."""
+    """A committed membership, for a peer whose heartbeat showed an older one."""
 
     membership: Membership
 
 
-Message = Frame | Fetch | FetchPage | Transfer | Page | TakeOver | Stopped | Announce
+Message = Heartbeat | Fetch | FetchPage | Transfer | Page | TimeoutNow | Stopped | Announce
 
 
 class Extend(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=6):
@@ -156,7 +157,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
     """One record of the write-ahead log."""
 
     changes: list[Extend | Transfer]
-    standing: Standing
+    durable: DurableState
     commits: list[int]
     # Each shard's clock less the machine's monotonic one, which `clock_id` names.
     clock_offsets_s: list[float]

@@ -21,7 +21,7 @@ class Replaced:
 
 @dataclass(slots=True)
 class Gained:
-    """This node owns the shard, and its ledger holds all that was ever committed."""
+    """This node leads the shard, and its ledger holds all that was ever committed."""
 
     shard: int
     cause: str
@@ -67,8 +67,8 @@ class Outbox:
     changes: list[Extend | Transfer] = field(default_factory=list)
     change_bytes: int = 0
     # A term, an incarnation or the end of recovery needs saving.
-    standing_changed: bool = False
-    # Who is owed a frame now, and who will be once the changes are on disk.
+    state_changed: bool = False
+    # Who is owed a heartbeat now, and who will be once the changes are on disk.
     tell_all: bool = False
     wants_reply: bool = False
     wants_read_index: bool = False

@@ -1,8 +1,8 @@
 """How much of a peer's archive to ask for at a time.
 
-Pages share a connection with frames, which wait behind them. So pages start small, and grow while
-the frame that follows each one is not held up. A page's round trip would not do as the sign, since
-on busy nodes most of it is waiting for a turn or a thread.
+Pages share a connection with heartbeats, which wait behind them. So pages start small, and grow
+while the heartbeat that follows each one is not held up. A page's round trip would not do as the
+sign, since on busy nodes most of it is waiting for a turn or a thread.
 """
 
 import math
@@ -12,7 +12,7 @@ from collections import defaultdict
 _LEAST_BYTES = 128 << 10
 _MOST_BYTES = 6 << 20
 _QUEUE_S = 0.1
-# How far two clocks may part between frames.
+# How far two clocks may part between heartbeats.
 _DRIFT_S = 0.000_01
 
 
@@ -20,7 +20,7 @@ class PageSize:
     def __init__(self, shards: int) -> None:
         self._shards = shards
         self._window_bytes = float(_LEAST_BYTES)
-        # By peer: the age of a frame that met no queue, and its pages since its last frame.
+        # By peer: the age of a heartbeat that met no queue, and its pages since its last heartbeat.
         self._unqueued_s = defaultdict[int, float](lambda: math.inf)
         self._pages = defaultdict[int, int](int)
 
@@ -31,8 +31,8 @@ class PageSize:
     def page_arrived(self, node: int) -> None:
         self._pages[node] += 1
 
-    def frame_arrived(self, node: int, age_s: float) -> None:
-        """`age_s` is this node's clock less the frame's stamp, so only its changes have meaning."""
+    def heartbeat_arrived(self, node: int, age_s: float) -> None:
+        """`age_s` is this node's clock less the sender's, so only its changes have meaning."""
         unqueued_s = self._unqueued_s[node] = min(age_s, self._unqueued_s[node] + _DRIFT_S)
         if pages := self._pages[node]:
             self._pages[node] = 0

@@ -1,31 +1,31 @@
 """The stopping node's side of a planned stop. See `witnesses.py`."""
 
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.membership import Membership
 from keelhaul.replication.messages import Serial, Stopped
 from keelhaul.replication.outbox import Outbox, SendTo
-from keelhaul.replication.roster import Roster
 
 
 class PlannedStop:
     """Makes one last write, finds out which peers are alive, and names those as witnesses."""
 
-    def __init__(self, roster: Roster, outbox: Outbox) -> None:
+    def __init__(self, detector: FailureDetector, outbox: Outbox) -> None:
         self.is_done = False
         # What the last write left on disk, once that write has begun.
         self.last_write: tuple[Serial, list[Membership]] | None = None
-        self._roster = roster
+        self._detector = detector
         self._outbox = outbox
         self._has_told = False
         self._asked_at = self._ask()
-        outbox.standing_changed = True
+        outbox.state_changed = True
 
     def review(self, saved: Serial) -> None:
         if self.is_done or self.last_write is None or saved != self.last_write[0]:
             return
         # A peer that has just died would otherwise be named, and the restart would wait for it.
-        roster = self._roster
-        peers = roster.up_peers()
-        if any(frame.heard[roster.me] <= self._asked_at for frame in peers.values()):
+        detector = self._detector
+        peers = detector.up_peers()
+        if any(heartbeat.heard[detector.me] <= self._asked_at for heartbeat in peers.values()):
             return
         if self._has_told:
             self.is_done = True
@@ -37,4 +37,4 @@ class PlannedStop:
 
     def _ask(self) -> float:
         self._outbox.wants_reply = self._outbox.tell_all = True
-        return self._roster.stamp
+        return self._detector.stamp

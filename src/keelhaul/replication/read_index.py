@@ -1,9 +1,9 @@
 """The leader's side of a read index: showing that it still led after a read began.
 
-A reader notes the stamp of its own last frame, and sends the leader a new one. Once a quorum that
-follows this term has echoed a frame which the leader sent after hearing that, no later term had
-committed anything when the read began. The leader then passes the reader's stamp back beside its
-commit index, and the reader answers once it has applied that far. No clock is trusted.
+A reader notes the stamp of its own last heartbeat, and sends the leader a new one. Once a quorum
+that follows this term has echoed a heartbeat which the leader sent after hearing that, no later
+term had committed anything when the read began. The leader then passes the reader's stamp back
+beside its commit index, and the reader answers once it has applied that far. No clock is trusted.
 """
 
 import math
@@ -15,14 +15,15 @@ from keelhaul.replication.outbox import Outbox
 
 class ReadIndex:
     def __init__(self, me: int, outbox: Outbox) -> None:
-        # The newest of the leader's frames that a quorum has echoed, and the stamps that it echoed.
+        # The newest of the leader's heartbeats that a quorum has echoed, and the stamps that it
+        # echoed.
         self.confirmed_stamp = -math.inf
         self.confirmed: dict[int, float] = {}
         self._outbox = outbox
         # By node: the newest of the leader's stamps that it echoed while it followed this term.
         self._echoed = {me: math.inf}
         self._unconfirmed: deque[tuple[float, dict[int, float]]] = deque()
-        # By node: the stamp of its frame that asked, until that is confirmed.
+        # By node: the stamp of its heartbeat that asked, until that is confirmed.
         self._readers: dict[int, float] = {}
 
     def sent(self, stamp: float, heard: dict[int, float]) -> None:
@@ -33,7 +34,7 @@ class ReadIndex:
         self._outbox.wants_reply = self._outbox.tell_all = True
 
     def echoed(self, node: int, stamp: float, membership: Membership) -> bool:
-        """Note that `node` followed this term after the frame `stamp`. True on a new quorum."""
+        """Note that `node` followed this term after the heartbeat `stamp`. True on a new quorum."""
         self._echoed[node] = max(self._echoed.get(node, stamp), stamp)
         unconfirmed = self._unconfirmed
         if not unconfirmed or stamp < unconfirmed[0][0]:

@@ -9,34 +9,40 @@ import math
 from collections.abc import Set as AbstractSet
 
 from keelhaul.replication.catch_up import CatchUp
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import reports_needed
-from keelhaul.replication.messages import NO_SERIAL, Serial, Standing
-from keelhaul.replication.roster import Roster
+from keelhaul.replication.messages import NO_SERIAL, DurableState, Serial
 from keelhaul.replication.shard import Shard
 from keelhaul.replication.witnesses import attesting_witnesses
 
 
 class Recovery:
     def __init__(
-        self, shards: list[Shard], roster: Roster, limits: Limits, serial: Serial, *, vouched: bool
+        self,
+        shards: list[Shard],
+        detector: FailureDetector,
+        limits: Limits,
+        serial: Serial,
+        *,
+        vouched: bool,
     ) -> None:
         """`serial` is that of this node's own disk."""
         self._shards = shards
-        self._roster = roster
+        self._detector = detector
         self._limits = limits
         self._serial = serial
         self.vouched = vouched
         self.may_copy = False
-        # Each peer's first trusted standing since it learned of this start. Later ones would move
+        # Each peer's first trusted state since it learned of this start. Later ones would move
         # the goal for as long as the cluster is busy.
-        self._reports: dict[int, Standing] = {}
-        # By reporter: the stamp of this node's newest frame when the report arrived.
+        self._reports: dict[int, DurableState] = {}
+        # By reporter: the stamp of this node's newest heartbeat when the report arrived.
         self._arrived_after: dict[int, float] = {}
         self._is_intact = False
         # The witnesses of a planned stop, once they all attest that this disk is current.
         self._witnesses: set[int] = set()
-        self._began_at = roster.waking_s
+        self._began_at = detector.waking_s
         self._enough_since = math.inf
         self._copied_at = -math.inf
         self.waiting_for = "the first word from other nodes"
@@ -45,11 +51,11 @@ class Recovery:
         self._reports.pop(node, None)
 
     def finished(self, catch_up: CatchUp) -> bool:
-        roster, shards = self._roster, self._shards
+        detector, shards = self._detector, self._shards
         reachable = self._gather()
         reports = self._reports
         # With more peers in reach the copy can skip more, but this log may name the wrong voters.
-        has_waited = roster.waking_s - self._began_at >= self._limits.recovery_grace_s
+        has_waited = detector.waking_s - self._began_at >= self._limits.recovery_grace_s
         self.may_copy = has_waited or self._are_enough(reports.keys())
         behind = 0
         for shard in shards if reports and self.may_copy else ():
@@ -64,7 +70,7 @@ class Recovery:
             self._enough_since = math.inf
             self.waiting_for = self._shortfall()
             return False
-        self._enough_since = min(self._enough_since, roster.waking_s)
+        self._enough_since = min(self._enough_since, detector.waking_s)
         # An attested disk has the gaps that it stopped with, and no others.
         if not self._witnesses and self._lacks_ended_jobs(shards, catch_up):
             self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
@@ -75,12 +81,12 @@ class Recovery:
         self.waiting_for = "a moment, in case more nodes report"
         return self._reports_overlap() and (
             (bool(up) and self._are_enough(up))
-            or reachable == len(roster.others)
-            or roster.waking_s - self._enough_since >= self._limits.recovery_grace_s
+            or reachable == len(detector.others)
+            or detector.waking_s - self._enough_since >= self._limits.recovery_grace_s
         )
 
     def _are_enough(self, reporters: AbstractSet[int]) -> bool:
-        me, known = self._roster.me, self._roster.membership
+        me, known = self._detector.me, self._detector.membership
         is_current = self.vouched or (bool(self._witnesses) and self._witnesses <= reporters)
         # No shard is ever more than one stage behind a membership that has been committed.
         return all(
@@ -93,7 +99,7 @@ class Recovery:
         )
 
     def _shortfall(self) -> str:
-        me, membership = self._roster.me, self._roster.membership
+        me, membership = self._detector.me, self._detector.membership
         if membership.voters == {me}:
             return "the operator to restore the damaged disk, or to --vouch for it"
         reporters = self._reports.keys()
@@ -107,7 +113,7 @@ class Recovery:
     def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
         """A vouched node gives up those that nobody in a majority has, as only lost disks did."""
         short = list(filter(catch_up.lacks_copies, shards))
-        waking_s = self._roster.waking_s
+        waking_s = self._detector.waking_s
         if any(map(catch_up.holders, short)):
             self._copied_at = waking_s
         waited_s = waking_s - max(self._copied_at, self._enough_since)
@@ -122,9 +128,9 @@ class Recovery:
         A reporter that is itself recovering could lose its disk, and this number with it, and come
         back under a lower number of its own, which no crash vector would show.
         """
-        me, frames = self._roster.me, self._roster.in_reach()
+        me, heartbeats = self._detector.me, self._detector.in_reach()
         spans = {
-            node: (self._arrived_after[node], frames[node].heard[me]) for node in self._reports
+            node: (self._arrived_after[node], heartbeats[node].heard[me]) for node in self._reports
         }
         return self._are_enough(set()) or any(
             self._are_enough({n for n, (since, until) in spans.items() if since <= moment < until})
@@ -133,28 +139,32 @@ class Recovery:
 
     def _gather(self) -> int:
         """Bring the reports up to date, and count the peers in reach."""
-        roster, me = self._roster, self._roster.me
-        frames = {n: f for n, f in roster.in_reach().items() if roster.hears_this_start(f)}
-        highest = _highest_serials(roster)
+        detector, me = self._detector, self._detector.me
+        heartbeats = {n: f for n, f in detector.in_reach().items() if detector.hears_this_start(f)}
+        highest = _highest_serials(detector)
 
         def is_intact(node: int, serial: Serial) -> bool:
             return serial != NO_SERIAL and serial >= highest[node]
 
-        def trusted(node: int, standing: Standing) -> bool:
-            return is_intact(node, standing.serial) or standing.vouched or not standing.recovering
+        def trusted(node: int, durable: DurableState) -> bool:
+            return is_intact(node, durable.serial) or durable.vouched or not durable.recovering
 
-        kept = {n: s for n, s in self._reports.items() if n in frames and trusted(n, s)}
-        self._reports = {n: f.standing for n, f in frames.items() if trusted(n, f.standing)} | kept
-        self._arrived_after.update(dict.fromkeys(self._reports.keys() - kept.keys(), roster.stamp))
+        kept = {n: s for n, s in self._reports.items() if n in heartbeats and trusted(n, s)}
+        self._reports = {
+            n: f.durable for n, f in heartbeats.items() if trusted(n, f.durable)
+        } | kept
+        self._arrived_after.update(
+            dict.fromkeys(self._reports.keys() - kept.keys(), detector.stamp)
+        )
         self._is_intact = self.vouched or is_intact(me, self._serial)
         self._witnesses = attesting_witnesses(
-            frames, me, roster.incarnations[me], self._serial, self._shards
+            heartbeats, me, detector.incarnations[me], self._serial, self._shards
         )
-        return len(frames)
+        return len(heartbeats)
 
 
-def _highest_serials(roster: Roster) -> dict[int, Serial]:
+def _highest_serials(detector: FailureDetector) -> dict[int, Serial]:
     """By node, the furthest that anyone saw its disk get."""
-    frames = [peer.frame for peer in roster.peers.values() if peer.frame is not None]
-    memories = [roster.witnessed, *(frame.standing.witnessed for frame in frames)]
-    return {node: max(seen.get(node, NO_SERIAL) for seen in memories) for node in roster.peers}
+    heartbeats = [peer.heartbeat for peer in detector.peers.values() if peer.heartbeat is not None]
+    memories = [detector.witnessed, *(heartbeat.durable.witnessed for heartbeat in heartbeats)]
+    return {node: max(seen.get(node, NO_SERIAL) for seen in memories) for node in detector.peers}

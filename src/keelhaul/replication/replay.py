@@ -6,7 +6,7 @@ import msgspec
 
 from keelhaul.replication import format_1
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import Batch, Standing, Transfer
+from keelhaul.replication.messages import Batch, DurableState, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.shard import Shard
 
@@ -16,8 +16,8 @@ _decode = msgspec.msgpack.Decoder(Batch).decode
 def founding_batch(shards: int) -> bytes:
     """The first record of a disk that is empty because its cluster is new, not through loss."""
     zeros = [0] * shards
-    standing = Standing(True, False, (0, 1), {}, {}, zeros, zeros, zeros)
-    return msgspec.msgpack.encode(Batch([], standing, zeros, [0.0] * shards, ""))
+    durable = DurableState(True, False, (0, 1), {}, {}, zeros, zeros, zeros)
+    return msgspec.msgpack.encode(Batch([], durable, zeros, [0.0] * shards, ""))
 
 
 def replay(
@@ -35,9 +35,7 @@ def replay(
             elif shard.commit <= change.index <= shard.log.last_index:
                 shard.splice(change.index, change.entries)
         for shard, commit in zip(shards, batch.commits, strict=True):
-            if commit > shard.commit and shard.log.position == batch.standing.position(
-                shard.number
-            ):
+            if commit > shard.commit and shard.log.position == batch.durable.position(shard.number):
                 shard.commit_through(commit)
                 shard.trim(shard.log.last.time_s - limits.tail_s, limits.tail_bytes)
         outbox.events.clear()

@@ -1,7 +1,7 @@
-"""One worker's part in the protocol, for all of its shards.
+"""One node's part in the protocol, for one partition.
 
 The driver feeds it messages and ticks, and after each call collects `take_events()`. At its own
-pace it sends `take_frame()` and writes `take_write()`, one write at a time.
+pace it sends `take_heartbeat()` and writes `take_write()`, one write at a time.
 """
 
 import math
@@ -13,6 +13,7 @@ from keelhaul.jobs.records import Accepted, Record
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.changes import Changes
 from keelhaul.replication.elections import Elections
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.incarnations import least_incarnation, next_incarnation
 from keelhaul.replication.limits import Limits
@@ -20,21 +21,20 @@ from keelhaul.replication.membership import Membership, leader_of_term
 from keelhaul.replication.messages import (
     NO_SERIAL,
     Announce,
+    DurableState,
     Fetch,
     FetchPage,
-    Frame,
+    Heartbeat,
     Message,
     Page,
-    Standing,
     Stopped,
-    TakeOver,
+    TimeoutNow,
     Transfer,
 )
 from keelhaul.replication.outbox import Event, Outbox, SendTo
 from keelhaul.replication.placement import Placement
 from keelhaul.replication.planned_stop import PlannedStop
 from keelhaul.replication.recovery import Recovery
-from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 from keelhaul.replication.witnesses import Witness
 from keelhaul.replication.writes import Write, Writes
@@ -62,26 +62,26 @@ class Replica:
             Shard(number, founding, archived.get(number, Coverage()), outbox)
             for number in range(shards)
         ]
-        self.roster = roster = Roster(founding, me, limits)
-        self._catch_up = CatchUp(shards, roster, outbox, limits)
+        self.detector = detector = FailureDetector(founding, me, limits)
+        self._catch_up = CatchUp(shards, detector, outbox, limits)
         placement = Placement(partition, partitions)
         self.elections = Elections(
-            self.shards, roster, self._catch_up, outbox, limits, placement, random
+            self.shards, detector, self._catch_up, outbox, limits, placement, random
         )
-        self.changes = Changes(self.shards, roster, self.elections, limits, partition)
+        self.changes = Changes(self.shards, detector, self.elections, limits, partition)
         self.recovery: Recovery | None = None
         # What this start has made durable. Nothing is sent before there is one.
-        self.saved: Standing | None = None
-        # The driver sets these. A node that is not `able` owns shards only if no other can.
+        self.saved: DurableState | None = None
+        # The driver sets these. A node that is not `able` leads shards only if no other can.
         self.able = True
         self.leaving = False
         # For the driver to read.
         self.has_majority = False
         self.congested = False
-        # Whether the next frame carries an acceptance.
+        # Whether the next heartbeat carries an acceptance.
         self.has_new_job = False
-        self._writes = Writes(self.shards, roster, outbox, limits)
-        self._fitness = Fitness(roster, limits)
+        self._writes = Writes(self.shards, detector, outbox, limits)
+        self._fitness = Fitness(detector, limits)
         self._random = random
         self._witness = Witness()
         self._stop: PlannedStop | None = None
@@ -97,10 +97,10 @@ class Replica:
 
     def start(self, *, damaged: bool = False, vouched: bool = False) -> None:
         """Begin recovering, after `load`. A damaged log counts as an empty one."""
-        roster = self.roster
+        detector = self.detector
         if damaged:
             self._writes.serial = NO_SERIAL
-        self._reincarnate(roster.incarnations[roster.me], vouched=vouched)
+        self._reincarnate(detector.incarnations[detector.me], vouched=vouched)
 
     def stop(self) -> None:
         """Write nothing more after the next write, so that peers can witness the disk's last state.
@@ -109,13 +109,22 @@ class Replica:
         """
         self.leaving = True
         if self.up and self._stop is None:
-            self._stop = PlannedStop(self.roster, self._outbox)
+            self._stop = PlannedStop(self.detector, self._outbox)
 
     def learn(self, membership: Membership) -> None:
         """Take note of a membership that is known to be committed."""
-        if membership.version > self.roster.membership.version:
-            self.roster.adopt(membership)
+        if membership.version > self.detector.membership.version:
+            self.detector.adopt(membership)
             self._outbox.tell_all = True
+
+    @property
+    def me(self) -> int:
+        return self.detector.me
+
+    @property
+    def membership(self) -> Membership:
+        """The newest that is known to be committed."""
+        return self.detector.membership
 
     @property
     def has_stopped(self) -> bool:
@@ -124,7 +133,7 @@ class Replica:
     @property
     def has_slow_disks(self) -> bool:
         """Whether this node's disk or a quorum's is slow, so that writes which can wait should."""
-        return max(self._writes.sync_s, self.roster.quorum_sync_s) > _SLOW_SYNC_S
+        return max(self._writes.sync_s, self.detector.quorum_sync_s) > _SLOW_SYNC_S
 
     @property
     def electing(self) -> bool:
@@ -134,7 +143,7 @@ class Replica:
     @property
     def crash_needs_operator(self) -> bool:
         """Whether so few voters are up that one which crashed now could not recover unaided."""
-        membership, up = self.roster.membership, self.roster.up_nodes()
+        membership, up = self.detector.membership, self.detector.up_nodes()
         return self.has_majority and not all(
             membership.meets_every_quorum(up - {node}, node, intact=True)
             for node in up & membership.voters
@@ -148,7 +157,7 @@ class Replica:
     def backfilling(self) -> bool:
         return any(shard.lacks_rows for shard in self.shards)
 
-    def owner_of(self, shard: int) -> int | None:
+    def leader_of(self, shard: int) -> int | None:
         term = self.elections.following[shard]
         return leader_of_term(term) if term else None
 
@@ -158,42 +167,42 @@ class Replica:
     def propose(self, now: float, shard: int, record: Record | None) -> None:
         if not self.serves(shard):
             raise RuntimeError(f"shard {shard} is not served here")
-        self.elections.owned[shard].propose(now, record)
+        self.elections.led[shard].propose(now, record)
         self.has_new_job |= isinstance(record, Accepted)
 
     def begin_read(self, shard: int) -> float:
         """Ask for a read index. Returns a stamp to pass to `is_current`."""
-        outbox, leader = self._outbox, self.owner_of(shard)
-        if leader == self.roster.me:
+        outbox, leader = self._outbox, self.leader_of(shard)
+        if leader == self.detector.me:
             outbox.wants_reply = outbox.tell_all = True
         elif leader is not None:
             outbox.wants_read_index = True
             outbox.tell.add(leader)
         # With no leader there is nobody to ask, and the next one's heartbeats will confirm it.
-        return self.roster.stamp
+        return self.detector.stamp
 
     def is_current(self, shard: int, stamp: float) -> bool:
         """Whether the shard has all that was committed when `begin_read` returned `stamp`."""
         return self.shards[shard].current_at > stamp and self.up
 
     def beat(self) -> None:
-        """Make the next frame go to every peer, news or no news."""
+        """Make the next heartbeat go to every peer, news or no news."""
         self._outbox.tell_all = True
 
     def receive(self, now: float, node: int, message: Message) -> None:
-        if node not in self.roster.peers:
+        if node not in self.detector.peers:
             return
-        if isinstance(message, Frame):
-            self._receive_frame(now, node, message)
+        if isinstance(message, Heartbeat):
+            self._receive_heartbeat(now, node, message)
         elif isinstance(message, Announce):
             self.learn(message.membership)
         elif isinstance(message, Stopped):
-            self._witness.stopped(node, message, self.roster.incarnations[node])
+            self._witness.stopped(node, message, self.detector.incarnations[node])
         else:
             self._receive_for_shard(now, node, message)
 
     def _receive_for_shard(
-        self, now: float, node: int, message: Fetch | FetchPage | Page | Transfer | TakeOver
+        self, now: float, node: int, message: Fetch | FetchPage | Page | Transfer | TimeoutNow
     ) -> None:
         shard = self.shards[message.shard]
         if isinstance(message, Fetch | FetchPage):
@@ -204,24 +213,24 @@ class Replica:
             self._catch_up.answered(shard)
             newest = message.entries[-1].term if message.entries else message.index_term
             self.elections.observe_term(shard, newest)
-            if shard.number not in self.elections.owned:
+            if shard.number not in self.elections.led:
                 shard.adopt(now, message, self._catch_up.covered(shard))
-                self._outbox.tell_after_sync.update(self.roster.others)
+                self._outbox.tell_after_sync.update(self.detector.others)
             self._catch_up.backfill(shard)
             self._review(now)
         elif message.term == shard.term and self.up and not self.leaving:
-            self.elections.stand(shard, "its owner handed it over")
+            self.elections.stand(shard, "its leader handed it over")
 
     def disconnected(self, now: float, node: int) -> None:
         """A connection with `node` broke, and messages may have been lost."""
         self._catch_up.disconnected(node)
-        self.roster.disconnected(node)
+        self.detector.disconnected(node)
         self._outbox.tell_all = True
         self._review(now)
 
     def tick(self, now: float) -> None:
         limits, outbox = self.limits, self._outbox
-        self.roster.tick(now, self._writes.sync_s)
+        self.detector.tick(now, self._writes.sync_s)
         self._review(now)
         self._give_way_to_elections()
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:
@@ -244,21 +253,21 @@ class Replica:
         return self._writes.wanted and (self._stop is None or self._stop.last_write is None)
 
     @property
-    def wants_frame(self) -> bool:
+    def wants_heartbeat(self) -> bool:
         return self.saved is not None and (self._outbox.tell_all or bool(self._outbox.tell))
 
-    def take_frame(self, now: float) -> tuple[Frame, list[int]] | None:
-        """The next frame and the nodes to send it to."""
-        outbox, roster, owned = self._outbox, self.roster, self.elections.owned
-        if self.saved is None or not self.wants_frame:
+    def take_heartbeat(self, now: float) -> tuple[Heartbeat, list[int]] | None:
+        """The next heartbeat and the nodes to send it to."""
+        outbox, detector, led = self._outbox, self.detector, self.elections.led
+        if self.saved is None or not self.wants_heartbeat:
             return None
         self._learn_from_logs()
         self._terms = [shard.term for shard in self.shards]
-        roster.stamp = max(now, math.nextafter(roster.stamp, math.inf))
-        heard = dict(roster.heard)
-        frame = Frame(
+        detector.stamp = max(now, math.nextafter(detector.stamp, math.inf))
+        heard = dict(detector.heard)
+        heartbeat = Heartbeat(
             self.saved,
-            roster.stamp,
+            detector.stamp,
             heard,
             self._terms,
             list(self.elections.following),
@@ -271,20 +280,22 @@ class Replica:
             outbox.wants_read_index,
             [shard.archived.whole_through for shard in self.shards],
             self.backfilling,
-            roster.membership.version,
+            detector.membership.version,
             self._witness.attestations,
-            [ownership.next_append(now, roster.stamp, heard) for ownership in owned.values()],
+            [leadership.next_append(now, detector.stamp, heard) for leadership in led.values()],
         )
-        nodes = roster.others if outbox.tell_all else [n for n in roster.others if n in outbox.tell]
+        nodes = (
+            detector.others if outbox.tell_all else [n for n in detector.others if n in outbox.tell]
+        )
         if outbox.tell_all:
             self._broadcast_at = now
         self.has_new_job = outbox.wants_reply = outbox.wants_read_index = outbox.tell_all = False
         outbox.tell.clear()
-        for ownership in owned.values():
-            if ownership.shard.membership.voters == {roster.me}:
-                ownership.acknowledged(roster.me, self.saved)
-                ownership.echoed(roster.me, roster.stamp)
-        return frame, nodes
+        for leadership in led.values():
+            if leadership.shard.membership.voters == {detector.me}:
+                leadership.acknowledged(detector.me, self.saved)
+                leadership.echoed(detector.me, detector.stamp)
+        return heartbeat, nodes
 
     def compact(self) -> None:
         """Begin a new segment, and checkpoint one shard in each write until it stands alone."""
@@ -295,15 +306,15 @@ class Replica:
             return None
         write = self._writes.take(self.recovery)
         if self._stop is not None:
-            self._stop.last_write = write.standing.serial, [s.membership for s in self.shards]
+            self._stop.last_write = write.durable.serial, [s.membership for s in self.shards]
         return write
 
     def synced(self, now: float, write: Write) -> None:
-        was_up, self.saved = self.up, write.standing
+        was_up, self.saved = self.up, write.durable
         self._writes.synced()
         self._outbox.tell.update(write.tell)
-        for ownership in self.elections.owned.values():
-            ownership.acknowledged(self.roster.me, write.standing)
+        for leadership in self.elections.led.values():
+            leadership.acknowledged(self.detector.me, write.durable)
         if self.elections.unsettled or not was_up:
             self._review(now)
 
@@ -321,73 +332,73 @@ class Replica:
         self._catch_up.archived(shard)
 
     def _reincarnate(self, above: int, *, vouched: bool) -> None:
-        self.roster.incarnations[self.roster.me] = next_incarnation(
+        self.detector.incarnations[self.detector.me] = next_incarnation(
             above, self.shards, self._random
         )
-        self._outbox.standing_changed = True
+        self._outbox.state_changed = True
         self.recovery = Recovery(
-            self.shards, self.roster, self.limits, self._writes.serial, vouched=vouched
+            self.shards, self.detector, self.limits, self._writes.serial, vouched=vouched
         )
         self._witness, self._stop = Witness(), None
         self.elections.resign()
 
     def _merge_incarnations(self, incarnations: dict[int, int]) -> None:
-        roster = self.roster
+        detector = self.detector
         for node, incarnation in incarnations.items():
-            if incarnation <= roster.incarnations.get(node, 0):
+            if incarnation <= detector.incarnations.get(node, 0):
                 continue
-            if node != roster.me and roster.membership.has_removed(node):
+            if node != detector.me and detector.membership.has_removed(node):
                 continue
-            if node == roster.me:
+            if node == detector.me:
                 # An earlier start, lost with its disk, had chosen a higher number.
                 vouched = self.recovery is not None and self.recovery.vouched
                 self._reincarnate(incarnation, vouched=vouched)
                 continue
             # What it said before it restarted may no longer be on its disk.
-            roster.incarnations[node] = incarnation
-            roster.forget(node)
+            detector.incarnations[node] = incarnation
+            detector.forget(node)
             self._witness.restarted(node, incarnation)
             self._catch_up.disconnected(node)
-            for ownership in self.elections.owned.values():
-                ownership.forget(node)
+            for leadership in self.elections.led.values():
+                leadership.forget(node)
             if self.recovery is not None:
                 self.recovery.forget(node)
-            self._outbox.standing_changed = True
+            self._outbox.state_changed = True
 
-    def _receive_frame(self, now: float, node: int, frame: Frame) -> None:
-        roster, elections, standing = self.roster, self.elections, frame.standing
-        if standing.incarnations != roster.incarnations:
-            self._merge_incarnations(standing.incarnations)
-            if standing.incarnations[node] != roster.incarnations[node]:
+    def _receive_heartbeat(self, now: float, node: int, heartbeat: Heartbeat) -> None:
+        detector, elections, durable = self.detector, self.elections, heartbeat.durable
+        if durable.incarnations != detector.incarnations:
+            self._merge_incarnations(durable.incarnations)
+            if durable.incarnations[node] != detector.incarnations[node]:
                 return
-        if standing.witnessed.get(roster.me, NO_SERIAL) > self._writes.serial and self.up:
+        if durable.witnessed.get(detector.me, NO_SERIAL) > self._writes.serial and self.up:
             # This process was rolled back with its disk, as a resumed snapshot of a machine is.
-            self._reincarnate(roster.incarnations[roster.me], vouched=False)
-        before = roster.peers[node].frame
-        roster.record(now, node, frame)
-        self._catch_up.page_size.frame_arrived(node, now - frame.stamp)
-        if frame.membership_version < roster.membership.version:
-            self._outbox.events.append(SendTo(node, Announce(roster.membership)))
-        if node in self._witness.attestations and not standing.recovering:
+            self._reincarnate(detector.incarnations[detector.me], vouched=False)
+        before = detector.peers[node].heartbeat
+        detector.record(now, node, heartbeat)
+        self._catch_up.page_size.heartbeat_arrived(node, now - heartbeat.stamp)
+        if heartbeat.membership_version < detector.membership.version:
+            self._outbox.events.append(SendTo(node, Announce(detector.membership)))
+        if node in self._witness.attestations and not durable.recovering:
             self._witness.forget(node)
-        if frame.terms != self._terms:
-            for shard, term in zip(self.shards, frame.terms, strict=True):
+        if heartbeat.terms != self._terms:
+            for shard, term in zip(self.shards, heartbeat.terms, strict=True):
                 elections.observe_term(shard, term)
-        if frame.wants_reply:
+        if heartbeat.wants_reply:
             self._outbox.tell.add(node)
-        self._take_appends(now, node, frame)
-        self._take_acks(node, frame)
+        self._take_appends(now, node, heartbeat)
+        self._take_acks(node, heartbeat)
         if (
             before is None
-            or before.following != frame.following
+            or before.following != heartbeat.following
             or elections.unsettled
             or self._stop
         ):
             self._review(now)
 
-    def _take_appends(self, now: float, node: int, frame: Frame) -> None:
-        me, is_heard = self.roster.me, self.roster.hears_this_start(frame)
-        for append in frame.appends:
+    def _take_appends(self, now: float, node: int, heartbeat: Heartbeat) -> None:
+        me, is_heard = self.detector.me, self.detector.hears_this_start(heartbeat)
+        for append in heartbeat.appends:
             shard = self.shards[append.shard]
             if append.term != shard.term or (self.congested and append.entries):
                 continue
@@ -398,39 +409,41 @@ class Replica:
             elif not self.congested and (self.recovery is None or self.recovery.may_copy):
                 self._catch_up.pull(shard, node)
 
-    def _take_acks(self, node: int, frame: Frame) -> None:
-        roster, standing = self.roster, frame.standing
-        for number, ownership in self.elections.owned.items():
-            ownership.acknowledged(node, standing)
-            if frame.wants_read_index:
-                ownership.read_index.asked(node, frame.stamp)
+    def _take_acks(self, node: int, heartbeat: Heartbeat) -> None:
+        detector, durable = self.detector, heartbeat.durable
+        for number, leadership in self.elections.led.items():
+            leadership.acknowledged(node, durable)
+            if heartbeat.wants_read_index:
+                leadership.read_index.asked(node, heartbeat.stamp)
             if (
-                frame.following[number] == ownership.shard.term
-                and not standing.recovering
-                and roster.hears_this_start(frame)
-                and ownership.echoed(node, frame.heard[roster.me])
+                heartbeat.following[number] == leadership.shard.term
+                and not durable.recovering
+                and detector.hears_this_start(heartbeat)
+                and leadership.echoed(node, heartbeat.heard[detector.me])
             ):
                 self.elections.confirmed(number)
 
     def _review(self, now: float) -> None:
-        roster = self.roster
+        detector = self.detector
         self._learn_from_logs()
-        self.elections.watch_owners()
+        self.elections.watch_leaders()
         if self.saved is None:
             return
-        incarnation = roster.incarnations[roster.me]
+        incarnation = detector.incarnations[detector.me]
         if self.recovery is not None and incarnation < least_incarnation(self.shards):
             self._reincarnate(0, vouched=self.recovery.vouched)
         if self.recovery is not None and self.recovery.finished(self._catch_up):
             self.recovery = None
-            roster.peers[roster.me].up_since = roster.waking_s
-            self._outbox.standing_changed = True
+            detector.peers[detector.me].up_since = detector.waking_s
+            self._outbox.state_changed = True
         fitness, was_fit = self._fitness, self._fitness.fit
         disk_lags = self._writes.stuck or self.congested
         # A leader that is backfilling must ask a peer about every key.
         able = self.able and not (self.backfilling and fitness.has_whole_peer())
         fitness.update(up=self.up, disk_lags=disk_lags, able=able, leaving=self.leaving)
-        self.has_majority = self.up and roster.membership.is_quorum({roster.me, *fitness.up_peers})
+        self.has_majority = self.up and detector.membership.is_quorum(
+            {detector.me, *fitness.up_peers}
+        )
         if fitness.fit != was_fit:
             self._outbox.tell_all = True
         if self.up:
@@ -441,15 +454,15 @@ class Replica:
 
     def _learn_from_logs(self) -> None:
         for shard in self.shards:
-            if shard.membership.version > self.roster.membership.version:
+            if shard.membership.version > self.detector.membership.version:
                 self.learn(shard.memberships.decided(shard.commit))
 
     def _give_way_to_elections(self) -> None:
-        roster, following = self.roster, self.elections.following
+        detector, following = self.detector, self.elections.following
         if all(s.log.at(s.commit).term == following[s.number] > 0 for s in self.shards):
-            self._led_at = roster.waking_s
+            self._led_at = detector.waking_s
         self._writes.gives_way = (
             self.up
-            and 0 < roster.waking_s - self._led_at < self.limits.give_way_s
+            and 0 < detector.waking_s - self._led_at < self.limits.give_way_s
             and self.has_slow_disks
         )

@@ -1,6 +1,6 @@
 """One node's copy of one shard: its log, its ledger and its clock.
 
-A log is always a prefix of the log of the owner of its last term, so comparing positions is enough
+A log is always a prefix of the log of the leader of its last term, so comparing positions is enough
 to tell which of two logs may replace the other.
 """
 

@@ -9,7 +9,7 @@ them, so a start that they all attest has missed nothing.
 
 from collections.abc import Mapping
 
-from keelhaul.replication.messages import Attestation, Frame, Serial, Stopped
+from keelhaul.replication.messages import Attestation, Heartbeat, Serial, Stopped
 from keelhaul.replication.shard import Shard
 
 
@@ -18,7 +18,7 @@ class Witness:
 
     def __init__(self) -> None:
         self._stops: dict[int, Stopped] = {}
-        # By node. It is replaced and never changed, since frames share it.
+        # By node. It is replaced and never changed, since heartbeats share it.
         self.attestations: dict[int, Attestation] = {}
 
     def stopped(self, node: int, stop: Stopped, incarnation: int) -> None:
@@ -36,13 +36,17 @@ class Witness:
 
 
 def attesting_witnesses(
-    frames: Mapping[int, Frame], me: int, incarnation: int, serial: Serial, shards: list[Shard]
+    heartbeats: Mapping[int, Heartbeat],
+    me: int,
+    incarnation: int,
+    serial: Serial,
+    shards: list[Shard],
 ) -> set[int]:
     """The witnesses of this disk's last stop, if each of them attests this start. Else nobody."""
     stops = {
         node: said.stop
-        for node, frame in frames.items()
-        if (said := frame.attestations.get(me)) is not None
+        for node, heartbeat in heartbeats.items()
+        if (said := heartbeat.attestations.get(me)) is not None
         and said.incarnation == incarnation
         and said.stop.serial == serial
     }

@@ -9,12 +9,12 @@ from operator import attrgetter
 import msgspec
 
 from keelhaul.replication.encoding import encode_in_pieces
+from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.limits import Limits
-from keelhaul.replication.messages import NO_SERIAL, Batch, Standing, Transfer
+from keelhaul.replication.messages import NO_SERIAL, Batch, DurableState, Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.recovery import Recovery
 from keelhaul.replication.replay import replay
-from keelhaul.replication.roster import Roster
 from keelhaul.replication.shard import Shard
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -36,8 +36,8 @@ class Write:
     tell: Iterable[int]
 
     @property
-    def standing(self) -> Standing:
-        return self.batch.standing
+    def durable(self) -> DurableState:
+        return self.batch.durable
 
     @cached_property
     def payload(self) -> bytes:
@@ -46,7 +46,9 @@ class Write:
 
 
 class Writes:
-    def __init__(self, shards: list[Shard], roster: Roster, outbox: Outbox, limits: Limits) -> None:
+    def __init__(
+        self, shards: list[Shard], detector: FailureDetector, outbox: Outbox, limits: Limits
+    ) -> None:
         self.serial = NO_SERIAL
         self._clock_id = ""
         self._to_checkpoint: list[int] = []
@@ -56,7 +58,7 @@ class Writes:
         # While this is set, checkpoints wait.
         self.gives_way = False
         self._shards = shards
-        self._roster = roster
+        self._detector = detector
         self._outbox = outbox
         self._limits = limits
 
@@ -70,17 +72,17 @@ class Writes:
     @property
     def wanted(self) -> bool:
         outbox = self._outbox
-        return bool(outbox.changes or outbox.standing_changed or self._checkpoints_next)
+        return bool(outbox.changes or outbox.state_changed or self._checkpoints_next)
 
     @property
     def stuck(self) -> bool:
-        patience_s = max(self._limits.stuck_disk_s, _STUCK_FACTOR * self._roster.quorum_sync_s)
-        return self._roster.waking_s - self._writing_since > patience_s
+        patience_s = max(self._limits.stuck_disk_s, _STUCK_FACTOR * self._detector.quorum_sync_s)
+        return self._detector.waking_s - self._writing_since > patience_s
 
     @property
     def sync_s(self) -> float:
         """How long the last write took, or the present one if that is longer."""
-        now = self._roster.waking_s
+        now = self._detector.waking_s
         faded_s = self._limits.sync_fading * (now - self._synced_at)
         return max(0.0, self._last_sync_s - faded_s, now - self._writing_since)
 
@@ -92,20 +94,20 @@ class Writes:
         self._to_checkpoint = self._to_checkpoint or list(range(len(self._shards)))
 
     def take(self, recovery: Recovery | None) -> Write:
-        outbox, roster, shards = self._outbox, self._roster, self._shards
+        outbox, detector, shards = self._outbox, self._detector, self._shards
         left = len(self._to_checkpoint) if self._checkpoints_next else 0
         starts_segment, frees_older = left == len(shards), left == 1
         if left:
             shard = shards[self._to_checkpoint.pop()]
             outbox.changes.append(shard.checkpoint(shard.archived.through))
         if recovery is None:
-            self.serial = roster.incarnations[roster.me], self.serial[1] + 1
-        standing = Standing(
+            self.serial = detector.incarnations[detector.me], self.serial[1] + 1
+        durable = DurableState(
             recovery is not None,
             recovery is not None and recovery.vouched,
             self.serial,
-            dict(roster.incarnations),
-            dict(roster.witnessed),
+            dict(detector.incarnations),
+            dict(detector.witnessed),
             [shard.term for shard in shards],
             [shard.log.last.term for shard in shards],
             [shard.log.last_index for shard in shards],
@@ -113,27 +115,27 @@ class Writes:
         commits = [shard.commit for shard in shards]
         offsets_s = [shard.clock_offset_s for shard in shards]
         lacking = [shard.number for shard in shards if shard.has_skipped]
-        batch = Batch(outbox.changes, standing, commits, offsets_s, self._clock_id, lacking)
-        tell = roster.others if outbox.standing_changed else outbox.tell_after_sync
+        batch = Batch(outbox.changes, durable, commits, offsets_s, self._clock_id, lacking)
+        tell = detector.others if outbox.state_changed else outbox.tell_after_sync
         is_large = outbox.change_bytes > _LARGE_BYTES or Transfer in map(type, outbox.changes)
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
-        outbox.standing_changed = False
-        self._writing_since = roster.waking_s
+        outbox.state_changed = False
+        self._writing_since = detector.waking_s
         return Write(batch, is_large, starts_segment, frees_older, tell)
 
     def synced(self) -> None:
-        self._synced_at = self._roster.waking_s
+        self._synced_at = self._detector.waking_s
         self._last_sync_s = self._synced_at - self._writing_since
         self._writing_since = math.inf
 
     def _resume(self, last: Batch) -> None:
-        standing = last.standing
-        self.serial = standing.serial
+        durable = last.durable
+        self.serial = durable.serial
         decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
-        self._roster.adopt(max(self._roster.membership, *decided, key=attrgetter("version")))
-        self._roster.remember(standing.incarnations, standing.witnessed)
+        self._detector.adopt(max(self._detector.membership, *decided, key=attrgetter("version")))
+        self._detector.remember(durable.incarnations, durable.witnessed)
         for number, shard in enumerate(self._shards):
-            whole = shard.log.position == standing.position(number)
+            whole = shard.log.position == durable.position(number)
             if not whole or (shard.has_skipped and number not in last.lacking_rows):
                 empty = Shard(number, shard.founding, shard.archived, self._outbox)
                 shard = self._shards[number] = empty
@@ -143,4 +145,4 @@ class Writes:
                 self.compact()
             elif last.clock_id == self._clock_id:
                 shard.clock_offset_s = last.clock_offsets_s[number]
-            shard.term = standing.terms[number]
+            shard.term = durable.terms[number]

@@ -1,4 +1,4 @@
-"""Paces a replica's writes and frames: one fsync and one frame a peer for each cycle."""
+"""Paces a replica's writes and heartbeats: one fsync and one heartbeat a peer for each cycle."""
 
 import asyncio
 import logging
@@ -19,7 +19,7 @@ from keelhaul.telemetry.tally import Tally
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
 
-# A cycle costs a frame to and from each peer, so larger clusters take longer ones.
+# A cycle costs a heartbeat to and from each peer, so larger clusters take longer ones.
 _CYCLE_S_A_NODE = 0.001
 _LONGEST_CYCLE_S = 0.011
 # A new job's cycle comes early, since its client is waiting. These are shares of a cycle: the least
@@ -65,19 +65,19 @@ class GroupCommit:
         self._compacted_bytes = 0
         self._compacting = False
         # Every node's log grows alike, and commits would stall if a majority compacted at once.
-        nodes = list(replica.roster.peers)
-        self._stagger = 1 - nodes.index(replica.roster.me) / len(nodes) / 2
+        nodes = list(replica.detector.peers)
+        self._stagger = 1 - nodes.index(replica.me) / len(nodes) / 2
         self._closed = False
 
     @property
     def _usual_cycle_s(self) -> float:
-        return min(_CYCLE_S_A_NODE * len(self._replica.roster.peers), _LONGEST_CYCLE_S)
+        return min(_CYCLE_S_A_NODE * len(self._replica.detector.peers), _LONGEST_CYCLE_S)
 
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
-        if time.monotonic() > self._overdue_at and self._replica.roster.others:
+        if time.monotonic() > self._overdue_at and self._replica.detector.others:
             self._replica.beat()
-            self._send_frame(now)
+            self._send_heartbeat(now)
             self._mesh.pulse()
 
     def economize(self, *, strained: bool) -> None:
@@ -88,10 +88,10 @@ class GroupCommit:
         self.show_life(now)
         can_write = replica.wants_write and self._writing_since is None
         due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
-        if can_write and not replica.elections.owned:
-            # The leader's frames set the pace, so a follower that waited would only add delay.
+        if can_write and not replica.elections.led:
+            # The leader's heartbeats set the pace, so a follower that waited would only add delay.
             due_at = now
-        if due_at < self._timer_at and (replica.wants_frame or can_write):
+        if due_at < self._timer_at and (replica.wants_heartbeat or can_write):
             if self._timer is not None:
                 self._timer.cancel()
             self._timer, self._timer_at = self._loop.call_at(due_at, self._cycle), due_at
@@ -125,18 +125,19 @@ class GroupCommit:
         self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
         self._early_at = max(now + _EARLIEST * cycle_s, self._paced_at - _BURST * cycle_s)
         if self._writing_since is None and (write := self._replica.take_write()) is not None:
-            # A follower's frame waits for the fsync, to carry its ack. If that is slow, the next
-            # cycle sends. A leader's goes at once, so that all the disks work at the same time.
+            # A follower's heartbeat waits for the fsync, to carry its ack. If that is slow, the
+            # next cycle sends. A leader's goes at once, so that all the disks work at the same
+            # time.
             self._writing_since = now
             self._start(write)
-            if self._replica.elections.owned or write.is_large:
-                self._send_frame(now)
+            if self._replica.elections.led or write.is_large:
+                self._send_heartbeat(now)
         else:
-            self._send_frame(now)
+            self._send_heartbeat(now)
         self._pump()
 
-    def _send_frame(self, now: float) -> None:
-        if (taken := self._replica.take_frame(now)) is not None:
+    def _send_heartbeat(self, now: float) -> None:
+        if (taken := self._replica.take_heartbeat(now)) is not None:
             self._mesh.send(taken[1], _encode(taken[0]))
             self._overdue_at = time.monotonic() + _OVERDUE_S
 
@@ -176,6 +177,6 @@ class GroupCommit:
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
-        if not self._replica.elections.owned:
-            self._send_frame(now)
+        if not self._replica.elections.led:
+            self._send_heartbeat(now)
         self._pump()

@@ -40,8 +40,8 @@ class DiskKeeper:
             self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
             self._commits.compact_if_due(now, short_of_space=self.space.low)
             # A node that gives up a copy counts for nothing, so the others must be a majority.
-            whole = [n for n, f in replica.roster.up_peers().items() if not f.backfilling]
-            spare = replica.roster.membership.is_quorum(whole)
+            whole = [n for n, f in replica.detector.up_peers().items() if not f.backfilling]
+            spare = replica.membership.is_quorum(whole)
             if self._archiver.damaged and spare:
                 raise ArchiveDamaged
             # These hold the text of jobs that may since have been deleted.
@@ -60,11 +60,11 @@ class DiskKeeper:
         replica, jobs_copied = self._disk.replica, self._archiver.progress.jobs_copied
         is_own = replica.backfilling or jobs_copied > self._jobs_copied
         self._jobs_copied = jobs_copied
-        peers = replica.roster.in_reach().values()
+        peers = replica.detector.in_reach().values()
         # Other nodes may share the disk, and this node's other workers do.
         if (
             is_own
-            or any(peer.backfilling or peer.standing.recovering for peer in peers)
+            or any(peer.backfilling or peer.durable.recovering for peer in peers)
             or any(self._disk.folder.parent.glob(f"*/{INCOMPLETE_FILE}"))
         ):
             self.space.discount_copying(is_own=is_own)

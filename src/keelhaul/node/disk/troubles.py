@@ -2,7 +2,7 @@
 
 import msgspec
 
-from keelhaul.replication.roster import Roster
+from keelhaul.replication.failure_detector import FailureDetector
 
 _NEWS_LASTS_S = 3.0
 
@@ -14,14 +14,14 @@ class DiskTrouble(msgspec.Struct, array_like=True, tag=30):
 
 
 class DiskTroubles:
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self, detector: FailureDetector) -> None:
+        self._detector = detector
         self._heard: dict[int, tuple[float, str]] = {}
         self._said = ""
 
     @property
     def are_too_many(self) -> bool:
-        membership = self._roster.membership
+        membership = self._detector.membership
         return not membership.is_quorum(membership.members.keys() - self.current().keys())
 
     def news(self, own: str) -> DiskTrouble | None:
@@ -30,8 +30,8 @@ class DiskTroubles:
         return DiskTrouble(own) if own or before else None
 
     def hear(self, node: int, trouble: DiskTrouble) -> None:
-        self._heard[node] = self._roster.waking_s, trouble.cause
+        self._heard[node] = self._detector.waking_s, trouble.cause
 
     def current(self) -> dict[int, str]:
-        since = self._roster.waking_s - _NEWS_LASTS_S
+        since = self._detector.waking_s - _NEWS_LASTS_S
         return {node: cause for node, (at, cause) in self._heard.items() if cause and at > since}

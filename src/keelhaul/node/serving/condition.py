@@ -32,7 +32,7 @@ class Condition:
 
     def tick(self) -> bool:
         """Whether a shard has just fallen out of step, so that waiting on its jobs is futile."""
-        replica, waking_s = self._replica, self._replica.roster.waking_s
+        replica, waking_s = self._replica, self._replica.detector.waking_s
         if replica.has_majority:
             self._majority_at = waking_s
         for number, shard in enumerate(replica.shards):
@@ -52,14 +52,14 @@ class Condition:
         if self.stopped:
             return "This node is stopping."
         if replica.recovery is not None:
-            names = {node: m.name for node, m in replica.roster.membership.members.items()}
+            names = {node: m.name for node, m in replica.membership.members.items()}
             causes = describe_refusals(self._refusals, names)
             # The details may suggest --vouch, which is bad advice while the others are starting.
             awaited = replica.recovery.waiting_for
-            if replica.roster.waking_s < _STARTING_S:
-                awaited = "the other nodes" if replica.roster.others else "its disk"
+            if replica.detector.waking_s < _STARTING_S:
+                awaited = "the other nodes" if replica.detector.others else "its disk"
             return f"This node is recovering{causes}. It waits for {awaited}."
-        if not replica.has_majority and replica.roster.waking_s - self._majority_at >= _OUTAGE_S:
+        if not replica.has_majority and replica.detector.waking_s - self._majority_at >= _OUTAGE_S:
             return _NO_MAJORITY
         return None
 
@@ -74,10 +74,10 @@ class Condition:
         if replica.leaving:
             return "This node is handing its work over."
         if behind := len(self.out_of_step):
-            return f"This node is not in step with the owners of {behind} shards."
+            return f"This node is not in step with the leaders of {behind} shards."
         if replica.congested:
             return "This node's disk is too far behind to take more jobs."
-        since = replica.roster.waking_s - self._stretched(_STALL_S)
+        since = replica.detector.waking_s - self._stretched(_STALL_S)
         if any(at <= since for _, at in self._progress.values()):
             return "Nothing is being committed, because too few nodes can save it."
         return None
@@ -88,22 +88,22 @@ class Condition:
     def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
         replica = self._replica
         # People need less haste than elections do.
-        reached = replica.roster.in_reach(replica.limits.most_slowness)
+        reached = replica.detector.in_reach(replica.limits.most_slowness)
         states = []
-        for node, member in replica.roster.membership.members.items():
+        for node, member in replica.membership.members.items():
             name = member.name
-            if node == replica.roster.me:
+            if node == replica.me:
                 states.append(NodeState(name, "up" if replica.up else "recovering", own_trouble))
             elif node not in reached:
                 states.append(
                     NodeState(name, "down", troubles.get(node) or self._refusals.get(node, ""))
                 )
             else:
-                recovering = reached[node].standing.recovering
+                recovering = reached[node].durable.recovering
                 detail = troubles.get(node, BACKFILLING if reached[node].backfilling else "")
                 states.append(NodeState(name, "recovering" if recovering else "up", detail))
-            states[-1].votes = node in replica.roster.membership.voters
+            states[-1].votes = node in replica.membership.voters
         return states
 
     def _stretched(self, limit_s: float) -> float:
-        return max(limit_s, _WRITES_A_FAIL_OVER * self._replica.roster.quorum_sync_s)
+        return max(limit_s, _WRITES_A_FAIL_OVER * self._replica.detector.quorum_sync_s)

@@ -21,7 +21,7 @@ class Confirmations:
     async def catch_up(self, shard: int, since: float | None = None) -> None:
         """Return once this replica has all that was committed before the call.
 
-        With `since`, an earlier `Roster.stamp`, all that was committed before then will do.
+        With `since`, an earlier heartbeat's stamp, all that was committed before then will do.
         """
         if since is not None and self._replica.is_current(shard, since) and not self._unusable():
             return

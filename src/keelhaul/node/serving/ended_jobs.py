@@ -63,8 +63,8 @@ class EndedJobs:
         while now() < until:
             links = [
                 self._mesh.outgoing[node]
-                for node, frame in self._replica.roster.in_reach().items()
-                if node in self._mesh.outgoing and _reaches(frame.archived, read.through)
+                for node, heartbeat in self._replica.detector.in_reach().items()
+                if node in self._mesh.outgoing and _reaches(heartbeat.archived, read.through)
             ]
             if links:
                 self._turn += 1

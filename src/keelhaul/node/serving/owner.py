@@ -67,7 +67,7 @@ class Owner:
                 await self._change(request, term)
             return None
         async with self._turn(request.record.slot):
-            began = self._replica.roster.stamp
+            began = self._replica.detector.stamp
             outcome = await self._accept(request, term)
         if isinstance(outcome, str):
             return outcome

@@ -81,9 +81,9 @@ class OwnerCalls:
         replica, doubted = self._replica, doubt.raised
         if (cause := self._unusable()) is not None:
             raise unavailable(cause)
-        node = replica.owner_of(request.shard) if replica.up else None
+        node = replica.leader_of(request.shard) if replica.up else None
         link = None if node is None else self._mesh.outgoing.get(node)
-        if link is None and node != replica.roster.me:
+        if link is None and node != replica.me:
             raise NotDone
         # Raised first, since a time-out may cut the call short.
         doubt.raised = True

@@ -1,13 +1,13 @@
-"""The owner's side of one shard, for one term: proposing, committing and confirming."""
+"""The leader's side of one shard, for one term: proposing, committing and confirming."""
 
 from keelhaul.jobs.records import Record
-from keelhaul.replication.messages import Append, Standing
+from keelhaul.replication.messages import Append, DurableState
 from keelhaul.replication.outbox import Gained, Outbox
 from keelhaul.replication.read_index import ReadIndex
 from keelhaul.replication.shard import Shard
 
 
-class Ownership:
+class Leadership:
     def __init__(self, now: float, shard: Shard, me: int, outbox: Outbox, cause: str) -> None:
         self.shard = shard
         # True from the commit of this term's first entry until a hand-over begins.
@@ -33,7 +33,7 @@ class Ownership:
         self._outbox.tell_all = True
 
     def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
-        """For the frame with this stamp and these echoes."""
+        """For the heartbeat with this stamp and these echoes."""
         self.read_index.sent(stamp, heard)
         shard, sent = self.shard, self._sent
         self._sent = shard.log.last_index
@@ -48,21 +48,21 @@ class Ownership:
             self.read_index.confirmed if self.is_open else {},
         )
 
-    def acknowledged(self, node: int, standing: Standing) -> None:
+    def acknowledged(self, node: int, durable: DurableState) -> None:
         shard = self.shard
         number = shard.number
-        if standing.recovering or not (
-            standing.terms[number] == standing.last_terms[number] == shard.term
+        if durable.recovering or not (
+            durable.terms[number] == durable.last_terms[number] == shard.term
         ):
             return
-        self._matched[node] = standing.last_indexes[number]
+        self._matched[node] = durable.last_indexes[number]
         if self._matched[node] <= shard.commit:
             return
         # Never past what was sent, because the next Append is cut from the untrimmed log.
-        durable = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
-        if durable > shard.commit and durable >= self._first:
+        saved = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
+        if saved > shard.commit and saved >= self._first:
             was_open = self.is_open
-            shard.commit_through(durable)
+            shard.commit_through(saved)
             self._outbox.tell_all = True
             if not was_open:
                 shard.current_at = self.read_index.confirmed_stamp
@@ -70,7 +70,7 @@ class Ownership:
                 self._outbox.events.append(Gained(number, self._cause))
 
     def echoed(self, node: int, stamp: float) -> bool:
-        """Note that `node` followed this term after the frame `stamp`. True on a new quorum."""
+        """Note that `node` followed this term after the heartbeat `stamp`. True on a new quorum."""
         is_confirmed = self.read_index.echoed(node, stamp, self.shard.membership)
         if is_confirmed and self.is_open:
             self.shard.current_at = self.read_index.confirmed_stamp

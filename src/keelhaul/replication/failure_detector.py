@@ -1,4 +1,4 @@
-"""What this node knows of the others: their last frames, their starts and who is in reach."""
+"""Which members are in reach, with what their heartbeats say of their starts and their disks."""
 
 import math
 from collections.abc import Mapping
@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 from keelhaul.replication.limits import Limits
 from keelhaul.replication.membership import Membership
-from keelhaul.replication.messages import NO_SERIAL, Frame, Serial
+from keelhaul.replication.messages import NO_SERIAL, Heartbeat, Serial
 
 
 @dataclass(slots=True)
 class Peer:
-    frame: Frame | None = None
+    heartbeat: Heartbeat | None = None
     # These are on the waking clock. `answered_at` is when it last showed that it hears us.
     heard_at: float = -math.inf
     answered_at: float = -math.inf
@@ -23,7 +23,7 @@ class Peer:
     slowness: float = 1.0
 
 
-class Roster:
+class FailureDetector:
     def __init__(self, membership: Membership, me: int, limits: Limits) -> None:
         self.me = me
         self.others: list[int] = []
@@ -31,7 +31,7 @@ class Roster:
         self.peers: dict[int, Peer] = {}
         self.incarnations: dict[int, int] = {}
         self.witnessed: dict[int, Serial] = {}
-        # The stamp of this node's newest frame, and of the newest heard from each peer.
+        # The stamp of this node's newest heartbeat, and of the newest heard from each peer.
         self.stamp = -math.inf
         self.heard: dict[int, float] = {}
         # Stands still while this process is stalled, so that a stall condemns no peer.
@@ -72,33 +72,33 @@ class Roster:
         for peer in self.peers.values():
             peer.slowness **= kept
         self.slowness = sorted(peer.slowness for peer in self.peers.values())[len(self.peers) // 2]
-        speeds = {node: -frame.sync_s for node, frame in self.up_peers().items()}
+        speeds = {node: -heartbeat.sync_s for node, heartbeat in self.up_peers().items()}
         speeds[self.me] = -sync_s
         slowest_s = -self.membership.reached_by_quorum(speeds, -math.inf)
         self.quorum_sync_s = max(0.0, self.quorum_sync_s - limits.sync_fading * elapsed_s)
         if slowest_s < math.inf:
             self.quorum_sync_s = max(self.quorum_sync_s, min(slowest_s, limits.most_sync_s))
 
-    def record(self, now: float, node: int, frame: Frame) -> None:
+    def record(self, now: float, node: int, heartbeat: Heartbeat) -> None:
         peer, me = self.peers[node], self.me
-        if self.hears_this_start(frame) and (
-            peer.frame is None or frame.heard[me] > peer.frame.heard[me]
+        if self.hears_this_start(heartbeat) and (
+            peer.heartbeat is None or heartbeat.heard[me] > peer.heartbeat.heard[me]
         ):
             self._note_delay(peer, now - peer.really_answered_at)
             peer.answered_at, peer.really_answered_at = self.waking_s, now
-        if not frame.standing.recovering and peer.up_since == math.inf:
+        if not heartbeat.durable.recovering and peer.up_since == math.inf:
             peer.up_since = self.waking_s
-        if not frame.fit:
+        if not heartbeat.fit:
             peer.fit_since = math.inf
         elif peer.fit_since == math.inf or not self.audible(node):
             peer.fit_since = self.waking_s
-        peer.frame, peer.heard_at = frame, self.waking_s
-        self.heard[node] = frame.stamp
-        if frame.standing.serial > self.witnessed[node]:
-            self.witnessed[node] = frame.standing.serial
+        peer.heartbeat, peer.heard_at = heartbeat, self.waking_s
+        self.heard[node] = heartbeat.stamp
+        if heartbeat.durable.serial > self.witnessed[node]:
+            self.witnessed[node] = heartbeat.durable.serial
 
-    def hears_this_start(self, frame: Frame) -> bool:
-        return frame.standing.incarnations.get(self.me) == self.incarnations[self.me]
+    def hears_this_start(self, heartbeat: Heartbeat) -> bool:
+        return heartbeat.durable.incarnations.get(self.me) == self.incarnations[self.me]
 
     def forget(self, node: int) -> None:
         if node in self.peers:
@@ -109,12 +109,12 @@ class Roster:
         if (peer := self.peers.get(node)) is not None:
             peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
 
-    def gone(self, node: int, up_peers: dict[int, Frame]) -> bool:
+    def gone(self, node: int, up_peers: dict[int, Heartbeat]) -> bool:
         """Whether this node does not hear it, and none of these reaches it."""
         return node not in self.peers or (
             node != self.me
             and not self.audible(node)
-            and all(node in frame.misses for frame in up_peers.values())
+            and all(node in heartbeat.misses for heartbeat in up_peers.values())
         )
 
     def audible(self, node: int) -> bool:
@@ -123,29 +123,33 @@ class Roster:
             self.waking_s - peer.heard_at < self._limits.silence_s * peer.slowness
         )
 
-    def in_reach(self, slowness: float | None = None) -> dict[int, Frame]:
-        """The last frame of each peer that hears this node and is heard by it.
+    def in_reach(self, slowness: float | None = None) -> dict[int, Heartbeat]:
+        """The last heartbeat of each peer that hears this node and is heard by it.
 
         Each is allowed the `slowness` that it has earned, unless one is given for all.
         """
         waking_s, silence_s = self.waking_s, self._limits.silence_s
         return {
-            node: peer.frame
+            node: peer.heartbeat
             for node, peer in self.peers.items()
-            if peer.frame is not None
+            if peer.heartbeat is not None
             and waking_s - peer.answered_at < silence_s * (slowness or peer.slowness)
         }
 
-    def up_peers(self) -> dict[int, Frame]:
+    def up_peers(self) -> dict[int, Heartbeat]:
         """Those in reach that have finished recovering. Some may not be voters."""
-        return {n: frame for n, frame in self.in_reach().items() if not frame.standing.recovering}
+        return {
+            n: heartbeat
+            for n, heartbeat in self.in_reach().items()
+            if not heartbeat.durable.recovering
+        }
 
     def up_nodes(self) -> set[int]:
         return {self.me, *self.up_peers()}
 
     def archives(self, shard: int) -> dict[int, int]:
         """How far the archive of each peer in reach goes."""
-        return {node: frame.archived[shard] for node, frame in self.in_reach().items()}
+        return {node: heartbeat.archived[shard] for node, heartbeat in self.in_reach().items()}
 
     def newly_up(self, node: int) -> bool:
         return self.waking_s - self.peers[node].up_since < self._limits.settle_s
