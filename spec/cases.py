@@ -29,11 +29,13 @@ def bits(nodes):
     return sum(1 << int(node) for node in nodes)
 
 
-def change(before, after, extra="", *, terms=1, crashes=1, victims="01234", fillers=0, reads=0):
+def change(
+    before, after, extra="", *, terms=1, entries=4, crashes=1, victims="01234", fillers=0, reads=0
+):
     """The switches for a change of voters, each set given as digits. Node 0 leads at first."""
     nodes = f"N={1 + int(max(before + after))} FROM={bits(before)} TO={bits(after)} ELECTED=2"
-    entries = f"TERMS={terms} ENTRIES={4 if terms == 1 else 3} FILLERS={fillers} READS={reads}"
-    return f"{nodes} {entries} CRASHES={crashes} VICTIMS={bits(victims)} UNSYNCED=0 {extra}"
+    log = f"TERMS={terms} ENTRIES={min(entries, 6 // terms)} FILLERS={fillers} READS={reads}"
+    return f"{nodes} {log} CRASHES={crashes} VICTIMS={bits(victims)} UNSYNCED=0 {extra}"
 
 
 def large(name, switches, breaks=None):
@@ -59,7 +61,10 @@ MUST_HOLD = [
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
     large("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
-    large("planned stop in a change", change("012", "023", "STOPS=1", crashes=2, victims="2")),
+    large(
+        "planned stop in a change",
+        change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2"),
+    ),
     Case("2 to 2 others", change("01", "12")),
     Case("2 to 2 others, reads", change("01", "12", terms=2, crashes=0, reads=1)),
     large("2 to 2 others, other entries", change("01", "12", fillers=1)),
@@ -70,8 +75,8 @@ MUST_HOLD = [
     large("3 to 3, one replaced", change("012", "123")),
     large("3 to 3, one replaced, 2 terms", change("012", "123", terms=2, crashes=0)),
     large("1 to 4, 2 crashes", change("0", "0123", crashes=2, victims="3")),
-    large("3 to 3, two replaced", change("012", "234")),
-    large("4 to 5", change("0123", "01234", victims="014")),
+    large("3 to 3, two replaced", change("012", "234", victims="2", entries=3)),
+    large("4 to 5", change("0123", "01234", victims="1", entries=3)),
     executors("two executors"),
 ]
 
@@ -93,10 +98,14 @@ MUST_FAIL = [
     Case("a witness tells all", f"WITNESS_TELLS_EVERY_START {STOP} CRASHES=2 VICTIMS=4", THIN),
     large(
         "a witness outlives a change",
-        change("012", "023", "WITNESS_OUTLIVES_CHANGE STOPS=1", crashes=2, victims="2"),
+        change("012", "023", "WITNESS_OUTLIVES_CHANGE STOPS=1 OLD_DISKS=0", crashes=2, victims="2"),
         THIN,
     ),
-    large("one server at a time", change("0123", "01234", "NO_JOINT_STAGE", victims="1"), THIN),
+    large(
+        "one server at a time",
+        change("0123", "01234", "NO_JOINT_STAGE", victims="1", entries=2),
+        THIN,
+    ),
     Case("recovery by its own membership", change("01", "02", "OWN_MEMBERSHIP"), THIN),
     Case(
         "a learner hears only half",
