@@ -15,6 +15,8 @@ TOO_SLOW_FOR_HASTE = 1.6
 SUSPICION_PENALTY = 4.0
 # Reading a prompt again on another server also pushes others' prefixes out of its cache.
 EVICTION_FACTOR = 2.0
+# Every job's prompt must be read once. Reading it again only takes capacity, and counts for more.
+REREADING_FACTOR = 4.0
 # Where timing shows no gain from a cache, hosted models still bill cached text at a discount.
 LEAST_SAVED_S = 5e-6
 # A step waits for a warm server for at most this many of the usual gaps between its free slots.
@@ -24,7 +26,8 @@ MOST_GAPS = 8
 def stall_s(step: Step, tier: Tier, cached_chars: float) -> float:
     """The time that the other requests on a server lose, in all, while it reads this prompt."""
     prefill = tier.speed.prefill
-    return (prefill.char_s * step.prompt_chars - prefill.saved_s * cached_chars) * _neighbours(tier)
+    reading_s = prefill.char_s * step.prompt_chars - prefill.saved_s * cached_chars
+    return reading_s * _neighbours(tier) * (REREADING_FACTOR if step.index or step.attempts else 1)
 
 
 def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
