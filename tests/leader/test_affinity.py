@@ -3,9 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.messages import Message
+from keelhaul.jobs.packing import pack_steps
+from keelhaul.jobs.records import Appended
+from keelhaul.jobs.request import StepRequest
 
 RULES = "Be helpful. " * 100
 
@@ -56,3 +60,20 @@ def test_one_hot_prefix_overloads_no_executor():
     partition = three_executors()
     counts = Counter(partition.submit(**keyed(1, 1)).executor for _ in range(180))
     assert max(counts.values()) < 80
+
+
+def test_an_open_job_returns_to_its_executor_though_another_is_emptier():
+    partition = three_executors()
+    opened = replace(partition.record(open=True), open_steps=1)
+    job = partition.leader.offer(partition.now, 0, opened)
+    first = job.executor
+    for turn in range(1, 5):
+        partition.run(0.3, answering=True)
+        assert job.executor is None
+        for _ in range(3 * turn + 1):
+            partition.submit()
+        body = pack_steps((StepRequest(),))
+        record = Appended(job.record.slot, job.nonce, turn, 1, False, body)
+        assert partition.leader.append(partition.now, job, record)
+        partition.pump()
+        assert job.executor == first

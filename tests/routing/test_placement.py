@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.messages import Message
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Task
 
 CHARS_PER_S = 20_000
 
@@ -151,6 +152,30 @@ def test_a_conversation_returns_to_its_server_and_another_tenants_copy_does_not(
             same[tenant] += pool.sent[-1].server == first
     assert same["a"] == 12
     assert same["b"] < 6
+
+
+def test_steps_with_one_long_template_share_a_server_whatever_their_inputs():
+    pool = CachingPool(one_model(8))
+    pool.documents(10)
+    servers = set()
+    for number in range(8):
+        pool.submit(text=f"Question {number}", step=StepRequest(prompt=text("Rules") + "{{input}}"))
+        servers.add(pool.sent[-1].server)
+        pool.run(2)
+    assert len(servers) == 1
+
+
+def test_an_open_job_with_a_short_input_returns_to_its_server_after_each_wait():
+    pool = CachingPool(one_model(8))
+    pool.documents(10)
+    pool.length, results, servers = lambda attempt: 500, [], []
+    for turn in range(1, 9):
+        request = JobRequest("Go.", (StepRequest("Do it."),) * turn, open=True)
+        pool.router.advance(pool.now, Task("job_open", request, pool.now, results))
+        pool.perform()
+        servers.append(pool.sent[-1].server)
+        pool.run(7)
+    assert len(set(servers[1:])) == 1
 
 
 def test_prefixes_that_many_jobs_share_settle_on_few_servers_yet_use_them_all():

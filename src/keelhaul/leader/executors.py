@@ -202,6 +202,12 @@ class Executors:
         sound = (executor for executor in self.holders if not executor.is_suspect)
         return min(sound, key=_load, default=None)
 
+    def if_not_full(self, connection: int | None) -> Attached | None:
+        executor = None if connection is None else self.attached.get(connection)
+        if executor is None or executor.is_suspect or len(executor.jobs) >= executor.working_slots:
+            return None
+        return executor if executor in self.holders else None
+
     def _home(self, affinity: int) -> Attached | None:
         """Rendezvous hashing with bounded loads: the same executor each time, unless it is busy."""
         home = max(self.holders, key=lambda executor: hash((affinity, executor.connection)))

@@ -94,7 +94,8 @@ class Handout:
         waiting = self._waiting
         while waiting and self.executors.is_settled and min(self._jobs_left, self._bytes_left) > 0:
             if _needs_executor(job := waiting[0][2]):
-                if (executor := self.executors.emptiest()) is None:
+                last = self.executors.if_not_full(job.last_executor) if job.is_open else None
+                if (executor := last or self.executors.emptiest()) is None:
                     return
                 history = list(self._history(job))
                 self._give(job, executor)
@@ -106,7 +107,7 @@ class Handout:
             heapq.heappop(waiting)
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
-        job.executor = executor.connection
+        job.executor = job.last_executor = executor.connection
         executor.jobs[job.record.slot] = job
 
     def _take_back_all(self, executor: Attached) -> None:

@@ -38,6 +38,8 @@ class LiveJob:
     executor: int | None = None
     # That executor was not asked, and hears of the job only once it is committed.
     is_unasked: bool = False
+    # The one that had it last. An open job goes back there, to the servers that have it cached.
+    last_executor: int | None = None
     steps: int = 0
     # Failed attempts at the next step, as far as they have been proposed.
     failures: int = 0

@@ -25,7 +25,7 @@ from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Job, Run, Step
 
@@ -90,10 +90,10 @@ class CellRouter:
             own = self.cell.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
             self.cell.backlog.revise(job, [own, *job.step_tokens[1:]])
         prompt_chars = steps.prompt_chars(request, task.results)
-        if request.steps[index].prompt is not None:
-            job.prefix = None  # its prompt does not extend the last one
-        elif prompt_chars >= SHORTEST_PREFIX_CHARS:
-            self._follow_prefix(job, request.steps[index].system)
+        if prompt_chars >= SHORTEST_PREFIX_CHARS:
+            self._follow_prefix(job, prompt_chars)
+        else:
+            job.prefix = None
         spent = 0 if job.last_server else task.inherited_failures
         job.step = Step(
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
@@ -221,11 +221,14 @@ class CellRouter:
         later = self._step_tokens(job.task, job.forecast, step.index + 1)
         self.cell.backlog.revise(job, [step.tokens, *later])
 
-    def _follow_prefix(self, job: Job, system: str) -> None:
-        if job.prefix is None or job.prefix.system != system:
+    def _follow_prefix(self, job: Job, prompt_chars: int) -> None:
+        if job.prefix is None:
             is_cached = any(tier.speed.prefill.is_cached for tier in self.cell.tiers)
-            if is_cached or job.prefix or self.cell.rng.random() < FOLLOWED_WITHOUT_CACHES:
-                job.prefix = Prefix(job.task.request, system)
+            if not is_cached and self.cell.rng.random() >= FOLLOWED_WITHOUT_CACHES:
+                return
+        elif job.prefix.is_extended(job.task):
+            return
+        job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
 
     def _new_job(self, task: Task) -> Job:
         forecast = self.cell.predictor.forecast(task)

@@ -11,9 +11,10 @@ import itertools
 from collections import OrderedDict
 from typing import TYPE_CHECKING
 
+from keelhaul.jobs import steps, template
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.estimates.prefill import age_bin
+from keelhaul.routing.interface import Task
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.server import Server
@@ -21,6 +22,8 @@ if TYPE_CHECKING:
 
 # The lengths at which a prompt is hashed: each a quarter more than the last, up to a megabyte.
 LENGTHS = [int(SHORTEST_PREFIX_CHARS * 1.25**n) for n in range(32)]
+# A short template can expand to a prompt that no model could take. That is never built here.
+LONGEST_PROMPT_CHARS = 8 << 20
 INDEXED_PREFIXES = 30_000
 LATEST_HOLDERS = 2
 
@@ -60,17 +63,24 @@ class PrefixIndex:
 
 
 class Prefix:
-    """The start of one job's prompts, for as long as its steps have the same system text."""
+    """The start of a job's next prompt, and of the later ones for as long as they extend it."""
 
-    __slots__ = ("_found", "_keys", "_most", "_own", "system")
+    __slots__ = ("_found", "_keys", "_most", "_own", "_step")
 
-    def __init__(self, request: JobRequest, system: str) -> None:
-        self.system = system
-        self._keys = _hash(request, system)
+    def __init__(self, task: Task) -> None:
+        self._step = task.request.steps[len(task.results)]
+        self._keys = _hash(task.request.tenant, _text(task))
         # How much of it each server read for the job's own steps, and when.
         self._own: dict[Server, tuple[int, float]] = {}
         self._found: dict[Tier, list[tuple[int, Holders]]] = {}
         self._most: dict[Tier, float] = {}
+
+    def is_extended(self, task: Task) -> bool:
+        """Whether it also serves for the job's next step."""
+        first, step = self._step, task.request.steps[len(task.results)]
+        is_default = first.prompt is None and step.prompt is None
+        # The router forgets an open job while it waits, so all of its text must be in the index.
+        return is_default and step.system == first.system and not task.request.open
 
     def match(self, server: Server) -> tuple[float, int, int]:
         """The characters that the server is expected to have cached, of how many, and their age."""
@@ -126,12 +136,22 @@ class Prefix:
         return found
 
 
-def _hash(request: JobRequest, system: str) -> list[int]:
-    if request.messages is None:
-        text = system + request.input
+def _text(task: Task) -> str:
+    """The next step's prompt, near enough that two begin alike just when the real ones do."""
+    request, step = task.request, task.request.steps[len(task.results)]
+    messages = request.messages or ()
+    parts = [step.system, *[message.role[0] + message.text for message in messages]]
+    if step.prompt is None:
+        parts += [request.input, *[result.output for result in task.results]]
     else:
-        text = system + "".join([message.role[0] + message.text for message in request.messages])
-    keys, key, start = [], hash(request.tenant), 0
+        users = [n for n, message in enumerate(messages, 1) if message.role == "user"]
+        del parts[users[-1] if users else len(parts) :]
+        parts.append(template.expand(step.prompt, steps.named_texts(request, task.results)))
+    return "".join(parts)
+
+
+def _hash(tenant: str | None, text: str) -> list[int]:
+    keys, key, start = [], hash(tenant), 0
     for end in LENGTHS:
         if end > len(text):
             break
