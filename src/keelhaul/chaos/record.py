@@ -22,6 +22,7 @@ Operation = Literal[
     "submit",
     "submit_again",
     "submit_other_body",
+    "append",
     "read",
     "audit",
     "event",
@@ -44,6 +45,7 @@ Role = Literal[
     "time_out",
     "once",
     "keyless",
+    "append",
 ]
 
 
@@ -90,6 +92,7 @@ class View(msgspec.Struct, array_like=True, gc=False):
     has_reason: bool
     checksum: int
     created_at: float = 0
+    waiting: bool = False
 
     @property
     def ended(self) -> bool:

@@ -90,7 +90,7 @@ def one_job_a_key(history: History) -> Iterator[Violation]:
                 wrong = f"gave {call.view.id} after {first.view.id}"
             elif call.operation == "submit_other_body" and call.view:
                 wrong = "accepted another body"
-            elif call.code == "busy" and call.sent > first.answered:
+            elif call.code == "busy" and call.sent > first.answered and call.operation != "append":
                 wrong = "said that no job had this key"
             else:
                 continue

@@ -31,7 +31,11 @@ def always_answered(history: History) -> Iterator[Violation]:
             streamed = call.operation in ("event", "stream_end") and call.status == 200
             if call.status <= 0 or (took_s > ANSWER_S + call.wait_s and not streamed):
                 wrong = f"after {took_s:.1f} s"
-            elif call.view and not call.view.ended and took_s < call.wait_s - 0.05:
+            elif (
+                took_s < call.wait_s - 0.05
+                and call.view
+                and not (call.view.ended or call.view.waiting)
+            ):
                 wrong = f"gave up its wait of {call.wait_s} s after {took_s:.1f} s"
             else:
                 continue

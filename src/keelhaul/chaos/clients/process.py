@@ -48,6 +48,7 @@ _SPECIAL_ROLES: dict[Role, int] = {
     "time_out": 1,
     "once": 3,
     "keyless": 4,
+    "append": 4,
 }
 
 

@@ -30,6 +30,7 @@ def view_of(job: Document) -> View:
         has_reason=bool(error.get("code") and error.get("message")),
         checksum=_checksum(job),
         created_at=job["created_at"],
+        waiting=job.get("waiting", False),
     )
 
 

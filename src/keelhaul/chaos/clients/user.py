@@ -13,7 +13,7 @@ from keelhaul.chaos.clients.caller import Reply, Request
 from keelhaul.chaos.clients.fleet import Fleet
 from keelhaul.chaos.clients.replies import Document
 from keelhaul.chaos.record import Offer, Operation
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import Append, JobRequest
 
 _WAIT_S = 5.0
 _POLL_GAP_S = 0.1
@@ -29,6 +29,10 @@ class User:
         self._fleet = fleet
         self._offer = offer
         self._job = job
+        # Such a job is submitted open, and is given the rest of its steps one by one.
+        self._later_steps = job.steps[1:] if offer.role == "append" else ()
+        if self._later_steps:
+            self._job = msgspec.structs.replace(job, steps=job.steps[:1], open=True)
         self._key = key
         self._token, self._foreign_token = tokens
         self._path = ""
@@ -45,6 +49,7 @@ class User:
             self._read_elsewhere(accepted)
         if role in ("repeat", "reuse", "snoop", "cancel", "delete"):
             self._fleet.begin(self._meddle())
+        await self._append_steps()
         if role in ("poll", "time_out"):
             ended = await self._poll(_POLL_GAP_S if role == "poll" else 5 * _POLL_GAP_S)
         elif role == "stream":
@@ -106,6 +111,20 @@ class User:
                 return reply
             await asyncio.sleep(fleet.rng.uniform(0.1, 1))
         return None
+
+    async def _append_steps(self) -> None:
+        """Some while the last step still runs and some once the job waits, each sent twice."""
+        fleet = self._fleet
+        for after, step in enumerate(self._later_steps, 1):
+            if fleet.rng.random() < 0.5:
+                await fleet.insist(self._request("read", wait_s=_WAIT_S), _is_waiting)
+            request = self._request("append", "POST", "/steps")._replace(
+                body=msgspec.json.encode(Append(after, (step,), after == len(self._later_steps)))
+            )
+            reply = await fleet.insist(request, _is_settled, at_once=2)
+            if not reply or not reply.job:
+                return
+            self._read_elsewhere(reply)
 
     async def _meddle(self) -> None:
         fleet, role = self._fleet, self._offer.role
@@ -204,6 +223,14 @@ class User:
 
 def is_definite(reply: Reply, *_: object) -> bool:
     return 200 <= reply.call.status < 500
+
+
+def _is_settled(reply: Reply, *_: object) -> bool:
+    return is_definite(reply) and reply.call.code != "busy"
+
+
+def _is_waiting(reply: Reply, *_: object) -> bool:
+    return _is_last(reply) or bool(reply.call.view and reply.call.view.waiting)
 
 
 def _is_last(reply: Reply, *_: object) -> bool:
