@@ -11,6 +11,7 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.records import Accepted, Failed
 from keelhaul.replication.catch_up import CatchUp
 from keelhaul.replication.limits import Limits
+from keelhaul.replication.messages import Transfer
 from keelhaul.replication.outbox import Outbox
 from keelhaul.replication.page_size import PageSize
 from keelhaul.replication.shard import Shard
@@ -211,4 +212,22 @@ def test_a_bare_majority_forms_though_one_of_it_backfills_and_one_is_far_behind(
     mend()
     cluster.wait(5)
     end_jobs(cluster, 5)
+    assert cluster.replica(2).backfilling
+
+
+def test_a_checkpoint_is_taken_though_it_held_up_its_sources_heartbeats(monkeypatch):
+    cluster = with_an_archive(3)
+    cluster.backfill_s = FOR_EVER_S
+    send, network = cluster.network.send, cluster.network
+
+    def over_a_narrow_link(sender, targets, message):
+        if type(message) is Transfer and message.ledger is not None:
+            for link in cluster.links_from(cluster.pick(sender), cluster.pick(*targets)):
+                network.stall(link)
+                cluster.timeline.after(3, network.release, link)
+        send(sender, targets, message)
+
+    monkeypatch.setattr(network, "send", over_a_narrow_link)
+    cluster.wipe(2)
+    assert cluster.within(8, lambda: cluster.nodes[2].up)
     assert cluster.replica(2).backfilling

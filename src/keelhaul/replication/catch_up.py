@@ -35,6 +35,7 @@ class CatchUp:
         self._asked: dict[tuple[int, bool], _Asked] = {}
         # Likewise: the page on its way to the archive, and its source.
         self._storing: dict[tuple[int, bool], tuple[Page, int]] = {}
+        self._covered_when_asked: dict[int, int] = {}
         self._turn = 0
         self.page_size = PageSize(shards)
 
@@ -57,6 +58,9 @@ class CatchUp:
         """Ask `source` for its log, unless an answer is already on its way."""
         if not self._awaits(shard, is_backfill=False):
             covered, size = self.covered(shard), self.page_size.bytes
+            # An earlier request may still be answered, so the most that was claimed is kept.
+            earlier = self._covered_when_asked.get(shard.number, 0)
+            self._covered_when_asked[shard.number] = max(covered, earlier)
             fetch = Fetch(shard.number, shard.commit, shard.head, covered, size)
             self._ask(self._stand_in(shard, source), fetch, is_backfill=False)
 
@@ -81,8 +85,14 @@ class CatchUp:
             return
         self._outbox.events.append(SendTo(node, transfer))
 
-    def answered(self, shard: Shard) -> None:
+    def answered(self, shard: Shard) -> int:
+        """Returns `covered` for the transfer that has come.
+
+        A large one holds up its source's heartbeats, which puts the source out of reach just as it
+        arrives. So what was true when it was asked for counts too.
+        """
         self._asked.pop((shard.number, False), None)
+        return max(self.covered(shard), self._covered_when_asked.pop(shard.number, 0))
 
     def paged(self, shard: Shard, node: int, page: Page) -> None:
         for key in (shard.number, False), (shard.number, True):
@@ -110,6 +120,8 @@ class CatchUp:
 
     def disconnected(self, node: int) -> None:
         self.page_size.disconnected(node)
+        # It may have lost its archive.
+        self._covered_when_asked.clear()
         self._asked = {key: asked for key, asked in self._asked.items() if asked.node != node}
 
     def _kept_by_enough(self, shard: Shard) -> int:

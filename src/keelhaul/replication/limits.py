@@ -43,3 +43,8 @@ class Limits:
     tail_bytes: int = 8 << 20
     # Past this much that the disk has not taken, a node takes no more entries.
     backlog_bytes: int = 192 << 20
+
+
+def tail_bytes(shards: int) -> int:
+    """A shard that carries a whole partition's load needs more, or a short pause would pass it."""
+    return max(Limits().tail_bytes, (32 << 20) // shards)

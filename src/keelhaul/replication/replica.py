@@ -16,7 +16,7 @@ from keelhaul.replication.elections import Elections
 from keelhaul.replication.failure_detector import FailureDetector
 from keelhaul.replication.fitness import Fitness
 from keelhaul.replication.incarnations import least_incarnation, next_incarnation
-from keelhaul.replication.limits import Limits
+from keelhaul.replication.limits import Limits, tail_bytes
 from keelhaul.replication.membership import Membership, leader_of_term
 from keelhaul.replication.messages import (
     NO_SERIAL,
@@ -56,7 +56,7 @@ class Replica:
         partitions: int = 1,
         limits: Limits | None = None,
     ) -> None:
-        self.limits = limits = limits or Limits()
+        self.limits = limits = limits or Limits(tail_bytes=tail_bytes(shards))
         self._outbox = outbox = Outbox()
         self.shards = [
             Shard(number, founding, archived.get(number, Coverage()), outbox)
@@ -210,11 +210,11 @@ class Replica:
         elif isinstance(message, Page):
             self._catch_up.paged(shard, node, message)
         elif isinstance(message, Transfer):
-            self._catch_up.answered(shard)
+            covered = self._catch_up.answered(shard)
             newest = message.entries[-1].term if message.entries else message.index_term
             self.elections.observe_term(shard, newest)
             if shard.number not in self.elections.led:
-                shard.adopt(now, message, self._catch_up.covered(shard))
+                shard.adopt(now, message, covered)
                 self._outbox.tell_after_sync.update(self.detector.others)
             self._catch_up.backfill(shard)
             self._review(now)
