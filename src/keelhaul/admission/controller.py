@@ -35,7 +35,7 @@ _FEW_JOBS = 8
 
 # Offers that the doors should pass on for each admitted job. Routers do best when they can choose
 # among several, but each costs CPU at the leader and at an executor.
-_OFFERS_WANTED, _FEWEST_OFFERS_WANTED = 3.0, 1.5
+_OFFERS_WANTED, FEWEST_OFFERS_WANTED = 3.0, 1.5
 
 _PAUSE_S = 1.0
 _RUSH_S = 3.0
@@ -63,7 +63,7 @@ class Controller:
     def offers_wanted(self) -> float:
         """The routers' choice is the first thing to go when CPU runs short."""
         shortage = min(self._late_s / (AIM_S / 2), 1.0) ** 2
-        return _OFFERS_WANTED - shortage * (_OFFERS_WANTED - _FEWEST_OFFERS_WANTED)
+        return _OFFERS_WANTED - shortage * (_OFFERS_WANTED - FEWEST_OFFERS_WANTED)
 
     def refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         if storage.trouble:

@@ -26,7 +26,7 @@ from keelhaul.node.identity import Charter, worker_folder
 from keelhaul.node.own_identity import OwnIdentity
 from keelhaul.node.partition import Partition
 from keelhaul.node.requests import LearnMembership, Request
-from keelhaul.node.serving.owner_calls import in_time
+from keelhaul.node.serving.owner_calls import RELAY_S, in_time
 from keelhaul.node.uplink import Uplink
 from keelhaul.replication.changes import Progress
 from keelhaul.replication.membership import Membership
@@ -40,8 +40,6 @@ _log = logging.getLogger(__name__)
 _T = TypeVar("_T")
 _LOAD_TICK_S = 0.05
 _POLL_S = 0.02
-# Beyond the time that a node gives a request, so that a second node can be tried.
-_RELAY_S = 2.5
 # An election is over by then. With no leader for longer, no output could be committed.
 _LEADERLESS_S = 1.5
 
@@ -130,7 +128,7 @@ class Worker:
             return cast(_T, await partition.serve(request))
         if number in self.kept:
             raise unavailable("This node is starting, and waits for its disk.")
-        async with in_time(wait_s + _RELAY_S) as doubt:
+        async with in_time(wait_s + RELAY_S) as doubt:
             raw = await self.uplinks[number].relay.call(request, doubt)
         return msgspec.msgpack.decode(raw, type=result)
 

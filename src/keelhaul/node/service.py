@@ -1,20 +1,20 @@
 """The API's way into a node: sends each request to the process that keeps its partition."""
 
 import asyncio
-import time
+from collections.abc import Awaitable
 from typing import TypeVar, cast
 
 import msgspec
 
-from keelhaul.admission.door import Door
 from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, WorkerReport
 from keelhaul.config.schema import Config
-from keelhaul.jobs.problem import Problem, busy, not_found, unavailable
+from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
 from keelhaul.jobs.view import Draft, JobSummary, Rendered, Status
 from keelhaul.node import requests
 from keelhaul.node.formation import Formation
 from keelhaul.node.roles import Worker
+from keelhaul.node.serving.intake import Intake
 from keelhaul.node.serving.listing import newest
 from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
 from keelhaul.telemetry.tally import Tally
@@ -33,31 +33,27 @@ class NodeService:
         # Set in turn as the node starts.
         self.formation: Formation | None = None
         self.worker: Worker | None = None
-        self._door = Door()
+        self._intake = Intake()
 
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
         slot = random_slot() if key is None else slot_of_key(worker.charter.id, tenant, key)
         lane = lane_of(slot, worker.charter.partitions)
-        # "Busy" promises that no job has the key, and a repeat must get its job.
-        if (refusal := self._door.refusal(time.monotonic(), tenant)) is not None and not (
-            key is not None and await self._ask(lane, requests.IsTaken(slot), bool)
-        ):
-            raise busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
-        try:
+        keyed = key is not None
+
+        def send() -> Awaitable[tuple[Rendered, bool]]:
             if (partition := worker.partitions.get(lane)) is not None:
-                submitted = await partition.path.front.submit(slot, request, keyed=key is not None)
-            else:
-                submit = requests.Submit(slot, key is not None, msgspec.json.encode(request))
-                submitted = await self._ask(lane, submit, tuple[Rendered, bool])
-        except Problem as problem:
-            if problem.code == "busy":
-                self._door.refused(tenant, problem)
-            raise
-        self._door.admitted(tenant)
+                return partition.path.front.submit(slot, request, keyed=keyed)
+            submit = requests.Submit(slot, keyed, msgspec.json.encode(request))
+            return self._ask(lane, submit, tuple[Rendered, bool])
+
+        def is_taken() -> Awaitable[bool]:
+            return self._ask(lane, requests.IsTaken(slot), bool)
+
+        job, created = await self._intake.submit(lane, tenant, send, is_taken, keyed=keyed)
         # A relay's second try may find the job that its first created.
-        return submitted[0], submitted[1] or key is None
+        return job, created or not keyed
 
     async def read(
         self,

@@ -27,8 +27,12 @@ class Confirmations:
             return
         outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
         stamp = self._replica.begin_read(shard)
-        self._waiting[shard].append((stamp if since is None else since, outcome))
-        self._pump()
+        waiting = self._waiting[shard]
+        # Requests that come between two heartbeats share a stamp, and the first has asked for all.
+        is_asked_for = since is None and waiting and waiting[-1][0] == stamp
+        waiting.append((stamp if since is None else since, outcome))
+        if not is_asked_for:
+            self._pump()
         if (cause := self._unusable() or await outcome) is not None:
             raise unavailable(cause)
 

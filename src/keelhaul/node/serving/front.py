@@ -61,6 +61,8 @@ class Front:
         self._owners = owners
         self._condition = condition
         self._confirmations = confirmations
+        # By shard: its log's last term and index when it was scanned, and where acceptances are.
+        self._proposed: dict[int, tuple[int, int, dict[bytes, int]]] = {}
         self._now = asyncio.get_running_loop().time
 
     async def submit(
@@ -217,11 +219,21 @@ class Front:
         return not _is_news(live_version(history), read)
 
     def _is_proposed(self, number: int, slot: bytes) -> bool:
+        """Whether the job's acceptance is in the log but not known to be committed."""
         shard = self._replica.shards[number]
-        return slot not in shard.ledger.live and any(
-            isinstance(entry.record, Accepted) and entry.record.slot == slot
-            for entry in shard.log.after(shard.commit)
-        )
+        log = shard.log
+        term, scanned, indexes = self._proposed.get(number, (None, 0, {}))
+        # A flood asks for every refusal, so each entry is looked at once. Within one term the log
+        # only grows, and what was found stays true until it is committed.
+        if term != log.last.term or not shard.commit < scanned <= log.last_index:
+            scanned, indexes = shard.commit, {}
+        elif len(indexes) > 2 * (log.last_index - shard.commit):
+            indexes = {slot: index for slot, index in indexes.items() if index > shard.commit}
+        for index, entry in enumerate(log.after(scanned), scanned + 1):
+            if isinstance(entry.record, Accepted):
+                indexes[entry.record.slot] = index
+        self._proposed[number] = log.last.term, log.last_index, indexes
+        return indexes.get(slot, 0) > shard.commit and slot not in shard.ledger.live
 
     def _shard(self, read: Read) -> int:
         return shard_of(read.slot, len(self._replica.shards))

@@ -17,6 +17,8 @@ from keelhaul.replication.replica import Replica
 
 # How long a request may take, beside its own wait. The rest of 10 s is slack for a busy process.
 PATIENCE_S = 6.0
+# More for a request that is passed on, so that a second node can be tried.
+RELAY_S = 2.5
 RETRY_S = 0.02
 
 

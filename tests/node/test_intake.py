@@ -1,0 +1,71 @@
+"""A process's submissions, on their way to a leader whose pace the test sets."""
+
+import asyncio
+from collections import Counter
+
+from keelhaul.jobs.problem import Problem, busy
+from keelhaul.node.serving import intake
+
+
+class Leader:
+    """Each turn reads all that has arrived, and then confirms the reads that were waiting."""
+
+    def __init__(self, room=10**9, commit_turns=1):
+        self.intake, self.room, self.commit_turns = intake.Intake(), room, commit_turns
+        self.arrived, self.most_a_turn, self.turned = 0, 0, asyncio.Event()
+
+    async def submit(self, tenant="a", *, repeat=False):
+        async def send():
+            self.arrived += 1
+            self.room -= not repeat
+            is_refused = self.room < 0 and not repeat
+            for _ in range(1 if is_refused else self.commit_turns):
+                await self.turned.wait()
+            if is_refused:
+                raise busy("Full.", 1, offers_wanted=1.5)
+            return "job"
+
+        async def is_taken():
+            await self.turned.wait()
+            return repeat
+
+        try:
+            return await self.intake.submit(0, tenant, send, is_taken, keyed=True)
+        except Problem as problem:
+            return problem.code
+
+    async def serve(self, submissions):
+        """Returns the outcomes, and for each the turn in which it came."""
+        tasks, turns = [asyncio.create_task(each) for each in submissions], {}
+        for turn in range(1000):
+            await asyncio.sleep(0)
+            self.most_a_turn, self.arrived = max(self.most_a_turn, self.arrived), 0
+            turns |= {task: turn for task in tasks if task.done() and task not in turns}
+            if len(turns) == len(tasks):
+                break
+            turned, self.turned = self.turned, asyncio.Event()
+            turned.set()
+        return [task.result() for task in tasks], [turns[task] for task in tasks]
+
+
+async def test_a_burst_is_paced_but_not_refused_nor_held_up_by_slow_commits():
+    leader = Leader(commit_turns=100)
+    outcomes, turns = await leader.serve(leader.submit() for _ in range(500))
+    assert set(outcomes) == {"job"} and leader.most_a_turn <= 64 and max(turns) < 115
+
+
+async def test_a_flood_is_refused_in_a_few_turns_and_spares_repeats_and_other_tenants():
+    leader = Leader(room=100)
+    flood = [leader.submit() for _ in range(3000)]
+    outcomes, turns = await leader.serve([*flood, leader.submit("b"), leader.submit(repeat=True)])
+    assert Counter(outcomes[:-2]) == {"job": 99, "busy": 2901}
+    assert outcomes[-2:] == ["job", "job"] and turns[-2] == 1
+    assert leader.most_a_turn <= 65 and max(turns) < 12
+
+
+async def test_jobs_that_back_up_for_long_are_refused(monkeypatch):
+    monkeypatch.setattr(intake, "_MOST_WAIT_S", 0)
+    leader = Leader()
+    outcomes, turns = await leader.serve(leader.submit() for _ in range(3000))
+    assert 400 < outcomes.count("job") < 600 and max(turns) < 12
+    assert set(outcomes) == {"job", "busy"}
