@@ -63,7 +63,7 @@ MUST_HOLD = [
     large("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
     large(
         "planned stop in a change",
-        change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2"),
+        change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2", entries=3),
     ),
     Case("2 to 2 others", change("01", "12")),
     Case("2 to 2 others, reads", change("01", "12", terms=2, crashes=0, reads=1)),
@@ -87,7 +87,7 @@ MUST_FAIL = [
     large("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_LEADERS),
     Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
-    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES}", THIN),
+    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES} VICTIMS=6", THIN),
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
@@ -98,7 +98,14 @@ MUST_FAIL = [
     Case("a witness tells all", f"WITNESS_TELLS_EVERY_START {STOP} CRASHES=2 VICTIMS=4", THIN),
     large(
         "a witness outlives a change",
-        change("012", "023", "WITNESS_OUTLIVES_CHANGE STOPS=1 OLD_DISKS=0", crashes=2, victims="2"),
+        change(
+            "012",
+            "023",
+            "WITNESS_OUTLIVES_CHANGE STOPS=1 OLD_DISKS=0",
+            crashes=2,
+            victims="2",
+            entries=3,
+        ),
         THIN,
     ),
     large(
