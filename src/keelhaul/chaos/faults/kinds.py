@@ -73,14 +73,20 @@ async def restored_disk(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
 
 @asynccontextmanager
 async def bare_majority_restart(stage: Stage) -> AsyncIterator[None]:
-    """With the largest minority down, one more node restarts. An even cluster then goes on."""
+    """With the largest minority down, one more node restarts, and the cluster goes on.
+
+    An even cluster must do so after a crash, and an odd one after a planned stop.
+    """
     cluster = stage.cluster
     last, *down = stage.rng.sample(stage.nodes, stage.largest_minority + 1)
     fault = Fault("bare-majority-restart", stopped=[last], recovers_regardless=True)
     async with kill(stage, down):
         await asyncio.sleep(2)
-        async with stage.applying(fault, lambda: cluster.kill(last), lambda: cluster.start(last)):
-            pass
+        async with stage.applying(fault, lambda: None, lambda: cluster.start(last)):
+            if len(stage.nodes) % 2:
+                fault.exit_codes = await asyncio.to_thread(cluster.stop, last)
+            else:
+                await asyncio.to_thread(cluster.kill, last)
         with suppress(StartError):
             await asyncio.to_thread(cluster.wait_ready, last, timeout_s=READY_S + 1)
         yield

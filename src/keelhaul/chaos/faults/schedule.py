@@ -85,9 +85,7 @@ NEED_SERVER_PROXIES = frozenset({"no-servers"})
 def possible(name: str, nodes: int) -> bool:
     if name in ("even-split", "empty-half"):
         return nodes % 2 == 0
-    if name == "bare-majority-restart":
-        return nodes % 2 == 0 and nodes >= 4
-    return nodes >= 3 or name not in _ON_A_MINORITY
+    return nodes >= 3 or name not in (*_ON_A_MINORITY, "bare-majority-restart")
 
 
 async def play(stage: Stage, names: Sequence[str], duration_s: float | None) -> None:
