@@ -1,29 +1,35 @@
-"""Configured workflows behind OpenAI's chat completions API: one call runs one durable job."""
+"""OpenAI's chat completions and responses: one call runs one durable job."""
 
+import asyncio
 import contextlib
 import secrets
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 from aiohttp import web
 
-from keelhaul.api import chat_reply, replies
+from keelhaul.api import replies
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
-from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
+from keelhaul.api.chat_reply import ChatFormat, Heading, ModelCard, ModelList, Outcome, ReplyFormat
 from keelhaul.api.chat_request import decode_chat, to_job
-from keelhaul.api.events import HEARTBEAT, next_change
+from keelhaul.api.events import drafts, next_change
 from keelhaul.api.jobs import check_steps
-from keelhaul.api.workflows import find_workflow, known_workflows
+from keelhaul.api.parsing import decode_body
+from keelhaul.api.responses_reply import ResponsesFormat
+from keelhaul.api.responses_request import as_chat
+from keelhaul.api.workflows import known_workflows
 from keelhaul.config.schema import Config, Workflow
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest
+from keelhaul.jobs.request import DEFAULT_TENANT, JobRequest, StepRequest
 from keelhaul.jobs.view import Job, Rendered
 
 _SUBMIT_TRIES = 3
 # Sending the same request again cannot help with these, which a 400 tells OpenAI's clients.
 _CALLERS_FAULTS = ("context_exceeded", "rejected")
+_AUTO = Workflow("auto", (StepRequest(kind="chat"),), live=True)
 
 
 @dataclass(slots=True)
@@ -32,13 +38,14 @@ class _Chat:
 
     job_id: str
     prompt_chars: list[int]
-    # None unless the reply is a stream.
-    opening_chunk: dict[str, Any] | None
-    with_usage: bool
+    format: ReplyFormat
+    is_streamed: bool
+    # The step whose text is sent as it comes, if any.
+    live_step: int | None
 
 
 async def models(call: Call) -> web.Response:
-    return replies.json(ModelList([ModelCard(w.name) for w in call.service.config.workflows]))
+    return replies.json(ModelList([ModelCard(name) for name in _workflows(call.service.config)]))
 
 
 async def model(call: Call) -> web.Response:
@@ -46,12 +53,20 @@ async def model(call: Call) -> web.Response:
 
 
 async def complete(call: Call) -> web.StreamResponse:
+    return await _answer(call, is_response=False)
+
+
+async def respond(call: Call) -> web.StreamResponse:
+    return await _answer(call, is_response=True)
+
+
+async def _answer(call: Call, *, is_response: bool) -> web.StreamResponse:
     key, chat = call.idempotency_key(), None
     try:
-        chat = await _start(call, key or f"chat-{secrets.token_hex(16)}")
-        if chat.opening_chunk is not None:
+        chat = await _start(call, key or f"chat-{secrets.token_hex(16)}", is_response=is_response)
+        if chat.is_streamed:
             return await _stream(call, chat)
-        return replies.json(await _outcome(call, chat))
+        return replies.json(chat.format.whole(await _outcome(call, chat)))
     except ConnectionError:
         # Without a key, a caller's retry starts a new job, so this one would run for nobody.
         if key is None and chat is not None:
@@ -68,29 +83,38 @@ async def complete(call: Call) -> web.StreamResponse:
         return response
 
 
-async def _start(call: Call, key: str) -> _Chat:
-    config = call.service.config
-    chat, sampling = decode_chat(await call.body(), config.models)
+async def _start(call: Call, key: str, *, is_response: bool) -> _Chat:
+    config, body = call.service.config, decode_body(await call.body(), dict[str, Any])
+    # Clients write null for what they leave out.
+    given = {name: value for name, value in body.items() if value is not None}
+    chat, sampling = decode_chat(as_chat(given) if is_response else given, config.models)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     request = to_job(chat, sampling, _workflow(config, chat.model), tenant)
     request = msgspec.structs.replace(request, traceparent=call.traceparent())
     check_steps(request, config)
     call.need_room_to_wait()
-    job = await _submit(call, request, key)
+    job = msgspec.json.decode((await _submit(call, request, key)).json, type=Job)
+    heading = Heading(job.id, int(job.created_at), job.workflow)
+    with_usage = bool(chat.stream_options and chat.stream_options.include_usage)
     return _Chat(
         job.id,
         [request.prompt_chars(index) for index in range(len(request.steps))],
-        chat_reply.opening_chunk(msgspec.json.decode(job.json, type=Job)) if chat.stream else None,
-        bool(chat.stream_options and chat.stream_options.include_usage),
+        ResponsesFormat(heading) if is_response else ChatFormat(heading, with_usage=with_usage),
+        bool(chat.stream),
+        len(job.steps) - 1 if request.live else None,
     )
 
 
+def _workflows(config: Config) -> dict[str, Workflow]:
+    named = {workflow.name: workflow for workflow in config.workflows}
+    named.setdefault(_AUTO.name, _AUTO)
+    return named
+
+
 def _workflow(config: Config, name: str) -> Workflow:
-    workflow = find_workflow(config, name)
-    if workflow is None:
-        raise Problem(
-            404, "model_not_found", f"`model` must name a workflow. {known_workflows(config)}"
-        )
+    if (workflow := _workflows(config).get(name)) is None:
+        detail = f"`model` must be `auto` or name a workflow. {known_workflows(config)}"
+        raise Problem(404, "model_not_found", detail)
     return workflow
 
 
@@ -109,13 +133,13 @@ async def _submit(call: Call, request: JobRequest, key: str) -> Rendered:
 
 
 async def _outcome(
-    call: Call, chat: _Chat, stream: web.StreamResponse | None = None
-) -> ChatCompletion:
+    call: Call, chat: _Chat, heartbeat: Callable[[], Awaitable[None]] | None = None
+) -> Outcome:
     try:
         with call.waiting():
             while (ended := await next_change(call, chat.job_id, None)) is None:
-                if stream is not None:
-                    await stream.write(HEARTBEAT)
+                if heartbeat is not None:
+                    await heartbeat()
     except Problem as problem:
         if problem.status < 500:
             detail = f"{problem.detail} The chat's job is {chat.job_id}."
@@ -126,24 +150,43 @@ async def _outcome(
     if (error := job.error) is not None:
         status = 400 if error.code in _CALLERS_FAULTS else 502
         raise Problem(status, error.code, f"Job {job.id} failed. {error.message}")
-    return chat_reply.completion(job, chat.prompt_chars)
+    return Outcome.of(job, chat.prompt_chars)
 
 
 async def _stream(call: Call, chat: _Chat) -> web.StreamResponse:
-    """Text is sent only once it is committed: an attempt under way may yet be discarded."""
-    response = replies.event_stream()
+    """Unless the stream is live, text waits for its commit: an attempt may yet be discarded."""
+    response, form, sent = replies.event_stream(), chat.format, list[str]()
     await response.prepare(call.http)
-    await response.write(_event(chat.opening_chunk))
+    await response.write(form.opening())
     try:
-        whole = await _outcome(call, chat, response)
+        with contextlib.ExitStack() as stack:
+            if chat.live_step is not None:
+                stack.callback(asyncio.create_task(_send_live(call, chat, response, sent)).cancel)
+            outcome = await _outcome(call, chat, lambda: response.write(form.heartbeat()))
+        if not outcome.text.startswith(start := "".join(sent)):
+            detail = f"The text so far is not the output of job {chat.job_id}. Read the job."
+            raise Problem(502, "stream_superseded", detail)
     except Problem as problem:
-        await response.write(_event({"error": {"message": problem.detail, "code": problem.code}}))
+        await response.write(form.error(problem))
         return response
-    events = b"".join(map(_event, chat_reply.closing_chunks(whole, with_usage=chat.with_usage)))
+    rest = outcome.text[len(start) :]
+    events = (form.text(rest) if rest else b"") + form.closing(outcome)
     call.reserve_reply(len(events), urgent=True)
-    await call.send(response, events, b"data: [DONE]\n\n")
+    await call.send(response, events)
     return response
 
 
-def _event(value: Any) -> bytes:
-    return b"data: %b\n\n" % msgspec.json.encode(value)
+async def _send_live(
+    call: Call, chat: _Chat, response: web.StreamResponse, sent: list[str]
+) -> None:
+    """Send one attempt's text. Another can follow it only if the process that ran it was lost."""
+    source = None
+    with contextlib.suppress(ConnectionError):
+        async for draft in drafts(call, chat.job_id):
+            if draft.step != chat.live_step:
+                continue
+            if source not in (None, draft.source):
+                return
+            source = draft.source
+            sent.append(draft.text)
+            await response.write(chat.format.text(draft.text))

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from keelhaul.api.parsing import decode_body, explain, invalid
+from keelhaul.api.parsing import explain, invalid
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Model, Workflow
 from keelhaul.jobs.history import digest_overrides
@@ -33,15 +33,20 @@ class StreamOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """`model` names a workflow. The token limit, format and sampling apply to its last step."""
+    """`model` is `auto` or a workflow. Limit, format, tools and sampling go to its last step."""
 
     model: str
     messages: Messages
     stream: bool | None = None
     stream_options: StreamOptions | None = None
+    # Whether a stream carries the last step's tokens as they come. Default: as the workflow says.
+    live: bool | None = None
     max_tokens: Tokens | None = None
     max_completion_tokens: Tokens | None = None
     response_format: dict[str, Any] | None = None
+    tools: tuple[dict[str, Any], ...] = ()
+    tool_choice: Literal["auto", "none", "required"] | dict[str, Any] | None = None
+    parallel_tool_calls: bool | None = None
     # Any other option of a step's `sampling` may stand beside these.
     temperature: float | None = None
     top_p: float | None = None
@@ -61,26 +66,22 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
 
     # Only the values that ask for what happens anyway are taken.
     n: Literal[1] | None = None
-    tools: _Nothing | None = None
     functions: _Nothing | None = None
-    tool_choice: Literal["auto", "none"] | None = None
     function_call: Literal["auto", "none"] | None = None
     modalities: list[Literal["text"]] | None = None
     service_tier: Literal["auto", "default"] | None = None
     logprobs: bool | None = None
     top_logprobs: Literal[0] | None = None
     # No value of these can change the answer.
-    parallel_tool_calls: bool | None = None
     store: bool | None = None
     safety_identifier: str | None = None
     prompt_cache_retention: str | None = None
 
 
-def decode_chat(body: bytes, models: Sequence[Model]) -> tuple[ChatRequest, dict[str, Any]]:
+def decode_chat(
+    given: dict[str, Any], models: Sequence[Model]
+) -> tuple[ChatRequest, dict[str, Any]]:
     """The request, and the sampling options that it has no fields for."""
-    # Clients write null for what they leave out.
-    given = decode_body(body, dict[str, Any])
-    given = {name: value for name, value in given.items() if value is not None}
     options = STANDARD_OPTIONS.union(*(model.extra_sampling for model in models))
     sampling = {
         name: given.pop(name) for name in sorted(options & given.keys() - {*_TYPED_OPTIONS})
@@ -91,6 +92,8 @@ def decode_chat(body: bytes, models: Sequence[Model]) -> tuple[ChatRequest, dict
         raise invalid(explain(error, ChatRequest)) from None
     if chat.logprobs:
         raise invalid("`logprobs` cannot be given, since only an answer's text is kept.")
+    if not all(isinstance(tool.get("function"), dict) for tool in chat.tools):
+        raise invalid("`tools` may hold only functions, each with its `function`.")
     return chat, sampling
 
 
@@ -104,6 +107,12 @@ def to_job(
         "response_format": chat.response_format,
     }
     step_fields = {name: value for name, value in options.items() if value}
+    if chat.tools:
+        step_fields |= _given(chat, ("tools", "tool_choice", "parallel_tool_calls"))
+    elif chat.tool_choice is not None and workflow.steps[-1].tools:
+        step_fields["tool_choice"] = chat.tool_choice
+    elif chat.tool_choice not in (None, "auto", "none"):
+        raise invalid("`tool_choice` needs `tools`.")
     overrides = _given(chat, _JOB_FIELDS)
     *earlier, last = workflow.steps
     last = replace(last, **step_fields, sampling=(last.sampling or {}) | sampling or None)
@@ -113,6 +122,7 @@ def to_job(
         **fields,
         messages=chat.messages,
         tenant=tenant,
+        live=bool(chat.stream) and (workflow.live if chat.live is None else chat.live),
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
         overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),

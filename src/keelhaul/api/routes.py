@@ -20,6 +20,8 @@ from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
 from keelhaul.api.chat_request import ChatRequest
 from keelhaul.api.openapi import describe
+from keelhaul.api.responses_reply import Response
+from keelhaul.api.responses_request import ResponsesRequest
 from keelhaul.api.route import Route
 from keelhaul.api.service import MembershipChange, WantedNodes
 from keelhaul.api.shapes import (
@@ -68,6 +70,9 @@ ROUTES = (
 
     Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
           headers=("Idempotency-Key",), body=ChatRequest, reply=ChatCompletion,
+          media="text/event-stream", refusals=(404, 429, 502, 504)),
+    Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
+          headers=("Idempotency-Key",), body=ResponsesRequest, reply=Response,
           media="text/event-stream", refusals=(404, 429, 502, 504)),
     Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),

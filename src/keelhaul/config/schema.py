@@ -64,6 +64,8 @@ class Workflow(Section, frozen=True):
     deadline_s: float | None = None
     timeout_s: float | None = None
     prefer: Preference | None = None
+    # Whether a streamed chat carries the last step's tokens as they come.
+    live: bool = False
 
 
 class Tls(Section, frozen=True):

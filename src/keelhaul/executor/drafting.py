@@ -42,6 +42,8 @@ class Drafting:
         followed, draft = self._followed.get(run, (None, None))
         if draft is None or followed is not attempt or not run.is_watched:
             return None
+        if run.is_live and draft.step == len(run.results):
+            run.streaming = attempt
         return Drafted(
             run.slot, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)
         )

@@ -48,7 +48,9 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
     if first.messages is None and second.format_1_digest is not None:
         second = _as_in_format_1(second)
     second_digest = second.overrides_digest
-    second = replace(second, overrides_digest=first.overrides_digest, traceparent=first.traceparent)
+    # These say how the job is asked for and watched, and not what it is.
+    incidental = ("overrides_digest", "traceparent", "live")
+    second = replace(second, **{name: getattr(first, name) for name in incidental})
     if second_digest is not None and second_digest == first.overrides_digest:
         # Any difference in these comes from an edit of the workflow.
         settled = ("steps", "deadline_s", "timeout_s", "prefer")

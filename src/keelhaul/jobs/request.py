@@ -136,3 +136,5 @@ class JobRequest(JobBody, frozen=True):
     format_1_digest: bytes | None = None
     # The caller's W3C trace context, which model servers get as a header.
     traceparent: str | None = None
+    # Whether a client is sent the last step's text as it comes, which cannot be taken back.
+    live: bool = False

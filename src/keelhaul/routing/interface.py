@@ -34,9 +34,16 @@ class Task:
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
     has_local_steps: bool = field(init=False)
+    # Set by the driver once it has passed on text of a live step. No other attempt may then win.
+    streaming: "Attempt | None" = field(default=None, kw_only=True)
 
     def __post_init__(self) -> None:
         self.has_local_steps = any(step.may_be_local for step in self.request.steps)
+
+    @property
+    def is_live(self) -> bool:
+        """Whether a client is sent the current step's text as it comes."""
+        return self.request.live and len(self.results) + 1 == len(self.request.steps)
 
 
 @dataclass(slots=True, eq=False)

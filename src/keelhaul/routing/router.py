@@ -95,6 +95,7 @@ class CellRouter:
         else:
             job.prefix = None
         spent = 0 if job.last_server else task.inherited_failures
+        task.streaming = None
         job.step = Step(
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
         )
@@ -108,6 +109,10 @@ class CellRouter:
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if not isinstance(attempt, Run) or not attempt.live:
+            return
+        if attempt.task.streaming not in (None, attempt) and attempt.step.original is None:
+            # It was sent while the other was silent, and that one's text has gone out since.
+            attempts.close(self.cell, now, attempt)
             return
         if failure := vetting.check(attempt, completion, self.cell.tiers):
             self.failed(now, attempt, failure)

@@ -20,7 +20,8 @@ def send(cell: Cell, now: float, step: Step, choice: Choice, server: Server) -> 
         tier.name,
         server.url,
         fitting.max_tokens_on(server, step, choice),
-        stop_loops=step.stop_loops,
+        # Stopping a loop early only asks for another attempt, which a live step cannot have.
+        stop_loops=step.stop_loops and not job.task.is_live,
         step=step,
         choice=choice,
         host=server,

@@ -73,6 +73,10 @@ class Dispatcher:
         if step.drafts:
             self.review(now, step)
             return
+        if isinstance(streaming := step.job.task.streaming, Run):
+            if not streaming.live or streaming.host.down_at is not None:
+                self.end_live_step(now, step, "attempts_exhausted", "Its server stopped answering.")
+            return
         allowed = fitting.suitable(step, self._cell.tiers)
         if not allowed:
             self.give_up(now, step, *(step.problem or TOO_LONG))
@@ -96,7 +100,7 @@ class Dispatcher:
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
         choice = None
-        may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and not self.economizes
+        may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and self._may_repeat(step)
         if may_improve and step.sides and (until := self.sides.awaited_until(now, step)):
             self.postpone(step, until)
             return
@@ -231,6 +235,12 @@ class Dispatcher:
             message = f"Step {step.index + 1}: {message}"
             self._cell.actions.append(Fail(step.job.task, code, message))
 
+    def end_live_step(self, now: float, step: Step, code: str, cause: str) -> None:
+        """The attempt whose text a client has been sent gave no answer, and no other can."""
+        for run in step.runs[:]:
+            attempts.close(self._cell, now, run)
+        self.give_up(now, step, code, f"It failed after its text had begun to stream. {cause}")
+
     def forget(self, now: float, job: Job) -> None:
         if job.step is not None:
             self.sides.cancel(now, job.task)
@@ -276,8 +286,12 @@ class Dispatcher:
     def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
         attempts.send(self._cell, now, step, choice, server)
         choice.tier.allowance.earn()
-        if step.companions and step.attempts == 1 and not self.economizes:
+        if step.companions and step.attempts == 1 and self._may_repeat(step):
             self.sides.accompany(now, step)
+
+    def _may_repeat(self, step: Step) -> bool:
+        """Whether more than one output may be made, for the sake of quality."""
+        return not (self.economizes or step.job.task.is_live)
 
 
 def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:

@@ -46,6 +46,14 @@ class Retries:
             failure = Failure(Fault.OVERLOADED, failure.message, failure.status)
         step, fault = run.step, failure.fault
         said = _note(now, run, failure)
+        if run is run.task.streaming:
+            if fault is not Fault.CONTEXT:
+                blame.note_failure(self._cell, now, run, failure)
+            code = (
+                TOO_LONG[0] if fault is Fault.CONTEXT else _CODES.get(fault, _CODES[Fault.BROKEN])
+            )
+            self._dispatcher.end_live_step(now, step, code, said)
+            return
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, failure, self._cell.tiers)
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")

@@ -1,0 +1,126 @@
+"""A job's outcome in the shape of OpenAI's Responses API."""
+
+import itertools
+from typing import Any, Literal
+
+import msgspec
+
+from keelhaul.api.chat_reply import Heading, Outcome
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.problem import Problem
+
+_Status = Literal["in_progress", "completed", "incomplete"]
+_Item = dict[str, Any]
+
+
+class Response(msgspec.Struct):
+    """`id` is the job's."""
+
+    id: str
+    object: Literal["response"]
+    created_at: int
+    model: str | None
+    status: _Status
+    output: list[_Item] = []
+    usage: dict[str, Any] | None = None
+    incomplete_details: dict[str, str] | None = None
+    error: None = None
+    # Typed clients require these echoes of the request, which is not kept while its job runs.
+    tools: tuple[()] = ()
+    tool_choice: str = "auto"
+    parallel_tool_calls: bool = True
+
+
+class ResponsesFormat:
+    def __init__(self, heading: Heading) -> None:
+        self._heading = heading
+        self._numbers = itertools.count()
+        self._message_id = f"msg_{heading.id}"
+        self._in_text = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
+        self._has_begun_text = False
+
+    def whole(self, outcome: Outcome) -> Response:
+        response = self._response("incomplete" if outcome.truncated else "completed")
+        if outcome.text:
+            response.output.append(self._message(response.status, [_part(outcome.text)]))
+        response.output += itertools.starmap(self._call, enumerate(outcome.tool_calls))
+        response.usage = {
+            "input_tokens": outcome.usage.prompt_tokens,
+            "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+            "output_tokens": outcome.usage.completion_tokens,
+            "output_tokens_details": {"reasoning_tokens": 0},
+            "total_tokens": outcome.usage.total_tokens,
+        }
+        if outcome.truncated:
+            response.incomplete_details = {"reason": "max_output_tokens"}
+        return response
+
+    def opening(self) -> bytes:
+        return self._event("created", response=self._response("in_progress")) + self.heartbeat()
+
+    def text(self, text: str) -> bytes:
+        events = b""
+        if not self._has_begun_text:
+            self._has_begun_text, item = True, self._message("in_progress", [])
+            events += self._event("output_item.added", output_index=0, item=item)
+            events += self._event("content_part.added", **self._in_text, part=_part(""))
+        return events + self._event("output_text.delta", **self._in_text, delta=text, logprobs=[])
+
+    def heartbeat(self) -> bytes:
+        return self._event("in_progress", response=self._response("in_progress"))
+
+    def closing(self, outcome: Outcome) -> bytes:
+        response, events = self.whole(outcome), []
+        for index, item in enumerate(response.output):
+            if item["type"] == "message":
+                text, place = outcome.text, self._in_text
+                events.append(self._event("output_text.done", **place, text=text, logprobs=[]))
+                events.append(self._event("content_part.done", **place, part=_part(text)))
+            else:
+                events += self._call_events(index, item)
+            events.append(self._event("output_item.done", output_index=index, item=item))
+        return b"".join(events) + self._event(response.status, response=response)
+
+    def error(self, problem: Problem) -> bytes:
+        # Some clients read the event's own members, and some only a nested object.
+        error = {"message": problem.detail, "code": problem.code, "param": None}
+        return self._encoded("error", error | {"error": error})
+
+    def _call_events(self, index: int, item: _Item) -> list[bytes]:
+        place, arguments = {"item_id": item["id"], "output_index": index}, item["arguments"]
+        begun = item | {"arguments": "", "status": "in_progress"}
+        whole = {"arguments": arguments, "name": item["name"]}
+        return [
+            self._event("output_item.added", output_index=index, item=begun),
+            self._event("function_call_arguments.delta", **place, delta=arguments),
+            self._event("function_call_arguments.done", **place, **whole),
+        ]
+
+    def _response(self, status: _Status) -> Response:
+        heading = self._heading
+        return Response(heading.id, "response", heading.created, heading.model, status)
+
+    def _message(self, status: _Status, content: list[_Item]) -> _Item:
+        item = {"id": self._message_id, "type": "message", "role": "assistant"}
+        return {**item, "status": status, "content": content}
+
+    def _call(self, number: int, call: ToolCall) -> _Item:
+        return {
+            "id": f"fc_{self._heading.id}_{number}",
+            "type": "function_call",
+            "status": "completed",
+            "call_id": call.id,
+            "name": call.function.name,
+            "arguments": call.function.arguments,
+        }
+
+    def _event(self, kind: str, /, **fields: Any) -> bytes:
+        return self._encoded(f"response.{kind}", fields)
+
+    def _encoded(self, kind: str, fields: dict[str, Any]) -> bytes:
+        data = msgspec.json.encode({"type": kind, "sequence_number": next(self._numbers)} | fields)
+        return b"event: %b\ndata: %b\n\n" % (kind.encode(), data)
+
+
+def _part(text: str) -> _Item:
+    return {"type": "output_text", "text": text, "annotations": []}

@@ -1,0 +1,159 @@
+"""The stateless part of OpenAI's Responses API, restated as the chat that asks the same."""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from keelhaul.api.parsing import explain, invalid
+from keelhaul.jobs.messages import Ignored
+from keelhaul.jobs.request import MAX_MESSAGES, Tokens
+
+_Fields = dict[str, Any]
+_STATEFUL = ("previous_response_id", "conversation", "prompt")
+
+
+class _Item(msgspec.Struct, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
+    id: Ignored = None
+    status: Ignored = None
+
+
+class _Part(msgspec.Struct, forbid_unknown_fields=True):
+    type: Literal["input_text", "output_text", "text"]
+    text: str
+    annotations: Ignored = None
+    logprobs: Ignored = None
+    parsed: Ignored = None
+
+
+class _Message(_Item, tag="message"):
+    role: Literal["system", "developer", "user", "assistant"]
+    content: str | list[_Part]
+    phase: Ignored = None
+
+
+class _Call(_Item, tag="function_call"):
+    call_id: str
+    name: str
+    arguments: str
+    parsed_arguments: Ignored = None
+
+
+class _CallOutput(_Item, tag="function_call_output"):
+    call_id: str
+    output: str | list[_Part]
+
+
+class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
+    type: Literal["function"]
+    name: str
+    description: str | None = None
+    parameters: _Fields | None = None
+    strict: bool | None = None
+
+
+class _ToolChoice(msgspec.Struct, forbid_unknown_fields=True):
+    type: Literal["function"]
+    name: str
+
+
+class _Text(msgspec.Struct, forbid_unknown_fields=True):
+    format: _Fields | None = None
+    verbosity: Literal["medium"] | None = None
+
+
+class ResponsesRequest(msgspec.Struct):
+    """Any other field is taken as in a chat, such as `temperature`, `stream` and `live`."""
+
+    model: str
+    input: str | Annotated[list[_Message | _Call | _CallOutput], Meta(max_length=MAX_MESSAGES)]
+    instructions: str | None = None
+    max_output_tokens: Tokens | None = None
+    tools: list[_Tool] = []
+    tool_choice: Literal["auto", "none", "required"] | _ToolChoice | None = None
+    text: _Text | None = None
+    # Only the values that ask for what happens anyway are taken. No reply holds reasoning.
+    include: list[Literal["reasoning.encrypted_content"]] = []
+    truncation: Literal["disabled"] | None = None
+    background: bool = False
+
+
+def as_chat(given: _Fields) -> _Fields:
+    """`given` holds no nulls at its top."""
+    if name := next((name for name in _STATEFUL if name in given), None):
+        raise invalid(f"`{name}` is not supported. Send the whole history in `input`.")
+    if isinstance(given.get("input"), list):
+        given["input"] = [_with_type(item) for item in given["input"]]
+    try:
+        request = msgspec.convert(given, ResponsesRequest)
+    except msgspec.ValidationError as error:
+        raise invalid(explain(error, ResponsesRequest)) from None
+    if request.background:
+        raise invalid("`background` is not supported. Submit a job to /v1/jobs instead.")
+    chat = {
+        "model": request.model,
+        "messages": _messages(request),
+        "max_tokens": request.max_output_tokens,
+        "tools": [_function(msgspec.to_builtins(tool)) for tool in request.tools],
+        "tool_choice": request.tool_choice,
+        "response_format": _response_format(request.text.format if request.text else None),
+    }
+    if isinstance(request.tool_choice, _ToolChoice):
+        chat["tool_choice"] = _function(msgspec.to_builtins(request.tool_choice))
+    others = {k: v for k, v in given.items() if k not in ResponsesRequest.__struct_fields__}
+    if name := next((name for name in others if name in chat), None):
+        raise invalid(f"`{name}` is a field of chat completions, and not of responses.")
+    return others | {name: value for name, value in chat.items() if value is not None}
+
+
+def _with_type(item: Any) -> Any:
+    """A message may leave its type out, and clients write null for what an item lacks."""
+    if not isinstance(item, dict):
+        return item
+    return {"type": "message"} | {name: value for name, value in item.items() if value is not None}
+
+
+def _messages(request: ResponsesRequest) -> list[_Fields]:
+    messages: list[_Fields] = []
+    if request.instructions:
+        messages.append({"role": "system", "content": request.instructions})
+    if isinstance(request.input, str):
+        return [*messages, {"role": "user", "content": request.input}]
+    for item in request.input:
+        if isinstance(item, _Message):
+            messages.append({"role": item.role, "content": _content(item.content)})
+        elif isinstance(item, _CallOutput):
+            content = _content(item.output)
+            messages.append({"role": "tool", "tool_call_id": item.call_id, "content": content})
+        else:
+            # In a chat, an answer's text and all its calls are one message.
+            if not messages or messages[-1]["role"] != "assistant":
+                messages.append({"role": "assistant"})
+            function = {"name": item.name, "arguments": item.arguments}
+            call = {"id": item.call_id, "type": "function", "function": function}
+            messages[-1].setdefault("tool_calls", []).append(call)
+    return messages
+
+
+def _content(content: str | list[_Part]) -> str | list[_Fields]:
+    if isinstance(content, str):
+        return content
+    if len(content) == 1:
+        return content[0].text
+    return [{"type": "text", "text": part.text} for part in content]
+
+
+def _function(flat: _Fields) -> _Fields:
+    return {"type": "function", "function": _without_type(flat)}
+
+
+def _response_format(flat: _Fields | None) -> _Fields | None:
+    if flat is None or flat.get("type") == "text":
+        return None
+    if flat.get("type") == "json_schema":
+        return {"type": "json_schema", "json_schema": _without_type(flat)}
+    return flat
+
+
+def _without_type(flat: _Fields) -> _Fields:
+    return {name: value for name, value in flat.items() if name != "type"}
