@@ -39,6 +39,8 @@ def serve(port, gap_s):
             for _ in range(int(STREAM_S / gap_s)):
                 writer.write(CHUNK % (time.monotonic(), b"null"))
                 await asyncio.sleep(gap_s)
+                if writer.is_closing():
+                    return
             writer.write(CHUNK % (time.monotonic(), b'"stop"') + b"data: [DONE]\n\n")
         writer.close()
 

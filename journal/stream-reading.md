@@ -146,6 +146,35 @@ One more design was built for them (`mark_at_ending.patch`, on `7331756`). A str
 still wake for the end at once. Side by side on one core it gave 479 and 361 against 493 and 380, and over https 778 and 865
 against 868 and 977. 4% does not pay for seeing a short ending, such as an error, up to a second late.
 
+## Fourth round: after the output check
+
+The aim was to take a large part out of the 0.36 ms that streams cost a step. It was missed: with the output check, a request
+costs about 7% more than before. `run.py --together` runs versions at once on one core, so that they share the noise of a machine
+whose load was about 30. µs of CPU a request, in three rounds:
+
+| | `42d7c25` | with the check | and trimmed (`167b47c`) |
+| --- | --- | --- | --- |
+| 16 tokens a chunk | 621, 656, 679 | 712, 743, 736 | 657, 723, 724 |
+| 1 token a chunk | 1179, 1893, 2018 | 1312, 2044, 2254 | 1278, 1984, 2176 |
+
+The trimming was to decode the model's id only until it is known, to sweep from a deque, and to skip a client's validation for
+our own messages. What did not pay, each beside its baseline in the same run:
+
+| tried | result |
+| --- | --- |
+| Sweeps every second | 597, 778, 913 against 622, 814, 939. Not worth the slack under the promised 5 s. |
+| That, with no Python run for a read: the parser's method is the protocol's | 586, 760, 910, and the end is seen 1.7 ms later. |
+| That sweep, with reads from an epoll set of our own every 4 ms | 682, 846, 1014. |
+| That sweep, always batched | 951 and 914 against 710 and 702. |
+
+The second row was the surprise, and is why no native reader was written: the interpreter is not what a read costs. Called in a
+loop, all the decoding and checking of a request takes about 50 µs. In place a request costs 200 µs and then 20 for each
+chunk, which we put down to waking and cold caches. An input of 100 KB added about 200 µs in both versions, and was left.
+
+A batched stream needs a new connection, whose handshake and wait to be accepted fell between one step and the next. Now the next
+connection is made ahead. With that turned on for half the servers of one `token-chunks` run at a twelfth of the scale, the time from sending to
+the reply's first byte had a p99 of 25, 66 and 31 ms against 39, 135 and 54, and half the median. The full-scale gap was not measured.
+
 ## The code against real servers
 
 Ollama 0.24 was run with a small model. The others were read, in their source and bug reports.
@@ -160,7 +189,8 @@ Ollama 0.24 was run with a small model. The others were read, in their source an
 | A tool call or a `refusal` has no content | An empty output was committed | Unusable |
 | DeepSeek ends a broken stream with `insufficient_system_resource` or `aborted` | Half an answer was committed | A broken attempt |
 
-A 400 inside a stream stays a broken attempt, because it is vLLM's default code for any exception there.
+A 400 inside a stream then stayed a broken attempt, because it is vLLM's default code for any exception there. Now the router
+weighs it as evidence.
 
 ## Prompts that Ollama cuts
 
@@ -184,8 +214,7 @@ A prompt within 4 tokens of the context may be refused although it was whole.
 
 ## Decisions about meaning
 
-- A stream is whole once a `finish_reason` arrives, even if the connection then dies before the
-  usage chunk. A chunk that cannot be parsed fails the attempt, because skipping it could leave a
+- A stream was whole once a `finish_reason` arrived; [the output check](output-check.md) changed that. A chunk that cannot be parsed fails the attempt, because skipping it could leave a
   hole in committed text.
 - A reused connection that dies with no reply is retried only within 1 s of the request. Later than
   that the server had taken it, and a silent second try would bypass the retry budget.

@@ -29,6 +29,9 @@ class AgentPromises(Promises):
     def is_open(self, job):
         return job.request.open and not any(a.close for a in self.appends.get(job.id, ()))
 
+    def is_at_rest(self, job):
+        return job.ended or (self.is_open(job) and len(job.outputs) == len(self.steps(job)))
+
     def is_whole(self, job):
         return len(job.outputs) == len(self.steps(job)) and not self.is_open(job)
 
@@ -71,12 +74,8 @@ class AgentWorkload(JobWorkload):
         self._sent = []
 
     def _new_request(self):
-        request = super()._new_request()
-        steps = (_FIRST, *self._new_steps(2))
-        if self._random.random() < 0.3:
-            return msgspec.structs.replace(request, steps=steps)
-        # One that nobody closes must still end while the schedule runs.
-        return msgspec.structs.replace(request, steps=steps, open=True, timeout_s=2.0)
+        steps, is_open = (_FIRST, *self._new_steps(2)), self._random.random() < 0.7
+        return msgspec.structs.replace(super()._new_request(), steps=steps, open=is_open)
 
     def _new_steps(self, most):
         given = StepRequest(output=f"given {next(self._numbers)}")
@@ -100,7 +99,7 @@ class AgentWorkload(JobWorkload):
             if problem.code == "conflict":
                 is_late = job.ended or not promises.is_open(job)
                 is_rival = is_late or append.after < len(promises.steps(job))
-                require(is_rival and not is_committed, "only a rival append conflicts", job.id)
+                require(is_rival and not is_committed, "only a rival append conflicts", problem)
             require(not (was_committed and problem.code == "busy"), "a repeat is never refused")
             raise
         require(append in promises.appends.get(job.id, ()), "an answered append is committed")

@@ -53,7 +53,8 @@ class JobWorkload:
 
     def is_done(self):
         """Whether every request is answered, every job ended and every reservation released."""
-        if self._unanswered or not all(job.ended for job in self._promises.jobs.values()):
+        promises = self._promises
+        if self._unanswered or not all(map(promises.is_at_rest, promises.jobs.values())):
             return False
         return not any(
             load.running or load.reserved_tokens

@@ -92,6 +92,9 @@ class Promises:
         require(holds, "a read shows committed state only", job.id)
         require(began_at < job.gone_at + _ERASED_WITHIN_S, "an erased job is not served", job.id)
 
+    def is_at_rest(self, job):
+        return job.ended
+
     def is_whole(self, job):
         return len(job.outputs) == len(job.request.steps)
 

@@ -33,6 +33,7 @@ class Shared:
     # Waits, event streams and chats.
     waiting: set["Call"] = field(default_factory=set)
     stopping: bool = False
+    next_draft_read_at: float = 0.0
 
 
 @dataclass(slots=True, eq=False)

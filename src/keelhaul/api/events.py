@@ -20,6 +20,10 @@ HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
 _PATIENCE_S = 5.0
 _PAUSE_S = 0.2
+# Each read of a draft costs its job's leader CPU. Past this rate a process's readers take turns,
+# and each read gathers more text. A first token never waits for a turn.
+_DRAFT_READS_PER_S = 800
+_DRAFT_BURST_S = 0.1
 
 
 async def next_change(call: Call, job_id: str, after_version: int | None) -> Rendered | None:
@@ -53,6 +57,11 @@ async def drafts(call: Call, job_id: str) -> AsyncIterator[Draft]:
         if draft is not None:
             source, offset = draft.source, draft.offset + len(draft.text)
             yield draft
+            now = time.monotonic()
+            turn_at = max(call.shared.next_draft_read_at, now - _DRAFT_BURST_S)
+            call.shared.next_draft_read_at = turn_at + 1 / _DRAFT_READS_PER_S
+            if turn_at > now:
+                await asyncio.sleep(turn_at - now)
 
 
 async def stream(call: Call) -> web.StreamResponse:

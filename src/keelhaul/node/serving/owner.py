@@ -140,6 +140,8 @@ class Owner:
             return
         if isinstance(request, AddSteps):
             if (problem := self._append(request.record, history)) is not None:
+                # The job's end may be only proposed so far, and could yet be lost.
+                await self._settle(shard, term, NOT_OWNER)
                 # A deposed leader may have missed this very append, made through its successor.
                 await self._confirm(shard, term)
                 raise problem

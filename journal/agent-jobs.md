@@ -1,0 +1,53 @@
+# Agent jobs
+
+## The problem
+
+A job was a fixed chain. A revision ran although its check had passed, no test or tool could run between steps, and
+nobody saw a token before its step was committed. All three had to be added without a new way to lose or repeat a step,
+and without slowing the jobs that use none of it.
+
+## Steps that need no server
+
+| option | verdict |
+| --- | --- |
+| The ledger derives skips, with no record | Every replica would unpack every output, and a version would no longer be a count of records. Not built. |
+| The leader settles them | It keeps text packed, and is the scarcest process. Not built. |
+| **The executor settles them, and commits an ordinary output** | No new record, and the rule of one output for each step already covers them. It costs one commit each. |
+
+The router is told only of the next step that needs a server. It sees the skips as it passes them, and weighs each later
+conditional step by how often that workflow's kind has run.
+
+## Appends
+
+An append is a record, and the leader orders it with the job's outputs. The hard part is which record ends the job: a bare
+close can race with the last output, whose executor believes that more may come. So for open jobs the leader, which knows all
+that it has proposed, sets `last` itself.
+
+Telling a running executor of new steps would save a hand-out, but needs a new message and a rule for claims after an election.
+Instead an executor lets an open job go after the last step that it knows, and the leader hands it out again if there are
+more. A stale view is harmless, since a step depends only on earlier ones. The price is that a deadline which an append
+renewed reaches the router only then.
+
+The seeded simulator has a workload with rival and repeated appends. Two planted bugs showed what it can see. Trusting the
+executor's `last` failed 30 of 40 schedules. An executor that forgets a job without saying so passed all 40, because the
+workload's open jobs timed out after 2 s and hid it; with long time-outs it fails 4 of 40. That change also found a real bug
+in 2 of 760 schedules: an append got `conflict` for a job whose end was only proposed, and might yet be lost. A refusal now waits
+for the log to commit.
+
+## Drafts
+
+A watcher may be at any node, and its job's executor at any other. The one process that both can always find is the leader.
+So the executor sends text to the leader, only while somebody watches, and a watcher long-polls the leader with its position.
+Polls keep no state that a fail-over could lose. Each attempt has a random name, so two leaders' attempts are never spliced.
+
+A chunk costs about 0.7 ms of CPU over all nodes, which is too much for 5,000 streams on three. Single runs of
+`benchmarks/draft_latency.py` on a busy machine, with one client process that may itself have been a limit:
+
+| pacing of polls | 500 streams, later tokens p99 | 5,000 streams, first token p99 | jobs of 10,000 that streamed |
+| --- | --- | --- | --- |
+| None | 19 ms | 497 ms | 7,979 |
+| A pause in proportion to the readers | 297 ms | 244 ms | 10,000 |
+| **Turns, only past 800 reads a second** | 28 ms | 440 ms | 10,000 |
+
+None meets the aim of 50 ms at 5,000 streams. The next thing to try is one poll for all of a node's watchers, which would take
+the cost of each stream off the leader.
