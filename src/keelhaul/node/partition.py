@@ -269,8 +269,9 @@ class Partition:
         replica, load, ticked_at = self.replica, self._executor.load, self._now()
         while True:
             now = self._now()
-            self._admission.observe(now - ticked_at, max(load.late_s, self.leader.executors.late_s))
-            self._commits.economize(strained=load.is_high)
+            late_s = max(load.late_s, self.leader.executors.late_s)
+            self._admission.observe(now - ticked_at, late_s)
+            self._commits.economize(late_s)
             replica.able = not self._keeper.trouble
             replica.tick(now)
             self.path.tick()

@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from keelhaul.admission.load import AIM_S
 from keelhaul.node.disk.thread import DiskThread
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica
@@ -25,8 +26,8 @@ _LONGEST_CYCLE_S = 0.011
 # A new job's cycle comes early, since its client is waiting. These are shares of a cycle: the least
 # gap, the least on average, and how far a burst of jobs may get ahead of that average.
 _EARLIEST, _LEAST_MEAN, _BURST = 0.25, 0.7, 3.0
-# For a process that is short of CPU.
-_STRAINED_STRETCH = 2.5
+# For processes that are short of CPU. It is reached well before admission refuses jobs.
+_MOST_STRETCH, _LATE_AT_LONGEST_S = 3.5, AIM_S / 2
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
@@ -80,8 +81,10 @@ class GroupCommit:
             self._send_heartbeat(now)
             self._mesh.pulse()
 
-    def economize(self, *, strained: bool) -> None:
-        self._cycle_s = self._usual_cycle_s * (_STRAINED_STRETCH if strained else 1)
+    def economize(self, late_s: float) -> None:
+        """Every node pays for each of the leader's cycles, so they lengthen when any is late."""
+        shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
+        self._cycle_s = self._usual_cycle_s * (1 + shortage * (_MOST_STRETCH - 1))
 
     def schedule(self, now: float) -> None:
         replica = self._replica
