@@ -134,7 +134,7 @@ class Pacing(Policy):
             job.pace = min(job.pace, turn_s / (TURN * job.deadline_s))
 
     def time_cost(self, job: Job) -> float:
-        return preferences.time_cost(job, self.cell.backlog.token_s, self._job_tokens)
+        return job.weight * preferences.time_cost(job, self.cell.backlog.token_s, self._job_tokens)
 
     def price(self, tier: Tier) -> float:
         return self.prices.quote(tier) if tier.slots else 0.0

@@ -6,7 +6,7 @@ from keelhaul.routing.pool.work import Job
 
 # What it costs a job to take as long again as the pool's mean job does.
 BALANCED_COST = 0.035
-SPEED_COST = 0.55
+SPEED_COST = 0.68
 QUALITY_COST = 0.003
 # Where jobs are quicker than this, the time that a weaker model saves is too little to notice.
 NOTICED_S = 20.0

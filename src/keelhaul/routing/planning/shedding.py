@@ -15,7 +15,7 @@ from keelhaul.routing.pool.work import Job
 LEAST_EXCESS = 0.15
 LONGEST_PAUSE_S = 10.0
 # It has lasted once it is this old. Jobs with no deadline are promised a minute.
-LASTING_S = 30.0
+LASTING_S = 35.0
 PROMISED_S = 60.0
 # A job whose deadline is this many times the overload's age is expected to outwait it.
 OUTWAITING = 10.0
