@@ -128,3 +128,14 @@ class TestSlowScorer:
         (job,) = await pool.run(1)
         assert job.steps[0].quality_score == 1
         assert "stalled" not in {decision.reason for decision in job.steps[0].routing}
+
+
+async def test_tokens_are_counted_by_tenant_and_model_also_when_discarded(pool):
+    for number in range(2):
+        pool.play(number, WRONG["stub"])
+    await pool.run(1)
+    attempts = sum(bool(request.body) for server in pool.servers for request in server.requests)
+    _, body = await asyncio.to_thread(fetch, f"{pool.cluster.urls[0]}/metrics")
+    for name, each in ("prompt", 20), ("output", 10):
+        series = f'keelhaul_{name}_tokens_used_total{{model="small",tenant="default",worker="0"}}'
+        assert attempts > 1 and f"{series} {float(each * attempts)}" in body.decode()

@@ -22,7 +22,7 @@ from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
 from keelhaul.api.totals import model_totals, node_total
 from keelhaul.routing.interface import ModelLoad
 from keelhaul.telemetry.alerts import Alert
-from keelhaul.telemetry.tally import BUCKETS_S
+from keelhaul.telemetry.tally import BUCKETS_S, model_and_tenant
 
 _COUNTERS = {
     "jobs_accepted": "Jobs saved on a majority.",
@@ -36,6 +36,10 @@ _LABELLED_COUNTERS = {
     "steps_committed": ("model", "Steps whose output was committed."),
     "output_tokens": ("model", "Tokens in committed outputs."),
     "attempts_failed": ("fault", "Requests to model servers that failed."),
+}
+_USAGE_COUNTERS = {
+    "prompt_tokens_used": "Prompt tokens of all attempts, discarded ones included.",
+    "output_tokens_used": "Output tokens of all attempts, discarded ones included.",
 }
 _HISTOGRAMS = {
     "job_duration": "From a job's acceptance to its end.",
@@ -163,6 +167,13 @@ def _counters(reports: list[WorkerReport]) -> Iterator[Metric]:
             counts = dict.fromkeys(_FROM_ZERO.get(name, ()), 0) | getattr(report.tally, name)
             for key, count in counts.items():
                 family.add_metric([key, str(report.worker)], count)
+        yield family
+    for name, meaning in _USAGE_COUNTERS.items():
+        labels = ["model", "tenant", "worker"]
+        family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=labels)
+        for report in reports:
+            for key, count in getattr(report.tally, name).items():
+                family.add_metric([*model_and_tenant(key), str(report.worker)], count)
         yield family
 
 

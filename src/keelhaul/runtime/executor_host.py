@@ -12,6 +12,7 @@ from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor, Request
+from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
@@ -134,6 +135,7 @@ class ExecutorHost:
             except Exception as error:
                 self.core.raised(now, request.attempt, error)
         elif isinstance(request, Close):
+            count_usage(self._tally, request.attempt)
             self._client.close(request.attempt)
         elif isinstance(request, Follow):
             self._client.watch(request.attempt, partial(self._drafted, request.attempt))
@@ -156,10 +158,12 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
+        count_usage(self._tally, attempt, completion)
         self.core.finished(self._now(), attempt, completion)
         self._pump()
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
         add(self._tally.attempts_failed, failure.fault.value)
+        count_usage(self._tally, attempt)
         self.core.failed(self._now(), attempt, failure)
         self._pump()

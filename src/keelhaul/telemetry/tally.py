@@ -41,11 +41,22 @@ class Tally(msgspec.Struct):
     # By model.
     steps_committed: dict[str, int] = {}
     output_tokens: dict[str, int] = {}
+    # By `usage_key`, of every attempt.
+    prompt_tokens_used: dict[str, int] = {}
+    output_tokens_used: dict[str, int] = {}
     # By fault.
     attempts_failed: dict[str, int] = {}
     job_duration: Histogram = msgspec.field(default_factory=Histogram)
     commit_duration: Histogram = msgspec.field(default_factory=Histogram)
     sync_duration: Histogram = msgspec.field(default_factory=Histogram)
+
+
+def usage_key(model: str, tenant: str) -> str:
+    return f"{model}\0{tenant}"
+
+
+def model_and_tenant(key: str) -> list[str]:
+    return key.split("\0", 1)
 
 
 def add(counts: dict[str, int], key: str, amount: int = 1) -> None:

@@ -4,6 +4,7 @@ import { byId, colourOf, el, meter, modelName, price, seconds, span, table, whol
 
 // What routing aims at for a job that has no deadline.
 const USUAL_DEADLINE_S = 60;
+const ASKED_CHARS = 400;
 let drawn = { id: null, version: null };
 
 export const isShown = (id) => drawn.id === id;
@@ -25,8 +26,9 @@ export function showJob(job) {
   byId("job-title").textContent = job.id;
   byId("job").replaceChildren(
     el("p", {}, ...headline(job)),
+    asked("Input", job.request?.input ?? job.request?.messages?.at(-1).content),
     el("div", { className: "axis soft" }, el("div", {}, ...ticks)),
-    ...job.steps.map((step, index) => stepRow(step, index, length_s, opened[index] ?? false)),
+    ...job.steps.map((step, index) => stepRow(step, job.request?.steps[index], index, length_s, opened[index] ?? false)),
   );
 }
 
@@ -44,12 +46,20 @@ function headline({ status, duration_s, deadline_s, tenant, workflow, error, tru
   ];
 }
 
-function stepRow(step, index, length_s, open) {
+function asked(label, content) {
+  const text = Array.isArray(content) ? content.map((part) => part.text).join("\n") : content;
+  if (!text) return "";
+  const shown = text.length > ASKED_CHARS ? `${text.slice(0, ASKED_CHARS)}…` : text;
+  return el("p", {}, span("soft", `${label}: `), el("bdi", {}, shown));
+}
+
+function stepRow(step, request, index, length_s, open) {
+  const task = asked("Asked", request?.prompt ?? request?.instruction);
   const name = el("span", { title: step.kind }, `${index + 1}. ${step.kind}`);
   if (!step.model) {
     const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
     const text = step.output ? el("pre", { dir: "auto", tabIndex: 0 }, step.output) : "";
-    return el("details", { open }, el("summary", {}, name, el("div"), span("soft", state)), text);
+    return el("details", { open }, el("summary", {}, name, el("div"), span("soft", state)), task, text);
   }
   const bars = step.routing.map((decision) => el("div", {
     className: `attempt ${decision.outcome === "committed" ? "" : "discarded"}`,
@@ -64,7 +74,7 @@ function stepRow(step, index, length_s, open) {
   const cut = step.finish_reason === "length" ? el("p", { className: "warn" }, "This output was cut at max_tokens.") : "";
   return el("details", { open },
     el("summary", {}, name, el("div", {}, ...bars), facts),
-    el("div", { className: "reasons" }, ...step.routing.flatMap(reasons), cut, el("pre", { dir: "auto", tabIndex: 0 }, step.output)));
+    el("div", { className: "reasons" }, task, ...step.routing.flatMap(reasons), cut, el("pre", { dir: "auto", tabIndex: 0 }, step.output)));
 }
 
 const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${quality_score.toFixed(2)}`);

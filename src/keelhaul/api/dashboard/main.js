@@ -89,7 +89,7 @@ async function refreshJob(isListed) {
   const id = chosen();
   if (!id) return showNoJob(isListed ? "No job to show." : "The jobs cannot be listed.");
   try {
-    const job = await ask(`v1/jobs/${encodeURIComponent(id)}`);
+    const job = await ask(`v1/jobs/${encodeURIComponent(id)}?include=request`);
     if (id === chosen()) showJob(job);
   } catch (error) {
     // A job stays on the page through an outage, and leaves it only once it is known to be gone.
