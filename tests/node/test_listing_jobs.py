@@ -80,4 +80,4 @@ async def test_a_list_that_runs_out_of_time_says_why(monkeypatch, call_s, cause)
     monkeypatch.setattr(listing, "PATIENCE_S", 0.05)
     replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
     with pytest.raises(Problem, match=cause):
-        await list_jobs(ListJobs(None, None, None, 5), replica, archive, None)
+        await list_jobs(ListJobs(None, None, None, 5), replica, archive, AsyncMock())

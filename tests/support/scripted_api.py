@@ -155,7 +155,15 @@ class ScriptedService:
     async def feedback(self, job_id, tenant, correct):
         self.labels.append((self._job(job_id, tenant).id, correct))
 
-    async def list_jobs(self, tenant, status, before, limit):
+    async def ended(self, tenant, cursor, limit):
+        # Always one, so that no caller waits.
+        job = Job("job_ended", "failed", 2, "a", None, [], None, None, {}, 1.8e9, None, 1.0)
+        return [self._render(job)], "cursor", True
+
+    async def report(self, tenant, by, since_s):
+        return []
+
+    async def list_jobs(self, tenant, status, before, limit, tag=None):
         found = [
             JobSummary(job.id, job.status, job.tenant, job.created_at)
             for job in reversed(self.jobs.values())

@@ -107,7 +107,9 @@ async def list_recent(call: Call) -> web.Response:
     tenant = acting_for(call.tenant, query.tenant or None)
     # One more than a page tells whether another page follows.
     with call.until_hang_up():
-        jobs = await call.service.list_jobs(tenant, query.status or None, before, query.limit + 1)
+        jobs = await call.service.list_jobs(
+            tenant, query.status or None, before, query.limit + 1, query.tag or None
+        )
     page, cursor = jobs[: query.limit], None
     if len(jobs) > len(page):
         cursor = f"{float(page[-1].created_at)!r}~{page[-1].id}"

@@ -15,6 +15,8 @@ from keelhaul.api import (
     membership,
     metrics,
     replies,
+    results,
+    tags,
 )
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatCompletion, ModelCard, ModelList
@@ -26,6 +28,8 @@ from keelhaul.api.route import Route
 from keelhaul.api.service import MembershipChange, WantedNodes
 from keelhaul.api.shapes import (
     ClusterStatus,
+    EndedPage,
+    EndedQuery,
     EventsQuery,
     Feedback,
     Health,
@@ -34,6 +38,10 @@ from keelhaul.api.shapes import (
     ListQuery,
     Members,
     Pool,
+    Report,
+    ReportQuery,
+    TagOutcome,
+    TagQuery,
 )
 from keelhaul.jobs.request import Append, JobBody
 from keelhaul.jobs.view import Job
@@ -67,6 +75,14 @@ ROUTES = (
           reply=Job, refusals=(504,)),
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",
           body=Feedback, successes=(204,), refusals=(409, 504)),
+    Route("POST", "/v1/tags/{id}/cancel", tags.cancel, "tenant", "Cancel the jobs with a tag",
+          query=TagQuery, reply=TagOutcome),
+    Route("DELETE", "/v1/tags/{id}", tags.delete, "tenant", "Cancel and erase the jobs with a tag",
+          query=TagQuery, reply=TagOutcome),
+    Route("GET", "/v1/ended", results.ended, "tenant", "Get every ended job once",
+          query=EndedQuery, reply=EndedPage),
+    Route("GET", "/v1/report", results.report, "tenant", "Sum up the jobs that ended lately",
+          query=ReportQuery, reply=Report),
 
     Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
           headers=("Idempotency-Key",), body=ChatRequest, reply=ChatCompletion,

@@ -10,7 +10,8 @@ import msgspec
 
 from keelhaul.config.schema import Config, Node
 from keelhaul.jobs.request import Append, JobRequest
-from keelhaul.jobs.view import Draft, JobSummary, Rendered, Status
+from keelhaul.jobs.tallies import Dimension, ReportRow
+from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
@@ -110,11 +111,21 @@ class Service(Protocol):
     async def list_jobs(
         self,
         tenant: str | None,
-        status: Status | None,
+        status: ListedStatus | None,
         before: tuple[float, str] | None,
         limit: int,
+        tag: str | None = None,
     ) -> list[JobSummary]:
         """Jobs in falling order of (created_at, id), from just below `before`."""
+
+    async def ended(
+        self, tenant: str | None, cursor: str, limit: int
+    ) -> tuple[list[Rendered], str, bool]:
+        """Ended jobs past a cursor or "", the next cursor, and whether that is the end for now."""
+
+    async def report(
+        self, tenant: str | None, by: Dimension, since_s: float
+    ) -> list[ReportRow]: ...
 
     async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
         """From this node's workers, or from all that answer in a second (503 in a minority)."""

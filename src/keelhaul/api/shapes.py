@@ -7,8 +7,9 @@ from msgspec import UNSET, Meta, UnsetType
 
 from keelhaul.api import limits
 from keelhaul.api.service import NodeState
-from keelhaul.jobs.request import Label
-from keelhaul.jobs.view import JobError, JobSummary, Status
+from keelhaul.jobs.request import Label, Tag
+from keelhaul.jobs.tallies import Dimension, ReportRow
+from keelhaul.jobs.view import Job, JobError, JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import Tally
@@ -56,6 +57,7 @@ class ListQuery(msgspec.Struct, forbid_unknown_fields=True):
     # Not None, which the word "null" in a query would also stand for.
     tenant: Label | UnsetType = UNSET
     status: Status | UnsetType = UNSET
+    tag: Tag | UnsetType = UNSET
     limit: Annotated[int, Meta(ge=1, le=limits.PAGE_JOBS)] = 50
     cursor: Annotated[str, _CURSOR] | UnsetType = UNSET
 
@@ -63,6 +65,43 @@ class ListQuery(msgspec.Struct, forbid_unknown_fields=True):
 class JobPage(msgspec.Struct):
     jobs: list[JobSummary]
     next_cursor: str | None
+
+
+class TagQuery(msgspec.Struct, forbid_unknown_fields=True):
+    tenant: Label | UnsetType = UNSET
+
+
+class TagOutcome(msgspec.Struct):
+    """How many jobs this call changed. Repeat the call until it is `done`."""
+
+    jobs: int
+    done: bool
+
+
+class EndedQuery(msgspec.Struct, forbid_unknown_fields=True):
+    tenant: Label | UnsetType = UNSET
+    cursor: Annotated[str, Meta(description="The `cursor` of the page before.")] = ""
+    wait: Annotated[
+        float, Meta(ge=0, le=limits.WAIT_S, description="Seconds to wait for a job to end.")
+    ] = 0.0
+    limit: Annotated[int, Meta(ge=1, le=limits.PAGE_JOBS)] = 100
+
+
+class EndedPage(msgspec.Struct):
+    jobs: list[Job]
+    cursor: str
+    # False if no other job had ended when the request came.
+    more: bool
+
+
+class ReportQuery(msgspec.Struct, forbid_unknown_fields=True):
+    tenant: Label | UnsetType = UNSET
+    by: Dimension = "workflow"
+    since_s: Annotated[float, Meta(gt=0, le=1e10)] = 3600.0
+
+
+class Report(msgspec.Struct):
+    rows: list[ReportRow]
 
 
 class Pool(msgspec.Struct):

@@ -12,6 +12,7 @@ from keelhaul.jobs.view import Status
 @click.command()
 @click.option("--tenant", help="Only this tenant's jobs.")
 @click.option("--status", type=click.Choice(get_args(Status)), help="Only jobs in this state.")
+@click.option("--tag", help="Only jobs with this tag.")
 @click.option("--limit", type=click.IntRange(1, limits.PAGE_JOBS), default=20, show_default=True)
 @click.option("--cursor", help="Continue from where an earlier page ended.")
 @remote()
@@ -19,12 +20,13 @@ async def command(
     client: AsyncClient,
     tenant: str | None,
     status: Status | None,
+    tag: str | None,
     limit: int,
     cursor: str | None,
     as_json: bool,
 ) -> None:
     """List recent jobs, newest first."""
-    page = await client.jobs(tenant=tenant, status=status, limit=limit, cursor=cursor)
+    page = await client.jobs(tenant=tenant, status=status, tag=tag, limit=limit, cursor=cursor)
     if as_json:
         print_json(page)
         return

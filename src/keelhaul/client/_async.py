@@ -12,12 +12,13 @@ from urllib.parse import quote
 import msgspec
 
 from keelhaul.api.service import MembershipChange, WantedNodes
-from keelhaul.api.shapes import ClusterStatus, JobPage
+from keelhaul.api.shapes import ClusterStatus, EndedPage, JobPage, Report, TagOutcome
 from keelhaul.client._errors import JobFailed, KeelhaulError, Unavailable, WaitTimeout
 from keelhaul.client._transport import Transport
 from keelhaul.config.schema import Node
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import Preference, StepRequest
+from keelhaul.jobs.tallies import Dimension
 from keelhaul.jobs.view import Draft, Job, Status
 
 T = TypeVar("T")
@@ -41,6 +42,7 @@ class JobOptions(TypedDict, total=False):
     prefer: Preference | None
     prompt_cache_key: str | None
     open: bool | None
+    tags: Sequence[str] | None
     idempotency_key: str | None
 
 
@@ -154,7 +156,7 @@ class AsyncClient:
         return _decode(await self._transport.request("POST", f"{_path(job_id)}/cancel"), Job)
 
     async def feedback(self, job_id: str, *, correct: bool) -> None:
-        """Tell routing whether a completed job's answer was right."""
+        """Say whether an ended job's answer was right. The job keeps the first verdict."""
         body = {"correct": correct}
         await self._transport.request("POST", f"{_path(job_id)}/feedback", body=body)
 
@@ -167,13 +169,50 @@ class AsyncClient:
         *,
         tenant: str | None = None,
         status: Status | None = None,
+        tag: str | None = None,
         limit: int = 50,
         cursor: str | None = None,
     ) -> JobPage:
         """One page of jobs, newest first. Pass its `next_cursor` to get the next."""
-        given = {"tenant": tenant, "status": status, "limit": str(limit), "cursor": cursor}
-        query = {name: value for name, value in given.items() if value is not None}
+        query = _given(tenant=tenant, status=status, tag=tag, limit=limit, cursor=cursor)
         return _decode(await self._transport.request("GET", "/v1/jobs", query=query), JobPage)
+
+    async def cancel_tag(self, tag: str, *, tenant: str | None = None) -> int:
+        """Cancel every unfinished job that has the tag, and count them."""
+        return await self._until_done("POST", f"{_tag_path(tag)}/cancel", tenant)
+
+    async def delete_tag(self, tag: str, *, tenant: str | None = None) -> int:
+        """Cancel and erase every job that has the tag, and count them."""
+        return await self._until_done("DELETE", _tag_path(tag), tenant)
+
+    async def _until_done(self, method: str, path: str, tenant: str | None) -> int:
+        count = 0
+        while True:
+            reply = await self._transport.request(method, path, query=_given(tenant=tenant))
+            outcome = _decode(reply, TagOutcome)
+            count += outcome.jobs
+            if outcome.done:
+                return count
+
+    async def ended(
+        self,
+        *,
+        cursor: str | None = None,
+        wait_s: float = 0.0,
+        limit: int = 100,
+        tenant: str | None = None,
+    ) -> EndedPage:
+        """A page of whole ended jobs. Following its `cursor` gives each kept job exactly once."""
+        query = _given(cursor=cursor, wait=wait_s, limit=limit, tenant=tenant)
+        reply = await self._transport.request("GET", "/v1/ended", query=query, wait_s=wait_s)
+        return _decode(reply, EndedPage)
+
+    async def report(
+        self, *, by: Dimension = "workflow", since_s: float = 3600.0, tenant: str | None = None
+    ) -> Report:
+        """Counts, times and tokens of the jobs that ended in the last `since_s`."""
+        query = _given(by=by, since_s=since_s, tenant=tenant)
+        return _decode(await self._transport.request("GET", "/v1/report", query=query), Report)
 
     async def status(self) -> ClusterStatus:
         """Nodes, models, servers and warnings. Needs an operator's key."""
@@ -197,6 +236,16 @@ def _path(job_id: str) -> str:
     if job_id in ("", ".", ".."):
         raise ValueError(f"{job_id!r} is not a job's id.")
     return f"/v1/jobs/{quote(job_id, safe='')}"
+
+
+def _tag_path(tag: str) -> str:
+    if tag in ("", ".", ".."):
+        raise ValueError(f"The tag {tag!r} cannot be part of a URL.")
+    return f"/v1/tags/{quote(tag, safe='')}"
+
+
+def _given(**values: object) -> dict[str, str]:
+    return {name: str(value) for name, value in values.items() if value is not None}
 
 
 def _decode(data: bytes, shape: type[T]) -> T:

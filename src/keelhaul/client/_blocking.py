@@ -67,6 +67,10 @@ class Client:
     feedback = _blocking(AsyncClient.feedback)
     delete = _blocking(AsyncClient.delete)
     jobs = _blocking(AsyncClient.jobs)
+    cancel_tag = _blocking(AsyncClient.cancel_tag)
+    delete_tag = _blocking(AsyncClient.delete_tag)
+    ended = _blocking(AsyncClient.ended)
+    report = _blocking(AsyncClient.report)
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)
 

@@ -91,6 +91,8 @@ class JobState:
     appends: int = 0
     retries_spent: int = 0
     error: JobError | None = None
+    # Its first feedback, which is not among its records.
+    correct: bool | None = None
     # With the appended steps, and `open` only until it is closed.
     request: JobRequest = field(init=False)
 
@@ -159,6 +161,8 @@ class JobState:
             duration_s=round(self.changed_s - self.accepted_s, 3) if ended else None,
             truncated=any(result.finish_reason == "length" for result in results),
             waiting=self.waiting,
+            tags=request.tags,
+            correct=self.correct,
         )
         if with_request:
             fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))

@@ -5,6 +5,7 @@ from itertools import takewhile
 
 import msgspec
 
+from keelhaul.jobs.facts import facts_of
 from keelhaul.jobs.packing import pack_history, repack_history
 from keelhaul.jobs.records import (
     Accepted,
@@ -13,6 +14,7 @@ from keelhaul.jobs.records import (
     Entry,
     Expired,
     Failed,
+    Labelled,
     Record,
     RetrySpent,
     StepDone,
@@ -83,6 +85,9 @@ class Ledger:
                 self.live_bytes += history.size
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.slot, entry.time_s))
+        elif isinstance(record, Labelled):
+            tenant, verdict = record.tenant, record.verdict
+            self._add_row(Row(index, record.slot, entry.time_s, tenant=tenant, facts=verdict))
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
@@ -93,9 +98,12 @@ class Ledger:
         if isinstance(record, (StepDone, Failed, Appended)) and ends_job(record):
             history = self.live.get(record.slot)
             # The nonce ties the entry to this job, whose history can only grow.
-            is_named = history and record.nonce == history.nonce
-            if history and is_named and (repacked := repack_history([*history, entry])):
-                return Entry(term, time_s, record, repacked, len(history))
+            if history and record.nonce == history.nonce:
+                whole = [*history, entry]
+                facts = facts_of(acceptance(whole), whole)
+                return Entry(
+                    term, time_s, record, repack_history(whole) or b"", len(history), facts
+                )
         return entry
 
     def rows_since(self, index: int) -> list[Row]:
@@ -126,13 +134,12 @@ class Ledger:
         job, end = acceptance(history), history[-1]
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
-        if end.repacked and end.repacked_entries == len(history) - 1:
-            records = end.repacked
-        else:
-            records = pack_history([*history[:-1], Entry(end.term, end.time_s, end.record)])
-        self._add_row(
-            Row(index, slot, end.time_s, records, job.job_id, job.tenant, failed, job.created_at)
-        )
+        is_foreseen = end.repacked_entries == len(history) - 1
+        records = end.repacked if is_foreseen else b""
+        records = records or pack_history([*history[:-1], Entry(end.term, end.time_s, end.record)])
+        facts = end.facts if is_foreseen else facts_of(job, history)
+        listed = job.job_id, job.tenant, failed, job.created_at
+        self._add_row(Row(index, slot, end.time_s, records, *listed, facts, job.tags))
 
     def _add_row(self, row: Row) -> None:
         self._rows.append(row)

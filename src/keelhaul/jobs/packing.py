@@ -38,6 +38,16 @@ _ROUTING = StepResult.__struct_fields__.index("routing")
 _OPTIONS = Decision.__struct_fields__.index("options")
 
 
+class _ResultStart(msgspec.Struct, array_like=True, gc=False):
+    output: msgspec.Raw
+    model: str
+    quality_score: float | None
+    output_tokens: int
+
+
+_decode_start = msgspec.json.Decoder(_ResultStart).decode
+
+
 def expand(body: bytes) -> bytes:
     """The bodies in a history that was compressed as a whole are not compressed themselves."""
     if not body.startswith(zstandard.FRAME_HEADER):
@@ -89,6 +99,13 @@ def unpack_result(body: bytes) -> StepResult:
     fields[_ROUTING] = [Decision(*decision) for decision in fields[_ROUTING]]
     named = dict(zip(StepResult.__struct_fields__, fields, strict=False))
     return msgspec.convert(named, StepResult)
+
+
+def model_and_tokens(body: bytes) -> tuple[str, int]:
+    """Those of a packed result, without the cost of unpacking the rest."""
+    encoded = expand(body)
+    result = _decode_start(encoded) if encoded.startswith(b"[") else format_1.decode_result(encoded)
+    return result.model, result.output_tokens
 
 
 def pack_history(history: list[Entry]) -> bytes:

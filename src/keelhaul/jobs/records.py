@@ -27,6 +27,7 @@ class Accepted(_Record, frozen=True, tag=1):
     deadline_s: float = 0.0
     # The number of its steps if it is open, and otherwise 0.
     open_steps: int = 0
+    tags: tuple[str, ...] = ()
 
     @property
     def nonce(self) -> str:
@@ -76,6 +77,34 @@ class Deleted(_Record, frozen=True, tag=5):
     slot: bytes
 
 
+class Facts(_Record, frozen=True, tag=1):
+    """What reports count of an ended job."""
+
+    workflow: str
+    milliseconds: int
+    on_time: bool
+    tokens: dict[str, int]
+    trial: str = ""
+
+
+class Verdict(_Record, frozen=True, tag=2):
+    """A job's first feedback."""
+
+    correct: bool
+    # These are the job's. It has no `ended_s` if reports leave it out.
+    ended_s: float | None = None
+    workflow: str = ""
+    trial: str = ""
+
+
+class Labelled(_Record, frozen=True, tag=8):
+    """A row never changes, so a job's verdict gets a row and a slot of its own."""
+
+    slot: bytes
+    tenant: str
+    verdict: Verdict
+
+
 class Expired(_Record, frozen=True, tag=6):
     """Jobs that ended at or before this time on the shard's clock are gone."""
 
@@ -92,7 +121,17 @@ class Reconfigured(_Record, frozen=True, tag=15):
     body: bytes
 
 
-Record = Accepted | StepDone | RetrySpent | Failed | Appended | Deleted | Expired | Reconfigured
+Record = (
+    Accepted
+    | StepDone
+    | RetrySpent
+    | Failed
+    | Appended
+    | Deleted
+    | Labelled
+    | Expired
+    | Reconfigured
+)
 
 _ENTRY_OVERHEAD_BYTES = 64
 
@@ -107,10 +146,11 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
     time_s: float
     # None opens a term, or only saves the clock.
     record: Record | None = None
-    # With a record that ends a job: the job as the archive will keep it, and the number of its
-    # earlier entries that this holds. See `packing.repack_history`.
+    # With a record that ends a job: the job as the archive will keep it unless it is large, the
+    # number of its earlier entries that the leader saw, and what reports count of it.
     repacked: bytes = b""
     repacked_entries: int = 0
+    facts: Facts | None = None
 
     @property
     def size(self) -> int:

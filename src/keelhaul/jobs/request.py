@@ -13,12 +13,15 @@ MAX_STEPS = 32
 MAX_STEPS_IN_ALL = 256
 MAX_MESSAGES = 10_000
 MAX_LABEL_CHARS = 256
+MAX_TAGS = 4
+MAX_TAG_CHARS = 128
 MAX_TIMEOUT_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 60.0
 DEFAULT_TIMEOUT_S = 900.0
 DEFAULT_TENANT = "default"
 
 Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
+Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS)]
 Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
@@ -98,6 +101,8 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     prompt_cache_key: Label | None = None
     # After its last step the job waits for more.
     open: bool = False
+    # For finding, cancelling or erasing jobs together.
+    tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
 
     @property
     def input_text(self) -> str:

@@ -1,19 +1,24 @@
-"""An ended job, or its deletion, as the archive keeps it and peers exchange it."""
+"""An ended job, its deletion or its verdict, as the archive keeps it and peers exchange it."""
 
 import msgspec
 
+from keelhaul.jobs.records import Facts, Verdict
 
-class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
+
+class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     # Position in its shard's log. Rows of a shard are ordered by it, and so by `ended_s`.
     index: int
     # 16 bytes that stand for the job's idempotency key. The newest row of a slot is the truth.
     slot: bytes
     # On the shard's own clock, which is not a wall clock.
     ended_s: float
-    # The job's records. Empty for a deletion, which erases the slot's earlier rows.
+    # The job's records. A verdict has none, nor has a deletion, which erases the slot's other rows.
     records: bytes = b""
     # For listings.
     job_id: str = ""
     tenant: str = ""
     failed: bool = False
     created_at: float = 0.0
+    # For reports. Disk format 1 has none.
+    facts: Facts | Verdict | None = None
+    tags: tuple[str, ...] = ()

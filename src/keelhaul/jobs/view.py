@@ -8,6 +8,7 @@ from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.result import Decision
 
 Status = Literal["accepted", "in_progress", "completed", "failed"]
+ListedStatus = Literal[Status, "unfinished"]
 
 
 class PendingStep(msgspec.Struct, tag_field="status", tag="pending", omit_defaults=True):
@@ -82,6 +83,9 @@ class Job(msgspec.Struct):
     truncated: bool = False
     # Whether it is open and has done all its steps.
     waiting: bool = False
+    tags: tuple[str, ...] = ()
+    # Its first feedback.
+    correct: bool | None = None
     # Only if asked for: the job as it was submitted, with the steps that were appended.
     request: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
 

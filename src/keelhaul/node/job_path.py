@@ -23,6 +23,7 @@ from keelhaul.node.serving.listing import list_jobs
 from keelhaul.node.serving.local_jobs import LocalJobs
 from keelhaul.node.serving.owner import Owner
 from keelhaul.node.serving.owner_calls import OwnerCalls
+from keelhaul.node.serving.results import Results
 from keelhaul.replication.outbox import Event
 from keelhaul.replication.replica import Replica
 from keelhaul.runtime.bugs import request_failed
@@ -48,6 +49,7 @@ class JobPath:
         self.confirmations = confirmations = Confirmations(replica, condition.unusable, pump)
         self._owner = Owner(replica, leader, jobs, confirmations, admission, disk_trouble, pump)
         self._owners = OwnerCalls(replica, self._owner, peers.mesh, peers.calls, condition.unusable)
+        self._results = Results(replica, jobs, self._archived, confirmations)
         self.front = Front(replica, jobs, self._owners, condition, confirmations)
 
     async def serve(self, request: requests.JobsRequest) -> Any:
@@ -80,6 +82,10 @@ class JobPath:
                 return await self.front.feedback(request)
             case requests.ListJobs():
                 return await list_jobs(request, self._replica, self._archived, self.confirmations)
+            case requests.ReadFeed():
+                return await self._results.feed(request)
+            case requests.SumUp():
+                return await self._results.sums(request)
             case requests.ReadArchive():
                 return await self._archived.serve(request)
             case _:

@@ -4,7 +4,8 @@ import msgspec
 
 from keelhaul.api.service import WantedNodes
 from keelhaul.jobs.records import Accepted, Appended
-from keelhaul.jobs.view import Status
+from keelhaul.jobs.tallies import Dimension
+from keelhaul.jobs.view import ListedStatus
 from keelhaul.replication.membership import Membership
 
 
@@ -102,9 +103,23 @@ class ReadDraft(_Request, frozen=True, tag=43):
 
 class ListJobs(_Request, frozen=True, tag=15):
     tenant: str | None
-    status: Status | None
+    status: ListedStatus | None
     before: tuple[float, str] | None
     limit: int
+    tag: str | None = None
+
+
+class ReadFeed(_Request, frozen=True, tag=50):
+    tenant: str | None
+    # By shard: the index after which to go on. Empty at first.
+    positions: list[int]
+    limit: int
+
+
+class SumUp(_Request, frozen=True, tag=51):
+    tenant: str | None
+    by: Dimension
+    since_s: float
 
 
 class Report(_Request, frozen=True, tag=16):
@@ -121,7 +136,7 @@ class CopyRow(_Request, frozen=True, tag=18):
     index: int
 
 
-class ArchivePage(_Request, frozen=True):
+class ArchivePage(_Request, frozen=True, tag=1):
     """The arguments of `Archive.summaries`."""
 
     tenant: str | None
@@ -129,13 +144,35 @@ class ArchivePage(_Request, frozen=True):
     before: tuple[float, str] | None
     limit: int
     expired_through_s: dict[int, float]
+    tag: str | None = None
+
+
+class ArchiveRows(_Request, frozen=True, tag=2):
+    """The arguments of `Archive.jobs_after`."""
+
+    shard: int
+    after: int
+    limit: int
+    tenant: str | None
+
+
+class ArchiveSums(_Request, frozen=True, tag=3):
+    """The arguments of `Archive.sums`."""
+
+    shard: int
+    first_tick: int
+    by: Dimension
+    tenant: str | None
+
+
+ArchiveScan = ArchivePage | ArchiveRows | ArchiveSums
 
 
 class ReadArchive(_Request, frozen=True, tag=19):
     # By shard: how far the archive must go.
     through: dict[int, int]
-    # A slot's newest row, or a page of a listing.
-    query: bytes | ArchivePage
+    # A slot's newest row, or a scan.
+    query: bytes | ArchiveScan
 
 
 class IsTaken(_Request, frozen=True, tag=9):
@@ -168,6 +205,8 @@ JobsRequest = (
     | Extend
     | ReadDraft
     | ListJobs
+    | ReadFeed
+    | SumUp
     | ReadArchive
 )
 Request = JobsRequest | Report | Health | CopyRow | Reconfigure | LearnMembership

@@ -1,6 +1,8 @@
 """The API's way into a node: sends each request to the process that keeps its partition."""
 
 import asyncio
+import random
+import time
 from collections.abc import Awaitable
 from typing import TypeVar, cast
 
@@ -10,17 +12,22 @@ from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, Worke
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
-from keelhaul.jobs.view import Draft, JobSummary, Rendered, Status
+from keelhaul.jobs.tallies import Dimension, ReportRow, Sums, merged, report_row
+from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
 from keelhaul.node import requests
 from keelhaul.node.formation import Formation
 from keelhaul.node.roles import Worker
+from keelhaul.node.serving.cursor import read_cursor, write_cursor
 from keelhaul.node.serving.intake import Intake
 from keelhaul.node.serving.listing import newest
 from keelhaul.node.serving.naming import lane_of, random_slot, slot_of_id, slot_of_key
+from keelhaul.node.serving.results import PAGE_BYTES, FeedPart
 from keelhaul.telemetry.tally import Tally
 
 _T = TypeVar("_T")
 _MAYBE_DRAFT = cast(type[Draft], Draft | None)
+# No further partition is asked for a page after this long.
+_FEED_S = 1.0
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
@@ -93,17 +100,48 @@ class NodeService:
     async def list_jobs(
         self,
         tenant: str | None,
-        status: Status | None,
+        status: ListedStatus | None,
         before: tuple[float, str] | None,
         limit: int,
+        tag: str | None = None,
     ) -> list[JobSummary]:
-        query = requests.ListJobs(tenant, status, before, limit)
+        query = requests.ListJobs(tenant, status, before, limit, tag)
         jobs = []
         for page in await self._ask_every_lane(query, list[JobSummary]):
             if isinstance(page, Problem):
                 raise page
             jobs += page
         return newest(jobs, limit)
+
+    async def ended(
+        self, tenant: str | None, cursor: str, limit: int
+    ) -> tuple[list[Rendered], str, bool]:
+        charter, until = self._started().charter, time.monotonic() + _FEED_S
+        positions = read_cursor(charter, cursor)
+        jobs: list[Rendered] = []
+        size, is_at_end = 0, True
+        # In a new order each time, so that a partition with a backlog starves no other.
+        for lane in random.sample(range(charter.partitions), charter.partitions):
+            if len(jobs) == limit or size >= PAGE_BYTES or time.monotonic() > until:
+                return jobs, write_cursor(charter, positions), False
+            read = requests.ReadFeed(tenant, positions[lane], limit - len(jobs))
+            part = await self._ask(lane, read, FeedPart)
+            jobs += part.jobs
+            positions[lane], size = part.positions, size + part.size
+            is_at_end &= part.is_at_end
+        return jobs, write_cursor(charter, positions), is_at_end
+
+    async def report(self, tenant: str | None, by: Dimension, since_s: float) -> list[ReportRow]:
+        parts: list[tuple[str, Sums]] = []
+        for sums in await self._ask_every_lane(
+            requests.SumUp(tenant, by, since_s), dict[str, Sums]
+        ):
+            if isinstance(sums, Problem):
+                raise sums
+            parts += sums.items()
+        return [
+            report_row(*named) for named in sorted(merged(parts).items()) if "ended" in named[1]
+        ]
 
     async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
         if self.worker is None and not whole_cluster:

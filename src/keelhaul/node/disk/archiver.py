@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -17,10 +17,10 @@ from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.node.disk.backfill_progress import BackfillProgress
 from keelhaul.node.disk.thread import DiskThread
-from keelhaul.node.requests import ArchivePage, CopyRow
+from keelhaul.node.requests import ArchivePage, ArchiveRows, ArchiveScan, ArchiveSums, CopyRow
 from keelhaul.replication.messages import Page
 from keelhaul.replication.replica import Replica
-from keelhaul.storage.archive import Archive, Listing
+from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import Damaged, DamagedRow
 
 _log = logging.getLogger(__name__)
@@ -112,8 +112,13 @@ class Archiver:
             return rows.get(slot)
         return await self._read(self._finder, partial(self._archive.find, slot))
 
-    async def summaries(self, page: ArchivePage) -> Listing:
-        read = partial(self._archive.summaries, *msgspec.structs.astuple(page))
+    async def scan(self, query: ArchiveScan) -> Any:
+        scans: dict[type, Callable[..., object]] = {
+            ArchivePage: self._archive.summaries,
+            ArchiveRows: self._archive.jobs_after,
+            ArchiveSums: self._archive.sums,
+        }
+        read = partial(scans[type(query)], *msgspec.structs.astuple(query))
         return await self._read(self._scanner, read)
 
     async def read_page(self, shard: int, after: int, max_bytes: int) -> Page | None:
@@ -186,7 +191,9 @@ class Archiver:
 
     def _is_urgent(self, runs: list[Run]) -> bool:
         """A deletion has no records, and erases text. A new gap must be known to backups."""
-        sizes = [len(row.records) for run in runs for row in run.rows]
+        sizes = [
+            len(row.records) for run in runs for row in run.rows if row.records or not row.facts
+        ]
         has_new_gap = any(shard.has_skipped for shard in self._replica.shards)
         return has_new_gap or not all(sizes) or sum(sizes) > _STORE_BYTES
 

@@ -36,6 +36,12 @@ class Confirmations:
         if (cause := self._unusable() or await outcome) is not None:
             raise unavailable(cause)
 
+    async def catch_up_all(self) -> None:
+        shards = range(len(self._replica.shards))
+        for outcome in await asyncio.gather(*map(self.catch_up, shards), return_exceptions=True):
+            if outcome is not None:
+                raise outcome
+
     def review(self) -> None:
         """Call whenever the replica may have heard something."""
         if not self._waiting:

@@ -3,25 +3,27 @@
 import asyncio
 import contextlib
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import msgspec
 
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.node.disk.archiver import Archiver
-from keelhaul.node.requests import ArchivePage, ReadArchive
+from keelhaul.node.requests import ArchivePage, ArchiveRows, ArchiveScan, ArchiveSums, ReadArchive
 from keelhaul.node.serving.condition import BACKFILLING
 from keelhaul.peers.calls import Calls, Interrupted
 from keelhaul.peers.mesh import Mesh
 from keelhaul.replication.replica import Replica
-from keelhaul.storage.archive import Listing
+from keelhaul.storage.archive import Listing, ShardSums
 
 # After this long a peer is taken to be paused, and the next is asked.
 _PEER_S = 1.5
 _RETRY_S = 0.05
 # Early enough that the request fails with this cause, and not with its general time-out.
 _LAST_TRY_S = 4.0
+
+_T = TypeVar("_T")
 
 
 class EndedJobs:
@@ -43,11 +45,13 @@ class EndedJobs:
         return msgspec.msgpack.decode(reply, type=Row | None)
 
     async def summaries(self, page: ArchivePage) -> Listing:
-        if not self._replica.backfilling:
-            return await self._archiver.summaries(page)
-        through = {shard.number: shard.ledger.rows_after for shard in self._replica.shards}
-        reply = await self._ask_a_peer(ReadArchive(through, page))
-        return msgspec.msgpack.decode(reply, type=Listing)
+        return await self._scan(page, Listing)
+
+    async def rows(self, wanted: ArchiveRows) -> tuple[list[Row], int]:
+        return await self._scan(wanted, tuple[list[Row], int])
+
+    async def sums(self, wanted: ArchiveSums) -> ShardSums:
+        return await self._scan(wanted, ShardSums)
 
     async def serve(self, read: ReadArchive) -> Any:
         whole = [shard.archived.whole_through for shard in self._replica.shards]
@@ -55,7 +59,14 @@ class EndedJobs:
             raise unavailable(BACKFILLING)
         if isinstance(read.query, bytes):
             return await self._archiver.find(read.query)
-        return await self._archiver.summaries(read.query)
+        return await self._archiver.scan(read.query)
+
+    async def _scan(self, query: ArchiveScan, result: type[_T]) -> _T:
+        if not self._replica.backfilling:
+            return cast(_T, await self._archiver.scan(query))
+        through = {shard.number: shard.ledger.rows_after for shard in self._replica.shards}
+        reply = await self._ask_a_peer(ReadArchive(through, query))
+        return msgspec.msgpack.decode(reply, type=result)
 
     async def _ask_a_peer(self, read: ReadArchive) -> msgspec.Raw:
         now = asyncio.get_running_loop().time

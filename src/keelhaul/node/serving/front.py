@@ -127,9 +127,9 @@ class Front:
     async def feedback(self, feedback: Feedback) -> None:
         job = feedback.job
         async with in_time() as doubt:
-            if (await self._read_ended(job)).status == "completed":
-                label = Label(self._shard(job), job.slot, job.job_id, feedback.correct)
-                await self._owners.call(label, doubt)
+            await self._read_ended(job)
+            label = Label(self._shard(job), job.slot, job.job_id, feedback.correct)
+            await self._owners.call(label, doubt)
 
     async def _submit(
         self, slot: bytes, request: JobRequest, keyed: bool, doubt: Doubt
@@ -141,7 +141,14 @@ class Front:
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
             record = Accepted(
-                slot, new_job_id(slot), tenant, time.time(), body, *limits_s, open_steps
+                slot,
+                new_job_id(slot),
+                tenant,
+                time.time(),
+                body,
+                *limits_s,
+                open_steps,
+                request.tags,
             )
             tries[record.job_id] = record
             shard = shard_of(record.slot, len(self._replica.shards))
@@ -158,7 +165,7 @@ class Front:
             await self._confirmations.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
             if (history := await self._find(Read(slot, job_id, tenant))) is not None:
-                job = await self._jobs.unpack(history)
+                job = await self._unpack(shard, history)
                 if not same_request(job.submitted, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
@@ -178,12 +185,18 @@ class Front:
                 history = await self._find_current(shard, read)
                 if history is None:
                     raise not_found()
-                job = await self._jobs.unpack(history)
+                job = await self._unpack(shard, history)
             is_wanted = job.waiting if read.after_version is None else _is_news(job.version, read)
             if job.ended or is_wanted or self._now() >= until:
                 return job
             if shard in self._condition.out_of_step:
                 await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
+
+    async def _unpack(self, shard: int, history: list[Entry]) -> JobState:
+        job = await self._jobs.unpack(history)
+        if job.ended:
+            job.correct = await self._jobs.correct(shard, job.accepted.slot, job.accepted.job_id)
+        return job
 
     async def _read_ended(self, job: Read) -> JobState:
         state = await self._read(job)

@@ -35,13 +35,7 @@ async def list_jobs(
 ) -> list[JobSummary]:
     until = asyncio.get_running_loop().time() + PATIENCE_S
     async with in_time():
-        outcomes = await asyncio.gather(
-            *(confirmations.catch_up(shard.number) for shard in replica.shards),
-            return_exceptions=True,
-        )
-        for outcome in outcomes:
-            if outcome is not None:
-                raise outcome
+        await confirmations.catch_up_all()
     found: list[JobSummary] = []
     # Memory is newer than the archive, which may still hold a job that was just erased.
     superseded: set[bytes] = set()
@@ -53,10 +47,11 @@ async def list_jobs(
         expired[shard.number] = ledger.expired_through_s
         # A lane may have tens of thousands of live jobs, and the loop must not wait for all.
         await asyncio.sleep(0)
-    if query.status in ("accepted", "in_progress"):
+    if query.status in ("accepted", "in_progress", "unfinished"):
         return found
     failed = None if query.status is None else query.status == "failed"
-    page, cause = ArchivePage(query.tenant, failed, query.before, query.limit, expired), _SLOW_DISK
+    page = ArchivePage(query.tenant, failed, query.before, query.limit, expired, query.tag)
+    cause = _SLOW_DISK
     with suppress(TimeoutError):
         async with asyncio.timeout_at(until):
             # Each call is short and takes its turn, so a long listing holds up no other.
@@ -84,12 +79,14 @@ def _in_memory(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary
         JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at)
         for history in (() if query.status in ("completed", "failed") else ledger.live.values())
         if floor <= (job := acceptance(history)).created_at <= ceiling
+        and (query.tag is None or query.tag in job.tags)
     ]
     jobs += [
         JobSummary(row.job_id, "failed" if row.failed else "completed", row.tenant, row.created_at)
-        for row in ledger.newest_row.values()
+        for row in (() if query.status == "unfinished" else ledger.newest_row.values())
         if floor <= row.created_at <= ceiling
         and row.records
+        and (query.tag is None or query.tag in row.tags)
         and row.ended_s > ledger.expired_through_s
     ]
     return [job for job in jobs if _matches(job, query)]
@@ -102,6 +99,6 @@ def _live_status(history: list[Entry]) -> Status:
 def _matches(job: JobSummary, query: ListJobs) -> bool:
     return (
         query.tenant in (None, job.tenant)
-        and query.status in (None, job.status)
+        and query.status in (None, "unfinished", job.status)
         and (query.before is None or _order(job) < query.before)
     )

@@ -5,8 +5,10 @@ from collections.abc import Hashable
 
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.ledger import is_waiting
-from keelhaul.jobs.records import Entry, Expired, Reconfigured, ends_job
+from keelhaul.jobs.records import Entry, Expired, Reconfigured, Verdict, ends_job
+from keelhaul.jobs.row import Row
 from keelhaul.node.serving.ended_jobs import EndedJobs
+from keelhaul.node.serving.naming import verdict_slot
 from keelhaul.replication.outbox import Applied, Event, Lost, Replaced
 from keelhaul.replication.replica import Replica
 
@@ -84,12 +86,23 @@ class LocalJobs:
         ledger = self._replica.shards[shard].ledger
         if (history := ledger.live.get(slot)) is not None:
             return history
+        row = await self.row(shard, slot, on_disk=on_disk)
+        return history_of(row) if row is not None and row.records else None
+
+    async def row(self, shard: int, slot: bytes, *, on_disk: bool = True) -> Row | None:
+        """The slot's newest row, unless it has expired."""
+        ledger = self._replica.shards[shard].ledger
         row = ledger.newest_row.get(slot)
         if row is None and on_disk and ledger.rows_after:
             row = await self._archived.find(shard, slot)
-        if row is None or not row.records or row.ended_s <= ledger.expired_through_s:
-            return None
-        return history_of(row)
+        return None if row is None or row.ended_s <= ledger.expired_through_s else row
+
+    async def correct(self, shard: int, slot: bytes, job_id: str) -> bool | None:
+        """An ended job's first feedback."""
+        # A verdict comes after its job, so it leaves memory no sooner.
+        on_disk = slot not in self._replica.shards[shard].ledger.newest_row
+        row = await self.row(shard, verdict_slot(slot, job_id), on_disk=on_disk)
+        return row.facts.correct if row is not None and isinstance(row.facts, Verdict) else None
 
     async def unpack(self, history: list[Entry]) -> JobState:
         """Large jobs take a turn of the loop each, or a crowd of readers would stall the worker."""

@@ -25,6 +25,11 @@ def random_slot() -> bytes:
     return os.urandom(_SLOT_BYTES)
 
 
+def verdict_slot(slot: bytes, job_id: str) -> bytes:
+    """It is in the job's own partition and shard."""
+    return slot[:8] + hashlib.blake2b(job_id.encode(), digest_size=_SLOT_BYTES - 8).digest()
+
+
 def new_job_id(slot: bytes) -> str:
     return f"job_{slot.hex()}{os.urandom(_NONCE_BYTES).hex()}"
 

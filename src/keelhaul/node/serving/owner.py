@@ -10,13 +10,14 @@ from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, appends, open_steps
 from keelhaul.jobs.packing import expand
 from keelhaul.jobs.problem import Problem, busy, conflict, not_found
-from keelhaul.jobs.records import Appended, Deleted, Entry
+from keelhaul.jobs.records import Appended, Deleted, Entry, Facts, Failed, Labelled, Verdict
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.job import Stage
 from keelhaul.leader.leader import Leader
 from keelhaul.node.requests import Accept, AddSteps, Cancel, Erase, Label, NextDraft, OwnerRequest
 from keelhaul.node.serving.confirmations import Confirmations
 from keelhaul.node.serving.local_jobs import LocalJobs, Signals
+from keelhaul.node.serving.naming import verdict_slot
 from keelhaul.replication.replica import Replica
 from keelhaul.routing.interface import Refusal
 
@@ -127,8 +128,8 @@ class Owner:
 
     async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
         shard, slot = request.shard, request.slot
-        if isinstance(request, AddSteps):
-            # An earlier try of this append may still be on its way through the log.
+        if isinstance(request, AddSteps | Label):
+            # An earlier try of this request may still be on its way through the log.
             await self._settle(shard, term, NOT_OWNER)
         history = await self._find(shard, term, slot, on_disk=True)
         if history is None or acceptance(history).job_id != request.job_id:
@@ -136,9 +137,10 @@ class Owner:
             raise not_found()
         now = self._now()
         if isinstance(request, Label):
-            self._learn(request, history)
-            return
-        if isinstance(request, AddSteps):
+            await self._label(request, term)
+            if not isinstance(history[-1].record, Failed):
+                self._learn(request, history)
+        elif isinstance(request, AddSteps):
             if (problem := self._append(request.record, history)) is not None:
                 # The job's end may be only proposed so far, and could yet be lost.
                 await self._settle(shard, term, NOT_OWNER)
@@ -185,6 +187,19 @@ class Owner:
         if (draft := drafting.after(request.source, request.offset)) is None:
             await self._drafted.wait(request.slot, _DRAFT_WAIT_S)
         return draft or drafting.after(request.source, request.offset)
+
+    async def _label(self, label: Label, term: int) -> None:
+        """Propose the job's verdict, unless it has one."""
+        shard, slot = label.shard, label.slot
+        job = await self._jobs.row(shard, slot)
+        is_first = await self._jobs.correct(shard, slot, label.job_id) is None
+        self._check(shard, term, NOT_OWNER)
+        if job is not None and is_first:
+            verdict = Verdict(label.correct)
+            if isinstance(facts := job.facts, Facts):
+                verdict = Verdict(label.correct, job.ended_s, facts.workflow, facts.trial)
+            record = Labelled(verdict_slot(slot, label.job_id), job.tenant, verdict)
+            self._replica.propose(self._now(), shard, record)
 
     def _learn(self, label: Label, history: list[Entry]) -> None:
         """Clients repeat requests, and a repeated label is no more evidence than the first."""

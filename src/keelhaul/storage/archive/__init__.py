@@ -1,5 +1,6 @@
 """Ended jobs on disk: an SQLite catalog that points into append-only files of rows."""
 
 from keelhaul.storage.archive.archive import Archive, Listing
+from keelhaul.storage.archive.extras import ShardSums
 
-__all__ = ["Archive", "Listing"]
+__all__ = ["Archive", "Listing", "ShardSums"]

@@ -12,9 +12,10 @@ import msgspec
 
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
+from keelhaul.jobs.tallies import Dimension
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
-from keelhaul.storage.archive import catalog, format_1
+from keelhaul.storage.archive import catalog, extras, format_1
 from keelhaul.storage.archive.catalog import INDEX_BITS
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.row_files import Address, read_rows, rewrite_row
@@ -24,6 +25,7 @@ from keelhaul.storage.errors import Damaged
 
 ROWS_FOLDER = "rows"
 MAX_PAGE_ROWS = 2048
+_FEED_BYTES = 4 << 20
 # One call of a listing passes over about this many rows at most, in a few milliseconds.
 _SCANNED_A_CALL = 32_768
 # A call takes about a tenth of a second, and each read holds the GIL for under a millisecond.
@@ -54,7 +56,7 @@ class Archive:
         files.make_private_folder(folder)
         files.make_private_folder(self._rows_folder)
         self._write_lock = threading.Lock()
-        self._database = Database(folder, catalog.SCHEMA)
+        self._database = Database(folder, f"{catalog.SCHEMA}; {extras.SCHEMA}")
         try:
             format_1.upgrade_if_needed(self._database)
             self._writer = Writer(self._database, self._rows_folder)
@@ -176,13 +178,36 @@ class Archive:
             start = first + max(after, self._expired.get(shard, 0))
             ((found,),) = self._database.query(catalog.PAGE, start, first + through, MAX_PAGE_ROWS)
             addresses = _decode_addresses(found)
-            totals = accumulate(length for _, _, length, _, _ in addresses)
-            count = max(1, len(list(takewhile(lambda total: total <= max_bytes, totals))))
-            rows = read_rows(self._rows_folder, addresses[:count])
+            rows = self._read_up_to(max_bytes, addresses)
             is_last = len(rows) == len(addresses) < MAX_PAGE_ROWS
             return rows, through if is_last else rows[-1].index
 
         return _despite_removals(read)
+
+    def jobs_after(
+        self, shard: int, after: int, limit: int, tenant: str | None
+    ) -> tuple[list[Row], int]:
+        """As `page`, but only jobs, and only a tenant's if one is given. The work is bounded."""
+
+        def read() -> tuple[list[Row], int]:
+            first, through = shard << INDEX_BITS, self._coverage(shard).end_of_run(after)
+            start = first + max(after, self._expired.get(shard, 0))
+            most = limit if tenant is None else _SCANNED_A_CALL
+            ((count, last, found),) = self._database.query(
+                catalog.JOBS_AFTER, start, first + through, most, limit, tenant
+            )
+            addresses = _decode_addresses(found)
+            rows = self._read_up_to(_FEED_BYTES, addresses)
+            if len(rows) < len(addresses) or len(rows) == limit:
+                return rows, rows[-1].index
+            return rows, last - first if count == most else through
+
+        return _despite_removals(read)
+
+    def sums(
+        self, shard: int, first_tick: int, by: Dimension, tenant: str | None
+    ) -> extras.ShardSums:
+        return extras.read_sums(self._database, shard, first_tick, by, tenant)
 
     def summaries(
         self,
@@ -191,6 +216,7 @@ class Archive:
         before: tuple[float, str] | None,
         limit: int,
         expired_through_s: Mapping[int, float],
+        tag: str | None = None,
     ) -> Listing:
         """Kept jobs in falling order of (created_at, id). None leaves a filter out.
 
@@ -199,6 +225,9 @@ class Archive:
         shards, before = list(self.archived()), before or (math.inf, "")
         if not shards:
             return Listing([], None)
+        if tag is not None:
+            key = extras.tag_key(tag, tenant)
+            return self._tagged(key, failed, before, limit, expired_through_s)
         outcomes, of_tenant = [False, True] if failed is None else [failed], tenant is not None
         sql = catalog.slice_end(outcomes, of_tenant=of_tenant)
         ((end, first),) = self._database.query(sql, tenant, before[0], _SCANNED_A_CALL)
@@ -224,6 +253,30 @@ class Archive:
                     self._commit(())
             self._expired = dict(self._writer.expired)
             self._database.close()
+
+    def _tagged(
+        self,
+        key: bytes,
+        failed: bool | None,
+        before: tuple[float, str],
+        limit: int,
+        expired_through_s: Mapping[int, float],
+    ) -> Listing:
+        found = self._database.query(extras.TAGGED, key, *before, limit)
+        jobs = [
+            JobSummary(job_id, "failed" if has_failed else "completed", tenant, created_at)
+            for created_at, job_id, has_failed, tenant, ended_s, row_id in found
+            if failed in (None, has_failed)
+            and catalog.is_kept(row_id, self._expired)
+            and ended_s > expired_through_s.get(row_id >> INDEX_BITS, -math.inf)
+        ]
+        return Listing(jobs, (found[-1][0], found[-1][1]) if len(found) == limit else None)
+
+    def _read_up_to(self, max_bytes: int, addresses: list[Address]) -> list[Row]:
+        """The first is read however large it is."""
+        totals = accumulate(length for _, _, length, _, _ in addresses)
+        count = max(1, len(list(takewhile(lambda total: total <= max_bytes, totals))))
+        return read_rows(self._rows_folder, addresses[:count])
 
     def _coverage(self, shard: int) -> Coverage:
         return self._writer.archived.get(shard, Coverage())

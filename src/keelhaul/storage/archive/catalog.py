@@ -127,6 +127,17 @@ SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY i
 FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?3)
 """
 
+# Looks at up to ?3 rows whose ids are in (?1, ?2], for up to ?4 jobs of tenant ?5, or of any.
+# Gives how many it looked at, the last id among those, and the jobs' addresses.
+JOBS_AFTER = """
+SELECT count(*), max(id), (
+    SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY id) FROM (
+        SELECT * FROM (SELECT * FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?3)
+        WHERE tenant = coalesce(?5, tenant) ORDER BY id LIMIT ?4
+    )
+) FROM (SELECT id FROM rows WHERE id > ?1 AND id <= ?2 ORDER BY id LIMIT ?3)
+"""
+
 NEWEST_FIRST = "SELECT serial, slot, id FROM rows WHERE id > ? AND id <= ? ORDER BY id DESC LIMIT ?"
 
 # The id of the last row in (?1, ?2] that ended by ?3, found by bisection.

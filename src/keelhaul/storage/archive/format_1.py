@@ -1,6 +1,6 @@
 """Brings the catalog of a disk format 1 archive up to date. Its rows stay as they are."""
 
-from keelhaul.storage.archive import catalog
+from keelhaul.storage.archive import catalog, extras
 from keelhaul.storage.archive.database import Database
 
 # Bounds the memory that grouping takes.
@@ -13,7 +13,7 @@ def upgrade_if_needed(database: Database) -> None:
         return
     database.mark_format()
     with database.transaction():
-        database.execute(catalog.ADDED_IN_FORMAT_2)
+        database.execute(f"{catalog.ADDED_IN_FORMAT_2}; {extras.SCHEMA}")
         after = 0
         while through := database.execute(catalog.ID_AHEAD, after, _ROWS_A_STATEMENT)[0][0]:
             database.execute(catalog.DERIVE_SPANS, after, through)

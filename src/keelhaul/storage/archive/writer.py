@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive import catalog
+from keelhaul.storage.archive import catalog, extras
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent, State
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.recent_slots import (
@@ -207,6 +207,7 @@ class Writer:
         database, archived = self._database, batch.archived
         database.insert("rows", catalog.ROW_COLUMNS, batch.values)
         database.execute(catalog.EXTEND_SPANS, batch.file, catalog.as_json(batch.spans()))
+        extras.add(database, batch.rows)
         entries = self.recent.due(batch.entries, batch.buckets)
         # A deletion finds what it erases through the table.
         if deleted := {batch.rows[row_id].slot for row_id in batch.deletions}:
@@ -227,6 +228,7 @@ class Writer:
         )
         if expired != self.expired:
             database.execute(catalog.DELETE_EXPIRED_SPANS)
+            extras.expire(database, expired)
             # A file that fills slowly would otherwise keep expired text for a long time.
             if database.execute(catalog.HAS_EXPIRED_IN_FILE, state.file)[0][0]:
                 state = replace(state, file=state.file + 1, end=0)

@@ -1,0 +1,40 @@
+"""Getting results out: the feed of ended jobs, and reports."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from keelhaul.api import replies
+from keelhaul.api.access import acting_for
+from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_query
+from keelhaul.api.shapes import EndedQuery, Report, ReportQuery
+
+_POLL_S = 0.25
+# How long a page looks for one tenant's jobs among the others', before it comes back empty.
+_SEARCH_S = 2.0
+
+
+async def ended(call: Call) -> web.Response:
+    query, now = decode_query(call.http.query, EndedQuery), asyncio.get_running_loop().time
+    tenant, cursor, began = acting_for(call.tenant, query.tenant or None), query.cursor, now()
+    if query.wait:
+        call.need_room_to_wait()
+    with call.waiting() if query.wait else call.until_hang_up():
+        while True:
+            jobs, cursor, is_at_end = await call.service.ended(tenant, cursor, query.limit)
+            left_s = began + max(query.wait, 0 if is_at_end else _SEARCH_S) - now()
+            if jobs or left_s <= 0:
+                break
+            await asyncio.sleep(min(_POLL_S, left_s) if is_at_end else 0)
+    call.check_key()
+    shown = [msgspec.Raw(call.shown(job).json) for job in jobs]
+    return replies.json({"jobs": shown, "cursor": cursor, "more": not is_at_end})
+
+
+async def report(call: Call) -> web.Response:
+    query = decode_query(call.http.query, ReportQuery)
+    tenant = acting_for(call.tenant, query.tenant or None)
+    with call.until_hang_up():
+        return replies.json(Report(await call.service.report(tenant, query.by, query.since_s)))

@@ -1,0 +1,81 @@
+"""Cancelling or erasing all of a tenant's jobs that have a tag."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import msgspec
+from aiohttp import web
+
+from keelhaul.api import replies
+from keelhaul.api.access import acting_for
+from keelhaul.api.call import Call
+from keelhaul.api.parsing import decode_query
+from keelhaul.api.shapes import TagOutcome, TagQuery
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import DEFAULT_TENANT, MAX_TAG_CHARS
+from keelhaul.jobs.view import JobError, JobSummary, ListedStatus
+
+_PAGE_JOBS = 1000
+_JOBS_AT_ONCE = 250
+# No more jobs are begun after the first, and the reply goes by the second.
+_WORK_S, _REPLY_S = 4.0, 8.0
+
+
+class _Ending(msgspec.Struct):
+    error: JobError | None
+
+
+async def cancel(call: Call) -> web.Response:
+    async def cancel_one(job: JobSummary) -> bool:
+        ended = await call.service.cancel(job.id, job.tenant)
+        error = msgspec.json.decode(ended.json, type=_Ending).error
+        return error is not None and error.code == "cancelled"
+
+    return await _for_each(call, "unfinished", cancel_one)
+
+
+async def delete(call: Call) -> web.Response:
+    async def delete_one(job: JobSummary) -> bool:
+        if job.status not in ("completed", "failed"):
+            await call.service.cancel(job.id, job.tenant)
+        await call.service.delete(job.id, job.tenant)
+        return True
+
+    return await _for_each(call, None, delete_one)
+
+
+async def _for_each(
+    call: Call, status: ListedStatus | None, act: Callable[[JobSummary], Awaitable[bool]]
+) -> web.Response:
+    """From the newest job back, so that jobs which arrive meanwhile cannot keep it from ending."""
+    named = decode_query(call.http.query, TagQuery).tenant
+    tenant = acting_for(call.tenant, named or None) or DEFAULT_TENANT
+    if len(call.id) > MAX_TAG_CHARS:
+        raise Problem(400, "invalid_request", f"A tag has at most {MAX_TAG_CHARS} characters.")
+    now = asyncio.get_running_loop().time
+    began, outcome, doubts = now(), TagOutcome(0, done=False), 0
+
+    async def one(job: JobSummary) -> None:
+        nonlocal doubts
+        try:
+            is_counted = await act(job)
+            outcome.jobs += is_counted
+        except Problem as problem:
+            doubts += problem.code != "not_found"
+
+    # Only this first list may be refused, since a refusal says that nothing was done.
+    page = await call.service.list_jobs(tenant, status, None, _PAGE_JOBS, call.id)
+    with suppress(TimeoutError, Problem):
+        async with asyncio.timeout_at(began + _REPLY_S):
+            while True:
+                for start in range(0, len(page), _JOBS_AT_ONCE):
+                    if doubts or (outcome.jobs and now() > began + _WORK_S):
+                        return replies.json(outcome)
+                    await asyncio.gather(*map(one, page[start : start + _JOBS_AT_ONCE]))
+                if len(page) < _PAGE_JOBS:
+                    outcome.done = not doubts
+                    break
+                before = page[-1].created_at, page[-1].id
+                page = await call.service.list_jobs(tenant, status, before, _PAGE_JOBS, call.id)
+    return replies.json(outcome)

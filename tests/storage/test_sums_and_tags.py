@@ -1,0 +1,81 @@
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+from support.archive_rows import deletion_row, job_row
+
+from keelhaul.cli.report import interval
+from keelhaul.jobs import tallies
+from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.records import Facts
+from keelhaul.storage.archive import Archive
+
+
+@pytest.fixture
+def archive(tmp_path):
+    archive = Archive(tmp_path)
+    yield archive
+    archive.close()
+
+
+def rows_over_an_hour():
+    random, rows = Random(0), []
+    for index in range(1, 1201):
+        milliseconds, tokens = round(random.expovariate(1 / 9000)), {"a 'b'": random.randrange(99)}
+        facts = Facts(random.choice(["", 'w"é']), milliseconds, index % 7 > 0, tokens)
+        rows.append(replace(job_row(0, index), ended_s=3.0 * index, facts=facts, tags=("t", "t")))
+    return rows
+
+
+@pytest.mark.parametrize("tenant", [None, "tenant-1"])
+def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archive, tenant):
+    rows = rows_over_an_hour()
+    for after, through in (600, 1200), (0, 300), (200, 700):
+        archive.store([Run(0, rows[after:through], through, after)])
+    archive.expire(0, 1500)
+    archive.purge()
+    for tick in 150, 191, 192, 193, 300:
+        stored = archive.sums(0, tick, "workflow", tenant)
+        wanted = [r for r in rows if r.ended_s >= 10 * tick and tenant in (None, r.tenant)]
+        assert stored.through == 1200
+        for name in "", 'w"é':
+            facts = [row.facts for row in wanted if row.facts.workflow == name]
+            shown = tallies.report_row(name, stored.by_name[name])
+            times = sorted(fact.milliseconds / 1000 for fact in facts)
+            assert (shown.ended, shown.on_time) == (len(facts), sum(f.on_time for f in facts))
+            assert shown.tokens == {"a 'b'": sum(f.tokens["a 'b'"] for f in facts)}
+            assert shown.mean_s == pytest.approx(sum(times) / len(times), abs=0.001)
+            assert shown.p99_s == pytest.approx(times[-1 - len(times) // 100], rel=0.021)
+
+
+def test_tags_and_sums_leave_with_their_jobs(archive):
+    archive.store([Run(0, rows_over_an_hour(), 1200)])
+    archive.store([Run(0, [replace(deletion_row(1201, "0-1200"), ended_s=9000)], 1201, 1200)])
+    assert archive.summaries(None, None, None, 1, {}, "t").jobs[0].id == "job_0-1199"
+    archive.expire(0, 9000)
+    assert archive.summaries(None, None, None, 5, {}, "t").jobs == []
+    archive.purge()
+    left = "SELECT (SELECT count(*) FROM tags), (SELECT count(*) FROM sums)"
+    assert archive._database.query(left) == [(0, 0)]
+
+
+def test_a_rare_tenants_jobs_are_found_in_bounded_calls(archive, monkeypatch):
+    monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
+    rows = [job_row(0, 2 * n) for n in range(1, 501)]
+    rows = [replace(row, tenant="rare") if row.index % 142 == 0 else row for row in rows]
+    archive.store([Run(0, rows, 1005)])
+    for limit in 1, 3, 1000:
+        found, after, calls = [], 0, 0
+        while after < 1005:
+            page, after = archive.jobs_after(0, after, limit, "rare")
+            found, calls = found + page, calls + 1
+        assert found == [row for row in rows if row.tenant == "rare"]
+        assert calls > 5
+
+
+@pytest.mark.parametrize(("share", "labels"), [(0.5, 30), (0.9, 150), (0.97, 2000)])
+def test_the_reports_interval_holds_the_true_share_19_times_in_20(share, labels):
+    random = Random(1)
+    hits = [sum(random.random() < share for _ in range(labels)) for _ in range(1000)]
+    held = sum(low <= share <= high for low, high in (interval(n, labels) for n in hits))
+    assert 930 <= held <= 975
