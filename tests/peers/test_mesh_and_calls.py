@@ -208,3 +208,23 @@ async def test_dialling_follows_the_addresses_as_they_change():
         await until(lambda: not first.mesh.outgoing)
         first.addresses[1] = address
         assert await first.ask("again") == "AGAIN"
+
+
+async def test_a_message_that_is_still_being_encoded_is_not_overtaken():
+    async with pair() as (sender, receiver, _):
+        heard, mesh = [], sender.mesh
+        receiver.received = lambda link, message: heard.append(bytes(message))
+        await until(lambda: mesh.outgoing)
+        slow, quick = asyncio.Future(), asyncio.Future()
+        mesh.send([1], b"0")
+        mesh.send_when_encoded(1, slow)
+        mesh.send([1], b"2")
+        mesh.send_when_encoded(1, quick)
+        quick.set_result(b"3")
+        await until(lambda: heard)
+        slow.set_result(b"1")
+        mesh.send([1], b"4")
+        await until(lambda: len(heard) == 5)
+        mesh.send([1], b"5")
+        await until(lambda: len(heard) == 6)
+        assert b"".join(heard) == b"012345"

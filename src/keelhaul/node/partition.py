@@ -233,8 +233,6 @@ class Partition:
 
     def _perform(self, event: Event) -> None:
         match event:
-            case SendTo(message=Transfer() as transfer):
-                self._spawn(self._send_transfer(event.node, transfer))
             case SendTo():
                 self._send(event.node, event.message)
             case ReadPage():
@@ -248,17 +246,19 @@ class Partition:
             case Lost():
                 _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
 
-    def _send(self, node: int, message: Message, encoded: bytes | None = None) -> None:
+    def _send(self, node: int, message: Message) -> None:
         if isinstance(message, Transfer | Page):
             self._admission.expect_a_rush()
-        if node in self.peers.mesh.outgoing:
-            self.peers.mesh.send([node], encoded or _encode(message))
+        mesh = self.peers.mesh
+        if node in mesh.outgoing and isinstance(message, Transfer):
+            # The heartbeats that follow chain on it, so none of them may arrive first.
+            encoding = asyncio.get_running_loop().run_in_executor(None, encode_in_pieces, message)
+            mesh.send_when_encoded(node, encoding)
+        elif node in mesh.outgoing:
+            mesh.send([node], _encode(message))
         else:
             # Otherwise the replica would wait out its patience for an answer.
             asyncio.get_running_loop().call_soon(self._disconnected, node)
-
-    async def _send_transfer(self, node: int, transfer: Transfer) -> None:
-        self._send(node, transfer, await asyncio.to_thread(encode_in_pieces, transfer))
 
     async def _send_page(self, wanted: ReadPage) -> None:
         page = await self._archiver.read_page(wanted.shard, wanted.after, wanted.max_bytes)

@@ -7,6 +7,7 @@ import random
 import socket
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -62,6 +63,7 @@ class Mesh:
         self._listener = listener
         self._incoming: dict[int, Link] = {}
         self._links: set[Link] = set()
+        self._queued: dict[Link, deque[bytes | asyncio.Future[bytes]]] = {}
         # The accepted connections that are not yet known peers, oldest first, and how to end each.
         self._strangers: dict[Link, Callable[[], object]] = {}
 
@@ -104,8 +106,29 @@ class Mesh:
         """Best effort: a peer with no connection misses the message."""
         data = framed(message)
         for peer in peers:
-            if (link := self.outgoing.get(peer)) is not None:
+            if (link := self.outgoing.get(peer)) is None:
+                continue
+            if self._queued and link in self._queued:
+                self._queued[link].append(data)
+            else:
                 link.write(data)
+
+    def send_when_encoded(self, peer: int, message: asyncio.Future[bytes]) -> None:
+        """Keeps its place: whatever is sent to that peer meanwhile waits behind it."""
+        if (link := self.outgoing.get(peer)) is not None:
+            self._queued.setdefault(link, deque()).append(message)
+            message.add_done_callback(lambda _: self._send_queued(link))
+
+    def _send_queued(self, link: Link) -> None:
+        queue = self._queued.get(link, deque())
+        while queue and (isinstance(first := queue[0], bytes) or first.done()):
+            queue.popleft()
+            if isinstance(first, bytes):
+                link.write(first)
+            elif not first.cancelled():
+                link.write(framed(first.result()))
+        if not queue:
+            self._queued.pop(link, None)
 
     def _link(self, *, dialled: bool, on_close: Callable[[Link], None]) -> Link:
         return Link(
