@@ -21,7 +21,7 @@ async def test_schemathesis_finds_no_reply_that_breaks_the_schema(tmp_path):
         run = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "schemathesis.cli", "run", f"{api.url}/openapi.json"),
             *("--header", "Authorization: Bearer operator", "--checks", "all"),
-            *("--seed", "1", "--max-examples", "10", "--generation-database", "none"),
+            *("--seed", "1", "--max-examples", "14", "--generation-database", "none"),
             cwd=tmp_path,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,

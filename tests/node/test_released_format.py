@@ -26,7 +26,8 @@ def test_a_folder_in_format_1_opens_whole(tmp_path):
         jobs = f"{cluster.urls[0]}/v1/jobs"
         ended = json.loads(fetch(f"{jobs}/{expected['ended']['id']}")[1])
         is_cut = any(step["finish_reason"] == "length" for step in expected["ended"]["steps"])
-        assert ended == expected["ended"] | {"tags": [], "correct": None, "truncated": is_cut}
+        added = {"tags": [], "correct": None, "waiting": False, "truncated": is_cut}
+        assert ended == expected["ended"] | added
         assert fetch(f"{jobs}/{expected['deleted']}")[0] == 404
         with Client(cluster.urls) as client:
             assert client.wait(expected["unfinished"]).status == "completed"
