@@ -17,6 +17,10 @@ and without slowing the jobs that use none of it.
 The router is told only of the next step that needs a server. It sees the skips as it passes them, and weighs each later
 conditional step by how often that workflow's kind has run.
 
+`benchmarks/routing/skipping.py` runs the same arrivals with and without the skip. On three seeds, misses fell from 11.0, 10.9
+and 11.9% to 7.5, 8.5 and 8.8%, and the mean from 27.9, 28.3 and 26.7 s to 22.6, 23.1 and 21.7. The check's error rates are assumed. We
+did not separate what comes from freed slots, from sound work that no revision spoils, or from the router knowing of the skips.
+
 ## Appends
 
 An append is a record, and the leader orders it with the job's outputs. The hard part is which record ends the job: a bare
