@@ -38,20 +38,13 @@ def test_nodes_that_grow_slow_keep_their_shards(size, starved, seed):
     assert cluster.moves == 1
 
 
-def test_a_slow_leader_that_dies_is_replaced():
+@pytest.mark.parametrize(("slow", "bound_s"), [(0, 2.7), (4, 2)])
+def test_a_leader_that_dies_is_soon_replaced_though_it_or_a_follower_was_slow(slow, bound_s):
     cluster = Script(5)
-    starve(cluster, cluster.nodes[0], 15, 1.5)
+    starve(cluster, cluster.nodes[slow], 15, 1.5)
     cluster.wait(10)
     cluster.cut_power(cluster.nodes[0])
-    assert cluster.within(2.7, cluster.is_led)
-
-
-def test_a_slow_follower_does_not_slow_a_fail_over_much():
-    cluster = Script(5)
-    starve(cluster, cluster.nodes[4], 15, 1.5)
-    cluster.wait(10)
-    cluster.cut_power(cluster.nodes[0])
-    assert cluster.within(2, cluster.is_led)
+    assert cluster.within(bound_s, cluster.is_led)
 
 
 def test_patience_with_a_node_ends_once_it_has_long_been_punctual():
