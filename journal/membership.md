@@ -70,3 +70,22 @@ earlier would be named, and the restart would wait for it.
 
 Random storms missed all three planted bugs in the witnesses, in 2,500 schedules each. An ending that
 copies a disk at a stop and shows it to the least informed peers catches them within 700.
+
+## What was searched
+
+Every switch gives its counterexample. These searches of the extended model hold, beside those of
+elections and recovery on two to five nodes:
+
+| case | bounds | states |
+| --- | --- | --- |
+| planned stop, 3 nodes | 3 crashes of two nodes | 24,477,245 |
+| planned stop during {a, b, c} to {a, c, d} | 2 crashes of the stopping node | 7,943,419 |
+| {a, b} to {b, c} | 2 crashes | 7,675,035 |
+| 1 to 3, 3 to 1, 2 to 3 | 2 terms, 1 crash | 7.2 to 7.7 million each |
+| 1 to 4 | 2 crashes of one new node | 10,881,911 |
+| one of three replaced | 1 crash | 3,375,140 |
+| two of three replaced; 4 to 5 | 1 crash of one node, no entry after the change | 0.7 million each |
+
+Wider bounds on the second and last rows were stopped unfinished at 20 to 30 GB, with no violation so far.
+The simulator covers more: 19,300 schedules passed, 7,500 of them with changes, in which 8,237 changes were
+completed among 22,000 lost or old disks in all.

@@ -35,6 +35,10 @@ the loop for 0.03 s, after 0.07 s to copy the lists. Chosen.
 Partitions do not know of each other, so they spread by a rule and return to a home node. A lone
 partition has nothing to balance, and stays.
 
+On seven virtual machines with twelve nodes, two partitions and 50 jobs a second, the longest submit at a
+sound node took 0.47 s when five nodes, both leaders among them, were paused, and 0.22 s when five were
+killed. That is one run each, at a tenth of the load at which a leader on every node took 1.01 and 1.35 s.
+
 ## Slow disks
 
 With five of twelve nodes off and five of the rest at 20 disk operations a second, a fail-over took 20 s.

@@ -196,7 +196,7 @@ def planted(bug):
 
 def _functions(thing):
     members = vars(thing).values() if inspect.isclass(thing) else [thing]
-    members = [getattr(member, "fget", member) for member in members]
+    members = [getattr(member, "fget", getattr(member, "__func__", member)) for member in members]
     return [member for member in members if inspect.isfunction(member)]
 
 
