@@ -13,7 +13,7 @@ demo: install
 	$(BIN)/keelhaul demo $(ARGS)
 
 test: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 8 --dist loadgroup $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 12 --dist loadgroup $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .

@@ -1,0 +1,7 @@
+import gc
+
+
+def pytest_collection_finish():
+    # A node freezes what it has imported too. Otherwise one full collection, through all the
+    # libraries that the tests import, can use up the CPU time that some check is allowed.
+    gc.freeze()
