@@ -129,6 +129,14 @@ def test_one_node_grows_to_three_moves_to_other_machines_and_shrinks_to_one(mach
         machines.form("n5")
 
 
+def test_new_nodes_reach_the_founders_that_their_file_leaves_out(machines):
+    machines.form("n1 n2 n3")
+    with traffic(machines):
+        machines.launch("n4 n5", file="n3 n4 n5")
+        machines.change_to("n3 n4 n5", at="n1")
+        machines.destroy("n1", "n2")
+
+
 def test_a_dead_node_is_replaced_and_learns_of_it_when_it_returns(machines):
     machines.form("n1 n2 n3")
     with traffic(machines):

@@ -127,7 +127,8 @@ class Coordinator:
         others = await self._tell_partitions(membership)
         is_unchanged = replica.membership is membership
         if others is None or not (
-            is_unchanged and replica.changes.begin(self._now(), wanted, others)
+            is_unchanged
+            and replica.changes.begin(self._now(), wanted, others, self._peers.members())
         ):
             return self._answer("waiting", _PARTITIONS)
         self._pump()

@@ -6,7 +6,7 @@ so no two shards are ever more than one stage apart.
 """
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 
@@ -88,16 +88,22 @@ class Changes:
             return Progress(version, "a majority of the remaining nodes to copy the ended jobs")
         return Progress(version, "")
 
-    def begin(self, now: float, wanted: Collection[Member], others: Sequence[Progress]) -> bool:
+    def begin(
+        self,
+        now: float,
+        wanted: Collection[Member],
+        others: Sequence[Progress],
+        peers: Mapping[str, str] | None = None,
+    ) -> bool:
         """Start a change to the `wanted` nodes. False if that has to be tried again shortly.
 
-        `others` holds a report from each other partition. The caller has checked that the nodes
-        to be added are running.
+        `others` holds a report from each other partition, and `peers` the members' addresses by
+        name. The caller has checked that the nodes to be added are running.
         """
         current = self._detector.membership
         if current.stage is not Stage.STABLE or not self._may_order(others):
             return False
-        first = self.plan(wanted)
+        first = self.plan(wanted).with_addresses(peers or {})
         self._elections.led[0].propose(now, as_record(first))
         return True
 

@@ -122,6 +122,15 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
         version = self.version + 1
         return Membership(version, Stage.LEARNING, members, self.before, frozenset(after), next_id)
 
+    def with_addresses(self, peers: Mapping[str, str]) -> "Membership":
+        """The same, with the `peers` address of each member that is on its way out.
+
+        The files of new nodes do not list those members, yet new nodes must reach them to recover.
+        """
+        leaving = {node: self.members[node] for node in self.before - self.after}
+        found = {node: replace(m, peer=peers.get(m.name, m.peer)) for node, m in leaving.items()}
+        return replace(self, members=self.members | found)
+
     def advanced(self) -> "Membership":
         """The next stage of the change that is under way."""
         if self.stage is Stage.RETIRING:
