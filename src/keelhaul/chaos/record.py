@@ -138,6 +138,17 @@ class Listing(Line):
     is_last: bool = False
 
 
+class FeedPage(Line):
+    """One page of a tenant's GET /v1/ended, asked for with the cursor of the page before."""
+
+    tenant: str
+    node: str
+    sent: float
+    answered: float
+    ids: list[str]
+    more: bool
+
+
 class Grade(Line):
     """Whether a completed job's answer was right, by the simulated truth."""
 
@@ -259,6 +270,7 @@ Entry = (
     | Offer
     | Call
     | Listing
+    | FeedPage
     | Grade
     | Probe
     | PoolSample

@@ -32,6 +32,7 @@ PROMISES: tuple[Check, ...] = (
     reads.events_rise,
     lists.lists_are_whole,
     lists.lists_are_current,
+    lists.feed_is_exact,
     timing.always_answered,
     timing.documented_replies,
     timing.time_outs_on_time,

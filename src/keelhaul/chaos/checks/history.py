@@ -17,6 +17,7 @@ from keelhaul.chaos.record import (
     ClusterSample,
     Entry,
     Fault,
+    FeedPage,
     Footprint,
     Grade,
     Lag,
@@ -132,6 +133,7 @@ class History:
         self.samples: list[PoolSample] = sorted_out[PoolSample]
         self.cluster_samples: list[ClusterSample] = sorted_out[ClusterSample]
         self.listings: list[Listing] = sorted_out[Listing]
+        self.feed: list[FeedPage] = sorted_out[FeedPage]
         self.footprints: list[Footprint] = sorted_out[Footprint]
         self.servers: dict[str, Server] = {server.url: server for server in sorted_out[Server]}
         self.server_behind = {s.proxy: s.url for s in self.servers.values() if s.proxy}

@@ -51,6 +51,24 @@ def lists_are_current(history: History) -> Iterator[Violation]:
                 yield job.violation(page.sent, f"the list at {page.node} {flaw}")
 
 
+def feed_is_exact(history: History) -> Iterator[Violation]:
+    """The feed gives no job twice, and by its end every kept job that had been seen to end."""
+    given: set[str] = set()
+    tenants = {page.tenant for page in history.feed}
+    endings = [(job.ending, job) for job in history.jobs if job.offer.tenant in tenants]
+    awaited = [(ending[0].answered, ending[1].id, job) for ending, job in endings if ending]
+    awaited.sort(key=lambda seen: -seen[0])
+    for page in sorted(history.feed, key=lambda page: page.sent):
+        for job_id in page.ids:
+            if job_id in given:
+                yield Violation(page.sent, job_id, f"the feed at {page.node} gave it again")
+            given.add(job_id)
+        while not page.more and awaited and awaited[-1][0] < page.sent:
+            _, job_id, job = awaited.pop()
+            if not (job_id in given or job.may_be_erased(page.answered, history.run.retention_s)):
+                yield job.violation(page.sent, f"the feed at {page.node} ended without it")
+
+
 def _flaw(listed: Listed, page: Listing, job: Job) -> str | None:
     if {listed.tenant, job.offer.tenant} != {page.tenant}:
         return f"showed it to {page.tenant}"

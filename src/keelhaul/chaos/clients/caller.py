@@ -16,6 +16,7 @@ from keelhaul.chaos.record import (
     UNSENT,
     Call,
     ClusterSample,
+    FeedPage,
     Listed,
     Listing,
     Operation,
@@ -128,6 +129,19 @@ class Caller:
             at = Bookmark() if listing.is_last else Bookmark(page["next_cursor"], lowest)
         self._writer.write(listing)
         return at
+
+    async def feed_page(
+        self, node: str, tenant: str, headers: dict[str, str], cursor: str
+    ) -> tuple[str, bool]:
+        """Returns the next cursor, and whether more is waiting."""
+        sent, query = time.time(), urlencode({"tenant": tenant, "cursor": cursor})
+        status, body = await self._get(node, f"/v1/ended?{query}", headers, _PATIENCE_S)
+        if status != 200:
+            return cursor, False
+        page = msgspec.json.decode(body)
+        ids = [job["id"] for job in page["jobs"]]
+        self._writer.write(FeedPage(tenant, node, sent, time.time(), ids, page["more"]))
+        return page["cursor"], page["more"]
 
     async def probe(self, node: str) -> bool:
         sent = time.time()

@@ -124,6 +124,7 @@ class _Load:
                 watchers += self._watch_self(), self._revisit(fleet)
                 if self._index == 0:
                     watchers += self._sample_pool(fleet), self._walk_lists(fleet)
+                    watchers.append(self._follow_feed(fleet))
                 watching = [group.create_task(watcher) for watcher in watchers]
                 await self._offer_jobs(fleet)
                 await fleet.finish_calls()
@@ -217,6 +218,15 @@ class _Load:
         for tenant in cycle(plan.world.tenants):
             fleet.begin(turn_page(tenant.name))
             await asyncio.sleep(_LIST_EVERY_S)
+
+    async def _follow_feed(self, fleet: Fleet) -> None:
+        """One tenant's, with each page from another node."""
+        plan, cursor = self._plan, ""
+        tenant = plan.world.tenants[-1].name
+        headers = {"Authorization": f"Bearer {plan.tenant_tokens.get(tenant, plan.operator_token)}"}
+        for node in cycle(fleet.nodes):
+            cursor, has_more = await fleet.caller.feed_page(node, tenant, headers, cursor)
+            await asyncio.sleep(0 if has_more else _LIST_EVERY_S)
 
     async def _audit(self, fleet: Fleet, audits: Iterator[Request]) -> None:
         for request in audits:
