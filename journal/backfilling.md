@@ -110,3 +110,14 @@ archive before its first gap, which keeps the rule about enough copies as it was
 | with gaps | 30 of 30 | 0 | 12%, 10%, 12%, as in a calm minute |
 
 The simulator has an ending in which the copy never finishes, and 2,555 schedules passed with it.
+
+## The same scenario with one leader for each partition
+
+It failed again once a partition had become one shard: the emptied node never became ready. All the young scenarios passed. There were two causes.
+
+- *The checkpoint put its own source out of reach.* It was three times as large, and held up the heartbeats behind it for seconds. On arrival too
+  few peers were in reach to cover its gap, so it was dropped and asked for again. What was true when it was asked for now counts.
+  We took this for the whole fault, and the next run failed in the same way.
+- *Heartbeats overtook the transfer that they chain on.* Transfers had moved to a thread for encoding. Under load some heartbeat always passed, so the
+  follower fetched everything since its commit index again, several times a second. A trace of each fetch showed it. A message now keeps its place
+  in the connection while it is encoded. The simulator sends in order, and could not have seen this.

@@ -55,6 +55,7 @@ Without the dictionary the log grew by a fifth, since a job now passes through i
 On a busy machine the leader spent 45 to 120 µs more a job, its authors 0 to 50 less, and each replica 2 to 17
 less. Over 12 nodes that is even, within the noise. A single node pays about 50 µs a job.
 
+The [facts for reports](results.md) later added 57 bytes, which makes the first two ratios 0.49 and 0.46.
 Long outputs of real text will not halve, because there the text is most of the job.
 
 ## What every replica spends
