@@ -61,8 +61,9 @@ up 18 to 45% of the steps, and still misses. The miss rate comes first, so the a
 
 **Fewer jobs complete in such a flood than with 0.3.0**: 13,000, 17,200 and 14,700 in series 3, against 13,800, 21,600
 and 25,900. The cause was not isolated. Routers choose among half as many offers, and made 1.1 to 1.2 requests a
-step against 0.9 to 1.0. On three starved nodes, with 100 servers and a machine loaded twice over, the p99 was 461
-and 462 ms against 658 and 674, and steps were 0.72 and 0.81 of the release's.
+step against 0.9 to 1.0. On three nodes with 100 servers, on a machine loaded up to twice over, the p99 was 462, 461
+and 450 ms against 658, 674 and 277, and steps were 0.72, 0.81 and 0.75 of the release's. The third of those runs kept
+second drafts off through dips in the load signal, which changed nothing and was dropped. A profile showed no hot spot.
 
 ## A runner's requests
 
