@@ -42,7 +42,7 @@ and every refill, it counts the disks that hold the entry.
 
 ## The bugs
 
-Those in `replication/` have scripted tests in `tests/replication/`. The long run was started four
+Those in `replication/` have scripted tests in `tests/consensus/`. The long run was started four
 times, with fixes in between. The last found only the `key_reused` bug, outside `replication/`, and
 its `jobs` schedules were run again after that fix.
 

@@ -9,7 +9,7 @@ import pytest
 import keelhaul
 
 ROOT = Path(keelhaul.__file__).parent
-CORES = {"admission", "jobs", "routing", "replication", "leader", "executor"}
+CORES = {"admission", "jobs", "routing", "consensus", "leader", "executor"}
 TOOLS = {"sim", "bench", "chaos"}
 TOOL_COMMANDS = {"bench", "chaos", "demo", "load", "sim"}
 EFFECTS = {
@@ -92,7 +92,7 @@ def test_imports_run_one_way():
     ("package", "layers"),
     [
         ("routing", ["estimates", "pool", "learning", "cell", "mechanics", "router"]),
-        ("node", ["disk", "serving", "job_path", "partition", "roles", "process"]),
+        ("runtime", ["job_path", "partition", "worker", "service", "process"]),
     ],
 )
 def test_imports_run_one_way_inside_the_large_packages(package, layers):

@@ -14,9 +14,9 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+from keelhaul.disk.archiver import Archiver
 from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.row import Row
-from keelhaul.node.disk.archiver import Archiver
 from keelhaul.storage.archive import Archive
 
 SHARDS = 12
@@ -60,7 +60,7 @@ async def measure(archive, jobs_per_s, seconds):
         archive.store(replica.unarchived())
         replica.rows = [[] for _ in range(SHARDS)]
     sys.setswitchinterval(0.001)
-    archiver = Archiver(archive, replica, pump=list, ask_lane=None)
+    archiver = Archiver(archive, replica, pump=list, ask_peers=None)
     running, waits = asyncio.create_task(archiver.run()), []
     began, others_s = time.perf_counter(), time.process_time() - time.thread_time()
     while (last := time.perf_counter()) < began + seconds:

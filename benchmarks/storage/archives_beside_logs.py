@@ -18,8 +18,8 @@ from pathlib import Path
 
 from archive_beside_a_loop import Replica
 
-from keelhaul.node.disk.archiver import Archiver
-from keelhaul.node.disk.thread import DiskThread
+from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.thread import DiskThread
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.log import WriteAheadLog
 
@@ -31,7 +31,7 @@ TO_START_S = 3
 async def time_appends(folder, jobs_per_s, began, seconds):
     log, replica, thread = WriteAheadLog(folder / "log"), Replica(), DiskThread("log")
     list(log.replay())
-    archiver = Archiver(Archive(folder / "archive"), replica, pump=list, ask_lane=None)
+    archiver = Archiver(Archive(folder / "archive"), replica, pump=list, ask_peers=None)
     await asyncio.sleep(began - time.monotonic())
     running, times = asyncio.create_task(archiver.run()), []
     for cycle in range(round(seconds / CYCLE_S)):

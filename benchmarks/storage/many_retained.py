@@ -24,10 +24,10 @@ import apsw
 from keelhaul.bench.cluster import meter
 from keelhaul.chaos.faults.ageing import add_ended_jobs
 from keelhaul.config.schema import Cluster
+from keelhaul.gateway.naming import partition_of, slot_of_id
 from keelhaul.jobs.history import history_of
 from keelhaul.local.fetch import fetch
-from keelhaul.node.identity import worker_folder
-from keelhaul.node.serving.naming import lane_of, slot_of_id
+from keelhaul.membership.identity import worker_folder
 from keelhaul.sim.load.run import LoadRun, run_load
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
@@ -54,7 +54,9 @@ def fill(folder, count, input_chars=100):
         stage.cluster.stop()
     nodes = [stage.cluster.folder(name) for name in stage.cluster.names]
     slot = slot_of_id(job["id"])
-    with closing(Archive(worker_folder(nodes[0], lane_of(slot, LANES)) / "archive")) as archive:
+    with closing(
+        Archive(worker_folder(nodes[0], partition_of(slot, LANES)) / "archive")
+    ) as archive:
         original = archive.find(slot)
     started = time.process_time()
     ids = add_ended_jobs(nodes, [entry.record for entry in history_of(original)], count)

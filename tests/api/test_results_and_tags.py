@@ -20,8 +20,8 @@ from keelhaul.local.fetch import fetch
 NODE = """
 from keelhaul.api import tags
 from keelhaul.cli import main
-from keelhaul.node.disk import archiver
-from keelhaul.replication import replica
+from keelhaul.disk import archiver
+from keelhaul.consensus import replica
 
 archiver._STORE_EVERY_S, archiver._ROUND_S = 0, 0.2
 replica.Limits = lambda made=replica.Limits, **given: made(**given, tail_s=0.3)

@@ -3,13 +3,13 @@ import json
 import pytest
 from msgspec.structs import replace
 
+from keelhaul.gateway.naming import new_job_id, slot_of_id, slot_of_key
 from keelhaul.jobs.history import JobState, history_of, same_request
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.node.serving.naming import new_job_id, slot_of_id, slot_of_key
 
 SLOT = b"s" * 16
 REQUEST = JobRequest("why?", (StepRequest("a", "plan"), StepRequest("b", "solve")))

@@ -9,11 +9,11 @@ import pytest
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.admission import controller
+from keelhaul.gateway import leader_requests as owner
+from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.problem import Problem
-from keelhaul.node.requests import Accept, Cancel, Label
-from keelhaul.node.serving import owner
-from keelhaul.node.serving.confirmations import Confirmations
-from keelhaul.node.serving.local_jobs import LocalJobs
+from keelhaul.peers.requests import Accept, Cancel, Label
 from keelhaul.routing.interface import Refusal
 
 
@@ -27,9 +27,9 @@ class Alone(ScriptedPartition):
         self.executor = self.add_executor()
         self.jobs, self.trouble = LocalJobs(self.replica, None), None
         self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
-        self.confirmations = Confirmations(self.replica, lambda: self.trouble, self.settle)
+        self.confirmations = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
         admission = controller.Controller(self.leader.account)
-        self.owner = owner.Owner(
+        self.owner = owner.LeaderRequests(
             self.replica, self.leader, self.jobs, self.confirmations, admission, str, self.settle
         )
 
@@ -79,7 +79,7 @@ async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone)
     alone.trouble = "No majority."
     with pytest.raises(Problem) as refusal:
         await alone.accept("Why?", may_exist=True)
-    assert refusal.value.code == owner.NOT_OWNER
+    assert refusal.value.code == owner.NOT_LEADER
 
 
 async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):

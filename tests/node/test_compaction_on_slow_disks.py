@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from keelhaul.node.disk.group_commit import GroupCommit
+from keelhaul.disk.group_commit import GroupCommit
 
 
 @pytest.mark.parametrize(

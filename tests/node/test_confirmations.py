@@ -2,12 +2,12 @@ import asyncio
 
 from simulation.script import Script
 
-from keelhaul.node.serving.confirmations import Confirmations
+from keelhaul.gateway.read_barrier import ReadBarrier
 
 
 async def test_an_echo_confirms_the_reads_that_began_before_it_and_no_later_one():
     cluster = Script(3)
-    confirmations = Confirmations(cluster.replica(0), lambda: None, lambda: None)
+    confirmations = ReadBarrier(cluster.replica(0), lambda: None, lambda: None)
 
     async def begin_read():
         read = asyncio.create_task(confirmations.catch_up(0))

@@ -9,10 +9,10 @@ from support.archive_rows import deletion_row, job_row
 from support.disk_faults import flip_bit
 from support.scripted_api import until
 
+from keelhaul.consensus.messages import Page
+from keelhaul.disk import archiver, space
+from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Run
-from keelhaul.node.disk import archiver, space
-from keelhaul.node.disk.thread import DiskThread
-from keelhaul.replication.messages import Page
 from keelhaul.storage.archive import Archive, row_files, writer
 
 GB = 1 << 30
@@ -85,7 +85,7 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     archive = SimpleNamespace(
         expire=expire, give_way_with=id, store=id, purge=bool, renew_filter=bool, close=list
     )
-    keeper = archiver.Archiver(archive, replica, pump=None, ask_lane=None)
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: "No space left" in keeper.failure)
     disk.full = False
@@ -100,7 +100,7 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
     rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool, purge=bool), Mock(shards=[])
     replica.electing = False
     replica.unarchived.side_effect = lambda: [Run(0, list(rows), len(rows))]
-    keeper = archiver.Archiver(archive, replica, pump=list, ask_lane=None)
+    keeper = archiver.Archiver(archive, replica, pump=list, ask_peers=None)
     running = asyncio.create_task(keeper.run())
     await until(lambda: replica.unarchived.call_count > 5)
     assert archive.store.call_count == 1
@@ -114,7 +114,7 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
 async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
     replica = Mock(electing=False, shards=[], unarchived=list)
     keeper = archiver.Archiver(
-        Mock(renew_filter=bool, purge=bool), replica, pump=list, ask_lane=None
+        Mock(renew_filter=bool, purge=bool), replica, pump=list, ask_peers=None
     )
     running = asyncio.create_task(keeper.run())
     await asyncio.sleep(0.01)
@@ -137,7 +137,7 @@ async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, mon
         replica.electing = len(writes) == 1
 
     monkeypatch.setattr(row_files, "_write_all", write_and_lose_the_leader)
-    keeper = archiver.Archiver(Archive(tmp_path), replica, pump=list, ask_lane=None)
+    keeper = archiver.Archiver(Archive(tmp_path), replica, pump=list, ask_peers=None)
     running = asyncio.create_task(keeper.run())
     keeper.store_page(Page(0, 0, 3, [job_row(0, index) for index in (1, 2, 3)]))
     await until(lambda: writes)
@@ -154,7 +154,7 @@ async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive.store([Run(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
     keeper = archiver.Archiver(
-        archive, Mock(electing=False), pump=None, ask_lane=AsyncMock(return_value=[])
+        archive, Mock(electing=False), pump=None, ask_peers=AsyncMock(return_value=[])
     )
     finds = map(keeper.find, [rows[0].slot, rows[1].slot, b"n" * 16])
     damaged, *others = await asyncio.gather(*finds, return_exceptions=True)

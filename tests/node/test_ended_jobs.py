@@ -8,11 +8,11 @@ import msgspec
 import pytest
 from support.archive_rows import job_row
 
+from keelhaul.gateway import ended_jobs
+from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.problem import Problem
-from keelhaul.node.requests import ReadArchive
-from keelhaul.node.serving import ended_jobs
-from keelhaul.node.serving.ended_jobs import EndedJobs
+from keelhaul.peers.requests import ReadArchive
 
 ROW = job_row(0, 7)
 

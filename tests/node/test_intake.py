@@ -3,8 +3,8 @@
 import asyncio
 from collections import Counter
 
+from keelhaul.gateway import intake
 from keelhaul.jobs.problem import Problem, busy
-from keelhaul.node.serving import intake
 
 
 class Leader:

@@ -4,14 +4,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from keelhaul.gateway import listing
+from keelhaul.gateway.listing import list_jobs, newest
+from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Accepted, Entry, Failed, StepDone
 from keelhaul.jobs.view import JobSummary
-from keelhaul.node.requests import ListJobs
-from keelhaul.node.serving import listing
-from keelhaul.node.serving.listing import list_jobs, newest
-from keelhaul.node.serving.naming import new_job_id
+from keelhaul.peers.requests import ListJobs
 from keelhaul.storage.archive import Listing
 
 STATUSES = ("accepted", "in_progress", "completed", "failed")

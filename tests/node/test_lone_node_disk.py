@@ -6,12 +6,12 @@ import msgspec
 import pytest
 from support.archive_rows import job_row
 
+from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
+from keelhaul.disk.opening import open_worker_disk
 from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
-from keelhaul.node.disk.opening import open_worker_disk
-from keelhaul.node.identity import DISK_FORMAT, CannotStart, Identity
-from keelhaul.replication.messages import NO_SERIAL, Batch, DurableState, Transfer
+from keelhaul.membership.identity import DISK_FORMAT, CannotStart, Identity
 
 ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
 LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}

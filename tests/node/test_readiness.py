@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from simulation.script import Script
 
-from keelhaul.node.serving.condition import Condition
+from keelhaul.gateway.condition import Condition
 
 
 def causes_over(cluster, seconds, conditions):

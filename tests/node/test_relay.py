@@ -6,11 +6,11 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
+from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, busy, not_found, outcome_unknown, unavailable
-from keelhaul.node.requests import Delete, Read, Submit
-from keelhaul.node.serving.owner_calls import PATIENCE_S, in_time
-from keelhaul.node.serving.relay import Relay
 from keelhaul.peers.calls import Interrupted
+from keelhaul.peers.requests import Delete, Read, Submit
 
 READ = Read(b"slot", "job_1", None)
 SUBMIT = Submit(b"slot", False, b"{}")

@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Cluster, Config, Key, Model, Node
-from keelhaul.node.reloading import take_reloadable
+from keelhaul.runtime.reloading import take_reloadable
 
 MODELS = (Model("m", ("http://m",)),)
 RUNNING = Config(

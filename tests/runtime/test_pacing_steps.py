@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from keelhaul.runtime import starts
+from keelhaul.eventloop import starts
 
 MS = 1 / 1024
 

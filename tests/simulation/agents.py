@@ -2,12 +2,12 @@
 
 import msgspec
 
+from keelhaul.gateway import naming
 from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended, StepDone
 from keelhaul.jobs.request import Append, SkipIf, StepRequest
-from keelhaul.node.requests import Read, ReadDraft
-from keelhaul.node.serving import naming
+from keelhaul.peers.requests import Read, ReadDraft
 from simulation.checks import require
 from simulation.clients import JobWorkload
 from simulation.promises import Promises

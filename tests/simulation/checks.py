@@ -5,6 +5,8 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.consensus.membership import Membership, Stage, is_majority
+from keelhaul.consensus.outbox import Applied, Gained, Replaced
 from keelhaul.jobs.history import history_of
 from keelhaul.jobs.packing import expand
 from keelhaul.jobs.records import (
@@ -16,8 +18,6 @@ from keelhaul.jobs.records import (
     RetrySpent,
     StepDone,
 )
-from keelhaul.replication.membership import Membership, Stage, is_majority
-from keelhaul.replication.outbox import Applied, Gained, Replaced
 
 _ROUNDING_S = 1e-6
 

@@ -8,10 +8,10 @@ from unittest.mock import patch
 import msgspec
 import zstandard
 
+from keelhaul.gateway import naming
 from keelhaul.jobs.problem import Problem, busy
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.node.requests import Read
-from keelhaul.node.serving import naming
+from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.promises import Promises
 from simulation.worker import SLOTS_AN_EXECUTOR, Worker
@@ -40,7 +40,7 @@ class JobWorkload:
         self._patches.enter_context(patch.object(naming, "os", seeded))
         self._patches.enter_context(patch.object(*SLOTS_AN_EXECUTOR))
         self._bodies = {}
-        packing = patch("keelhaul.node.serving.front.pack_request", lambda r: self._bodies[id(r)])
+        packing = patch("keelhaul.gateway.front.pack_request", lambda r: self._bodies[id(r)])
         self._patches.enter_context(packing)
         self.active = cluster.setup.requests_per_s > 0
         cluster.timeline.after(0, self._request)

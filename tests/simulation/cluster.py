@@ -4,8 +4,8 @@ from collections import Counter
 from copy import copy
 from random import Random
 
-from keelhaul.replication.membership import Membership
-from keelhaul.replication.replay import founding_batch
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.replay import founding_batch
 from simulation.checks import Checks
 from simulation.disk import Archive, Disk, Loss
 from simulation.network import Network

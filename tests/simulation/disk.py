@@ -5,8 +5,8 @@ from copy import copy
 
 import msgspec
 
+from keelhaul.consensus.messages import Batch, Transfer
 from keelhaul.jobs.coverage import Coverage
-from keelhaul.replication.messages import Batch, Transfer
 
 _decode = msgspec.msgpack.Decoder(Batch).decode
 

@@ -4,8 +4,8 @@ import math
 from copy import copy
 from dataclasses import replace
 
-from keelhaul.replication.limits import Limits
-from keelhaul.replication.membership import Stage
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Stage
 from simulation.checks import require
 
 # Every wait for progress fails after this long. It allows for elections that have backed off.

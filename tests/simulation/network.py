@@ -2,7 +2,7 @@
 
 import msgspec
 
-from keelhaul.replication.messages import Message
+from keelhaul.consensus.messages import Message
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Message).decode

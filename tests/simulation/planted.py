@@ -22,104 +22,98 @@ def _job_bug(module, right, wrong):
 
 
 def _change_bug(module, right, wrong):
-    return Bug(f"replication.{module}", right, wrong, workload="changes")
+    return Bug(f"consensus.{module}", right, wrong, workload="changes")
 
 
 BUGS = {
     "no recovery": Bug(
-        "replication.recovery", "reachable = self._gather()", "return True; reachable = 0"
+        "consensus.recovery", "reachable = self._gather()", "return True; reachable = 0"
     ),
-    "one report too few": Bug("replication.membership", "(me in voters)) // 2 + 1", "1) // 2"),
-    "recovery skips the catch-up": Bug("replication.recovery", "behind += 1", "pass"),
+    "one report too few": Bug("consensus.membership", "(me in voters)) // 2 + 1", "1) // 2"),
+    "recovery skips the catch-up": Bug("consensus.recovery", "behind += 1", "pass"),
     "empty disks report": Bug(
-        "replication.recovery", "return is_intact(node,", "return True or is_intact(node,"
+        "consensus.recovery", "return is_intact(node,", "return True or is_intact(node,"
     ),
-    "a damaged log is trusted": Bug("replication.replica", "if damaged:", "if False:", size=1),
-    "no crash vector": Bug("replication.replica", "leadership.forget(node)", "pass", size=5),
+    "a damaged log is trusted": Bug("consensus.replica", "if damaged:", "if False:", size=1),
+    "no crash vector": Bug("consensus.replica", "leadership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
-        "replication.replica",
+        "consensus.replica",
         "write = self._writes.take(self.recovery)",
         "write = self._writes.take(self.recovery); self.saved = write.durable",
     ),
     "a quorum of half": Bug(
-        "replication.membership", "[(len(voters) - 1) // 2]", "[len(voters) // 2]", size=4
+        "consensus.membership", "[(len(voters) - 1) // 2]", "[len(voters) // 2]", size=4
     ),
-    "a deposed leader stays": Bug("replication.elections", "self._step_down(shard.number, ", "("),
+    "a deposed leader stays": Bug("consensus.elections", "self._step_down(shard.number, ", "("),
     "acks of another term's log count": Bug(
-        "replication.leadership", " == durable.last_terms[number] == ", " == "
+        "consensus.leadership", " == durable.last_terms[number] == ", " == "
     ),
-    "no read round": Bug("replication.replica", "return self.detector.stamp", "return -math.inf"),
+    "no read round": Bug("consensus.replica", "return self.detector.stamp", "return -math.inf"),
     "reads need no majority": Bug(
-        "replication.read_index",
+        "consensus.read_index",
         "unconfirmed[0][0] <= echoed",
         "unconfirmed[0][0] <= stamp",
         size=5,
     ),
     "a read does not wait for the commit": Bug(
-        "replication.shard",
+        "consensus.shard",
         "            if known < 0:\n",
         "            if known < 0:\n                self.current_at = confirmed_at\n",
     ),
-    "a read trusts a new leader": Bug("replication.leadership", "if self.is_open else {}", ""),
+    "a read trusts a new leader": Bug("consensus.leadership", "if self.is_open else {}", ""),
     "a stamp outlives its clock": Bug(
-        "replication.leadership", "self.read_index.forget(node)", "pass"
+        "consensus.leadership", "self.read_index.forget(node)", "pass"
     ),
-    "votes ignore positions": Bug("replication.elections", "position <= shard.log.position", "1"),
-    "no pre-vote": Bug("replication.elections", "if not heartbeat.following[shard.number]\n", "\n"),
+    "votes ignore positions": Bug("consensus.elections", "position <= shard.log.position", "1"),
+    "no pre-vote": Bug("consensus.elections", "if not heartbeat.following[shard.number]\n", "\n"),
     "an isolated leader stays": Bug(
-        "replication.elections", "> self._limits.isolation_s", "> math.inf"
+        "consensus.elections", "> self._limits.isolation_s", "> math.inf"
     ),
-    "stuck disks count as sound": Bug("replication.replica", "self._writes.stuck or ", "", size=5),
-    "a half-connected node stays": Bug(
-        "replication.fitness", " and not half_connected", "", size=5
-    ),
+    "stuck disks count as sound": Bug("consensus.replica", "self._writes.stuck or ", "", size=5),
+    "a half-connected node stays": Bug("consensus.fitness", " and not half_connected", "", size=5),
     "a longer log beats a newer one": Bug(
-        "replication.shard", "theirs <= self.log.position", "theirs[1] <= self.log.last_index"
+        "consensus.shard", "theirs <= self.log.position", "theirs[1] <= self.log.last_index"
     ),
     "appends chain on the index alone": Bug(
-        "replication.shard",
+        "consensus.shard",
         "log.position == (append.previous_term, append.previous_index)",
         "log.last_index == append.previous_index",
     ),
     "a clock outlives its term": Bug(
-        "replication.shard",
+        "consensus.shard",
         "self.clock_offset_s = append.clock_s - now",
         "self.clock_offset_s = max(self.clock_offset_s, append.clock_s - now)",
     ),
-    "a clock outlives a reboot": Bug(
-        "replication.writes", "last.clock_id == self._clock_id", "True"
-    ),
+    "a clock outlives a reboot": Bug("consensus.writes", "last.clock_id == self._clock_id", "True"),
     "freshness ignores delay": Bug(
-        "replication.shard", "self.current_at, confirmed_at", "self.current_at, now"
+        "consensus.shard", "self.current_at, confirmed_at", "self.current_at, now"
     ),
     "rows are dropped before they are archived": Bug(
-        "replication.shard",
+        "consensus.shard",
         "min(self.archived.through, self.log.base_index)",
         "self.log.base_index",
     ),
     "one copy of an ended job is enough": Bug(
-        "replication.catch_up", "max(2, math.ceil(len(voters) / 2))", "1"
+        "consensus.catch_up", "max(2, math.ceil(len(voters) / 2))", "1"
     ),
-    "a gap goes unrecorded": Bug("replication.replica", ", after=s.head)", ")"),
+    "a gap goes unrecorded": Bug("consensus.replica", ", after=s.head)", ")"),
     "a backfilling node archives no new jobs": Bug(
-        "replication.replica", "if s.archived.through <", "if not s.lacks_rows and s.head <"
+        "consensus.replica", "if s.archived.through <", "if not s.lacks_rows and s.head <"
     ),
-    "the old segment goes too soon": Bug("replication.writes", "left == 1", "left == len(shards)"),
+    "the old segment goes too soon": Bug("consensus.writes", "left == 1", "left == len(shards)"),
     "one witness is enough": Bug(
-        "replication.witnesses",
+        "consensus.witnesses",
         "if stop is None or not stops.keys() >= stop.witnesses:",
         "if stop is None or stops: return set(stops)\n    if False:",
     ),
     "a witness attests every start": Bug(
-        "replication.witnesses", "self._stops.pop(node, None)", "self._stops.get(node)"
+        "consensus.witnesses", "self._stops.pop(node, None)", "self._stops.get(node)"
     ),
-    "a witness attests any disk": Bug(
-        "replication.witnesses", "said.stop.serial == serial", "True"
-    ),
+    "a witness attests any disk": Bug("consensus.witnesses", "said.stop.serial == serial", "True"),
     "a stopped node goes on writing": Bug(
-        "replication.replica", "self._stop.last_write is None", "True"
+        "consensus.replica", "self._stop.last_write is None", "True"
     ),
-    "nobody is a witness": Bug("replication.replica", "self._witness.stopped(node,", "(node,"),
+    "nobody is a witness": Bug("consensus.replica", "self._witness.stopped(node,", "(node,"),
     "no joint quorum": _change_bug(
         "membership", "return self.before, self.after", "return (self.after,)"
     ),
@@ -143,13 +137,13 @@ BUGS = {
         "leader.leader", "= Stage.PROPOSED, now", "= Stage.ACCEPTED, now; self.decided += self.jobs"
     ),
     "keys are not looked up on disk": _job_bug(
-        "node.serving.owner", "on_disk=request.may_exist", "on_disk=False"
+        "gateway.leader_requests", "on_disk=request.may_exist", "on_disk=False"
     ),
     "a backfilling node reads its own archive": _job_bug(
-        "node.serving.ended_jobs", "if not missing_through or", "if True or"
+        "gateway.ended_jobs", "if not missing_through or", "if True or"
     ),
     "a doubtful request is called refused": _job_bug(
-        "node.serving.owner_calls", "doubted or problem.code == DEPOSED", "False"
+        "gateway.leader_calls", "doubted or problem.code == DEPOSED", "False"
     ),
     "retention counts from a proposal": _job_bug(
         "leader.timekeeping",

@@ -2,10 +2,10 @@
 
 from random import Random
 
+from keelhaul.consensus.messages import Page
+from keelhaul.consensus.outbox import ReadPage, SendTo, StorePage
+from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.coverage import Run
-from keelhaul.replication.messages import Page
-from keelhaul.replication.outbox import ReadPage, SendTo, StorePage
-from keelhaul.replication.replica import Replica
 
 
 class Process:

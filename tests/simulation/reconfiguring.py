@@ -2,8 +2,8 @@
 
 from contextlib import suppress
 
-from keelhaul.replication.changes import UnsafeChange
-from keelhaul.replication.membership import Member
+from keelhaul.consensus.changes import UnsafeChange
+from keelhaul.consensus.membership import Member
 
 _NAMES = "abcdefg"
 _MOST_NODES = 5

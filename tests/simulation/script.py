@@ -5,7 +5,7 @@ The simulator's safety checks run all the while.
 
 from random import Random
 
-from keelhaul.replication.limits import Limits
+from keelhaul.consensus.limits import Limits
 from simulation.cluster import Cluster
 from simulation.tuning import Setup
 

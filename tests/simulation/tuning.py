@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field, replace
 
-from keelhaul.replication.limits import TICK_S, Limits
+from keelhaul.consensus.limits import TICK_S, Limits
 
 # The same protocol with fewer heartbeats in each time-out, which is several times cheaper to run.
 BRISK = Limits(

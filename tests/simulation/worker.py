@@ -14,17 +14,17 @@ from keelhaul.admission.controller import Controller
 from keelhaul.config.schema import Model
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
+from keelhaul.gateway.condition import Condition
 from keelhaul.leader import sizing
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
-from keelhaul.node.job_path import JobPath
-from keelhaul.node.requests import JobsRequest, ReadArchive
-from keelhaul.node.serving.condition import Condition
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.peers.link import framed
+from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
+from keelhaul.runtime.job_path import JobPath
 from keelhaul.telemetry.tally import Tally
 from simulation.event_loop import EventLoop
 

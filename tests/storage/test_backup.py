@@ -10,7 +10,7 @@ from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.cli import main
 from keelhaul.jobs.coverage import Run
-from keelhaul.node.identity import DISK_FORMAT, Charter, Identity, read_identity
+from keelhaul.membership.identity import DISK_FORMAT, Charter, Identity, read_identity
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.row_files import removal_paused

@@ -18,8 +18,8 @@ from keelhaul.storage.errors import WrongFolder
 NODE = """
 import asyncio, functools, os
 from keelhaul.cli import main
-from keelhaul.node.disk import archiver
-from keelhaul.replication import page_size, replica
+from keelhaul.disk import archiver
+from keelhaul.consensus import page_size, replica
 
 def store_page(self, page, store=archiver.Archiver.store_page):
     is_backfill = page.after < self._replica.shards[page.shard].missing_through

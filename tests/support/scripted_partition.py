@@ -3,7 +3,12 @@
 from random import Random
 
 from keelhaul.config.schema import Model
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.outbox import Gained, Lost
+from keelhaul.consensus.replay import founding_batch
+from keelhaul.consensus.replica import Replica
 from keelhaul.executor.executor import Executor
+from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.packing import pack_request, unpack_request
@@ -11,11 +16,6 @@ from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Profile
-from keelhaul.node.serving.naming import new_job_id
-from keelhaul.replication.membership import Membership
-from keelhaul.replication.outbox import Gained, Lost
-from keelhaul.replication.replay import founding_batch
-from keelhaul.replication.replica import Replica
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Completion, Probe, Send
 from keelhaul.telemetry.tally import Tally

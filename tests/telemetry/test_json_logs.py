@@ -7,7 +7,7 @@ import logging
 from keelhaul.telemetry.logs import configure_logging
 configure_logging("a")
 configure_logging("a")
-log = logging.getLogger("keelhaul.node")
+log = logging.getLogger("keelhaul.runtime")
 log.debug("hidden")
 log.info("two\\nlines", extra={"shard": 3, "peers": ("b", "c"), "token": "hunter2"})
 try:

@@ -16,8 +16,8 @@ from keelhaul.api.dispatch import Dispatcher
 from keelhaul.api.listener import Listener
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
+from keelhaul.eventloop.sockets import bind
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.runtime.sockets import bind
 
 _KEY_CHECK_S = 0.5
 # How long a stopping node at least goes on listening, for load balancers to see /readyz fail.

@@ -19,7 +19,7 @@ def foreground() -> Iterator[None]:
     # Signals may come during the slow imports, before the process has handlers of its own.
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    from keelhaul.node.identity import CannotStart
+    from keelhaul.membership.identity import CannotStart
 
     try:
         yield

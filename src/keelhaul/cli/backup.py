@@ -5,8 +5,8 @@ from pathlib import Path
 import click
 from rich.filesize import decimal
 
-from keelhaul.node.identity import read_identity, worker_folder
-from keelhaul.replication.membership import Stage
+from keelhaul.consensus.membership import Stage
+from keelhaul.membership.identity import read_identity, worker_folder
 from keelhaul.storage.backup import back_up
 from keelhaul.storage.errors import Damaged, StorageError
 
@@ -43,6 +43,6 @@ def _require_every_worker(data: Path) -> None:
         if identity.current.stage is not Stage.STABLE:
             # Partitions that were copied at different stages of it could not be restored.
             raise StorageError("A change of membership is under way")
-        for lane in range(identity.charter.partitions):
-            if not (folder := worker_folder(data, lane)).is_dir():
+        for partition in range(identity.charter.partitions):
+            if not (folder := worker_folder(data, partition)).is_dir():
                 raise Damaged(f"{folder} is missing")

@@ -33,7 +33,7 @@ def command(
     exits within 30 s.
     """
     with foreground():
-        from keelhaul.node.node_process import NodeProcess, Removed
+        from keelhaul.runtime.node_process import NodeProcess, Removed
 
         try:
             NodeProcess(config, name, data, vouch=vouch, worker=worker, workers=workers).run()

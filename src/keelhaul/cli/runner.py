@@ -25,6 +25,6 @@ def command(config: Path, api: str, peer: str, worker: int, workers: int | None)
     Start or stop any number at any time. SIGHUP and SIGTERM act as they do on a node.
     """
     with foreground():
-        from keelhaul.node.runner_process import RunnerProcess
+        from keelhaul.runtime.runner_process import RunnerProcess
 
         RunnerProcess(config, api, peer, worker, workers).run()

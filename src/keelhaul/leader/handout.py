@@ -3,11 +3,11 @@
 import heapq
 import itertools
 
+from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.records import Entry, StepDone
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
-from keelhaul.replication.replica import Replica
 
 # For each tick, so that new jobs and running steps never queue behind a take-over's thousands.
 _JOBS_A_TICK = 200

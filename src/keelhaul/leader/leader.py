@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from keelhaul.admission.account import Account
+from keelhaul.consensus.outbox import Applied, Event, Gained, Lost
+from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, RetrySpent, StepDone
@@ -35,8 +37,6 @@ from keelhaul.leader.protocol import (
     Watch,
 )
 from keelhaul.leader.timekeeping import Timekeeping
-from keelhaul.replication.outbox import Applied, Event, Gained, Lost
-from keelhaul.replication.replica import Replica
 from keelhaul.routing.interface import Refusal
 from keelhaul.telemetry.tally import Tally, add
 

@@ -1,7 +1,7 @@
 """Expires a shard's ended jobs, and gets its clock onto disk while any job depends on it."""
 
+from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.expiry import expiry_period_s, next_expiry
-from keelhaul.replication.replica import Replica
 
 # How much of a shard's clock a power loss on every node can cost a time-out.
 _SAVE_CLOCK_S = 2.0

@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from keelhaul.eventloop.sockets import bind
 from keelhaul.peers.link import ROUND_S, SILENCE_S, Link, framed
-from keelhaul.runtime.sockets import bind
 
 _log = logging.getLogger(__name__)
 _REDIAL_S = 0.15

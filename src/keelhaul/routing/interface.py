@@ -28,7 +28,7 @@ class Task:
     request: JobRequest
     accepted_at: float
     results: list[StepResult] = field(default_factory=list)
-    # Failed attempts at the current step under earlier owners, so the budget survives a fail-over.
+    # Failed attempts at the current step on other executors, so the budget survives a fail-over.
     inherited_failures: int = 0
     # What last held the current step up, written by the router for the message of a time-out.
     obstacle: str = field(default="", kw_only=True)
@@ -219,7 +219,7 @@ class Router(Protocol):
     def advance(self, now: float, task: Task) -> None:
         """The job or its latest step is committed: run the next step, or let go after the last.
 
-        A job taken over from another owner arrives here without `admit`.
+        A job taken over from another executor arrives here without `admit`.
         """
 
     def drop(self, now: float, task: Task) -> None:

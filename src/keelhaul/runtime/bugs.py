@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 from keelhaul.jobs.problem import Problem
 
 _log = logging.getLogger(__name__)
-_STATEFUL = ("node", "replication", "leader", "executor", "runtime")
+_STATEFUL = ("consensus", "disk", "executor", "gateway", "leader", "membership", "runtime")
 
 
 def log_job_bug(error: Exception) -> None:

@@ -10,6 +10,7 @@ from typing import Any
 from keelhaul.admission.load import LoadSignal
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
+from keelhaul.eventloop.starts import Starts
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor, Request
 from keelhaul.executor.usage import count_usage
@@ -17,7 +18,6 @@ from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
 from keelhaul.runtime.bugs import log_job_bug, stop_process
-from keelhaul.runtime.starts import Starts
 from keelhaul.telemetry.tally import Tally, add
 
 _log = logging.getLogger(__name__)

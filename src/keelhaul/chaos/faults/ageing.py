@@ -11,16 +11,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from keelhaul.consensus.messages import Transfer
+from keelhaul.disk.opening import WorkerDisk, open_worker_disk
+from keelhaul.gateway.naming import new_job_id, partition_of, random_slot, shard_of
 from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.row import Row
-from keelhaul.node.disk.opening import WorkerDisk, open_worker_disk
-from keelhaul.node.identity import read_identity, worker_folder
-from keelhaul.node.serving.naming import lane_of, new_job_id, random_slot, shard_of
-from keelhaul.replication.messages import Transfer
+from keelhaul.membership.identity import read_identity, worker_folder
 
 JobRecord = Accepted | StepDone | RetrySpent | Failed
 _BATCH_JOBS = 4000
@@ -48,7 +48,7 @@ def add_ended_jobs(nodes: Sequence[Path], job: Sequence[JobRecord], count: int) 
             rows: list[list[Row]] = [[] for _ in logs]
             for _ in range(min(_BATCH_JOBS, count // partitions - start)):
                 slot = next(
-                    s for s in iter(random_slot, b"") if lane_of(s, partitions) == partition
+                    s for s in iter(random_slot, b"") if partition_of(s, partitions) == partition
                 )
                 shard = shard_of(slot, len(logs))
                 indexes[shard] += 1

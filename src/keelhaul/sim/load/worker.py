@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from keelhaul.runtime.garbage import collect_garbage
+from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.sim.load.customer import Customer
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import Nodes

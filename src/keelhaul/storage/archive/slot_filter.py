@@ -9,7 +9,7 @@ import numpy as np
 _SLOTS_A_WORD = 5
 _LEAST_WORDS = (256 << 10) // 8
 _MOST_WORDS = (32 << 20) // 8
-# Its first half has chosen a slot's lane and shard.
+# Its first half has chosen a slot's partition and shard.
 _SLOT = np.dtype([("placement", "V8"), ("word", "<u4"), ("bits", "u1", 4)])
 
 

@@ -1,0 +1,179 @@
+"""Taking a change of membership through its stages, in every shard of every partition.
+
+The first shard of the first partition orders the stages. Once it has committed one, the leader of
+each other shard appends the same to its own log. The next stage waits until all have committed it,
+so no two shards are ever more than one stage apart.
+"""
+
+import math
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+from keelhaul.consensus.elections import Elections
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import (
+    MAX_IDS,
+    MAX_VERSIONS,
+    Member,
+    Membership,
+    Stage,
+    is_majority,
+)
+from keelhaul.consensus.membership_log import as_record
+from keelhaul.consensus.shard import Shard
+
+_NOT_SETTLED = "every shard to commit the last stage of a change"
+
+
+class UnsafeChange(Exception):
+    """The change is refused, and nothing was done."""
+
+
+class Progress(msgspec.Struct, frozen=True, array_like=True):
+    """How far one partition has got, as one node sees it."""
+
+    # Of the membership that all its shards have committed.
+    version: int
+    # What that stage still waits for. Empty once the next may begin.
+    waiting_for: str
+    # The change has lacked a node that it needs for so long that it should be called off.
+    is_hopeless: bool = False
+
+
+class Changes:
+    def __init__(
+        self,
+        shards: list[Shard],
+        detector: FailureDetector,
+        elections: Elections,
+        limits: Limits,
+        partition: int,
+    ) -> None:
+        self._shards = shards
+        self._detector = detector
+        self._elections = elections
+        self._limits = limits
+        self._ordering = shards[0].number if partition == 0 else None
+        # On the waking clock: since when a change has lacked a node that it needs.
+        self._lacking_since = math.inf
+
+    @property
+    def coordinates(self) -> bool:
+        """Whether this replica leads the shard that orders the stages."""
+        return self._ordering is not None and self._elections.serves(self._ordering)
+
+    def review(self, now: float) -> None:
+        """Copy a newly ordered stage to the other shards that this node leads."""
+        detector = self._detector
+        ordered = detector.membership
+        for number in self._elections.led:
+            if number != self._ordering and self._may_follow(self._shards[number], ordered):
+                self._elections.led[number].propose(now, as_record(ordered))
+        is_lacking = ordered.stage is Stage.LEARNING and self._absent(ordered)
+        self._lacking_since = (
+            min(self._lacking_since, detector.waking_s) if is_lacking else math.inf
+        )
+
+    def progress(self) -> Progress:
+        version = min(shard.memberships.at(shard.commit).version for shard in self._shards)
+        membership = self._detector.membership
+        if version != membership.version:
+            return Progress(version, _NOT_SETTLED)
+        if membership.stage is Stage.LEARNING:
+            is_hopeless = self._detector.waking_s - self._lacking_since > self._limits.absence_s
+            return Progress(version, self._learners_lack(membership), is_hopeless)
+        if membership.stage is Stage.RETIRING and not self._rows_are_copied(membership):
+            return Progress(version, "a majority of the remaining nodes to copy the ended jobs")
+        return Progress(version, "")
+
+    def begin(
+        self,
+        now: float,
+        wanted: Collection[Member],
+        others: Sequence[Progress],
+        peers: Mapping[str, str] | None = None,
+    ) -> bool:
+        """Start a change to the `wanted` nodes. False if that has to be tried again shortly.
+
+        `others` holds a report from each other partition, and `peers` the members' addresses by
+        name. The caller has checked that the nodes to be added are running.
+        """
+        current = self._detector.membership
+        if current.stage is not Stage.STABLE or not self._may_order(others):
+            return False
+        first = self.plan(wanted).with_addresses(peers or {})
+        self._elections.led[0].propose(now, as_record(first))
+        return True
+
+    def plan(self, wanted: Collection[Member]) -> Membership:
+        """The first stage of that change, unless it is unsafe."""
+        current = self._detector.membership
+        first = current.with_learners(wanted)
+        if first.before.isdisjoint(first.after):
+            raise UnsafeChange(
+                "The file keeps none of the current nodes "
+                f"({', '.join(current.names(current.voters))}). Keep one, and remove it afterwards."
+            )
+        if first.next_id > MAX_IDS or first.version + len(Stage) > MAX_VERSIONS:
+            raise UnsafeChange(f"A cluster can have {MAX_IDS} nodes, and as many changes, in all.")
+        present = self._detector.up_nodes() | (first.after - first.before)
+        if not is_majority(present, first.after):
+            down = ", ".join(first.names(first.after - present))
+            raise UnsafeChange(f"The new membership would have no majority without {down}.")
+        return first
+
+    def advance(self, now: float, others: Sequence[Progress]) -> None:
+        """Order the next stage if every partition is ready for it. Call often during a change."""
+        current = self._detector.membership
+        if current.stage is Stage.STABLE or not self._may_order(others):
+            return
+        reports = [self.progress(), *others]
+        if any(report.is_hopeless for report in reports):
+            self._elections.led[0].propose(now, as_record(current.settled_on(current.before)))
+        elif not any(report.waiting_for for report in reports):
+            self._elections.led[0].propose(now, as_record(current.advanced()))
+
+    def _may_order(self, others: Sequence[Progress]) -> bool:
+        version = self._detector.membership.version
+        return (
+            self.coordinates
+            and self._shards[0].membership.version == version
+            and all(report.version == version for report in (self.progress(), *others))
+        )
+
+    def _may_follow(self, shard: Shard, ordered: Membership) -> bool:
+        return (
+            shard.membership.version + 1 == ordered.version
+            and shard.memberships.newest_index <= shard.commit
+            and self._elections.serves(shard.number)
+        )
+
+    def _absent(self, membership: Membership) -> list[str]:
+        """The nodes out of reach without which the change cannot go on."""
+        present = {self._detector.me, *self._detector.in_reach()}
+        learners = membership.after - membership.before
+        needed = learners if is_majority(present, membership.after) else membership.after
+        return membership.names(needed - present)
+
+    def _learners_lack(self, membership: Membership) -> str:
+        if absent := self._absent(membership):
+            return f"{', '.join(absent)} to be in reach"
+        up = self._detector.up_peers()
+        learners = membership.after - membership.before
+        if behind := [node for node in learners if node not in up or up[node].backfilling]:
+            return f"{', '.join(membership.names(behind))} to copy the jobs"
+        if not is_majority(self._detector.up_nodes(), membership.after):
+            return "a majority of the new membership to recover"
+        return ""
+
+    def _rows_are_copied(self, membership: Membership) -> bool:
+        """Whether the voters can do without the archives of the nodes that are leaving."""
+        detector = self._detector
+        for shard in self._shards:
+            archives = {node: f.archived[shard.number] for node, f in detector.up_peers().items()}
+            archives[detector.me] = shard.archived.whole_through
+            if membership.reached_by_quorum(archives, 0) < shard.memberships.newest_index:
+                return False
+        return True

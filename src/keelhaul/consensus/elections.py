@@ -1,0 +1,247 @@
+"""Who leads each shard: standing, winning, handing over and stepping down.
+
+A node votes by saving the candidate's term, which its next heartbeat shows. It stands only if a
+majority says that the shard has no leader, so a node that is cut off unseats nobody.
+"""
+
+import math
+from dataclasses import dataclass
+from random import Random
+
+from keelhaul.consensus.catch_up import CatchUp
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.fitness import Fitness
+from keelhaul.consensus.leadership import Leadership
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import leader_of_term, next_term
+from keelhaul.consensus.messages import DurableState, Heartbeat, TimeoutNow
+from keelhaul.consensus.outbox import Lost, Outbox, SendTo
+from keelhaul.consensus.placement import Placement
+from keelhaul.consensus.shard import Shard
+
+_MAX_DOUBLINGS = 4
+# An election is the votes' write, which may wait for one that is under way. The third is slack.
+_WRITES_AN_ELECTION = 3
+
+
+@dataclass(slots=True)
+class _Timers:
+    """One shard's election timers, on the waking clock."""
+
+    # Why this node is standing, if it is.
+    candidacy: str = ""
+    # Terms that began since this node last saw a leader.
+    failed_terms: int = 0
+    # When the current term began here, if no leader has come of it yet.
+    contested_since: float = -math.inf
+    vacant_since: float = math.inf
+    jitter: float = 1.0
+    confirmed_at: float = 0.0
+    # To whom this node is handing the shard over, and why.
+    transferee: int | None = None
+    cause: str = ""
+    hand_over_by: float = 0.0
+
+
+class Elections:
+    def __init__(
+        self,
+        shards: list[Shard],
+        detector: FailureDetector,
+        catch_up: CatchUp,
+        outbox: Outbox,
+        limits: Limits,
+        placement: Placement,
+        random: Random,
+    ) -> None:
+        self.led: dict[int, Leadership] = {}
+        # By shard: the term of its live leader, or 0.
+        self.following = [0] * len(shards)
+        # Whether any shard is mid-election or mid-hand-over here, so that each heartbeat matters.
+        self.unsettled = False
+        self._timers = [_Timers() for _ in shards]
+        self._shards = shards
+        self._detector = detector
+        self._catch_up = catch_up
+        self._outbox = outbox
+        self._limits = limits
+        self._placement = placement
+        self._random = random
+
+    def observe_term(self, shard: Shard, term: int) -> None:
+        if term <= shard.term:
+            return
+        self._step_down(shard.number, "another node stood for it")
+        shard.term = term
+        self._outbox.state_changed = True
+        timers = self._timers[shard.number]
+        timers.candidacy = ""
+        timers.failed_terms += 1
+        timers.contested_since = self._detector.waking_s
+
+    def stand(self, shard: Shard, cause: str) -> None:
+        self.observe_term(shard, next_term(shard.term, self._detector.me))
+        # The voters save the term while this node does, and not after it.
+        self._outbox.tell_all = True
+        self._timers[shard.number].candidacy, self.unsettled = cause, True
+
+    def resign(self) -> None:
+        for number, timers in enumerate(self._timers):
+            timers.candidacy = ""
+            self._step_down(number, "this node must recover again")
+
+    def serves(self, number: int) -> bool:
+        leadership = self.led.get(number)
+        return leadership is not None and leadership.serving
+
+    def confirmed(self, number: int) -> None:
+        self._timers[number].confirmed_at = self._detector.waking_s
+
+    def watch_leaders(self) -> None:
+        """Refresh `following` from the leaders' own heartbeats."""
+        detector = self._detector
+        for shard in self._shards:
+            number, term = shard.number, shard.term
+            leader = leader_of_term(term)
+            heartbeat = detector.peers[leader].heartbeat if detector.audible(leader) else None
+            live = number in self.led or (
+                heartbeat is not None and heartbeat.following[number] == term
+            )
+            self._follow(number, term if live else 0)
+
+    def review(self, now: float, saved: DurableState, fitness: Fitness) -> None:
+        """Move every shard's election or hand-over along. Only for a node that is up."""
+        peers = fitness.up_peers
+        for shard in self._shards:
+            number = shard.number
+            if number in self.led:
+                self._review_led(shard, fitness)
+            elif not self.following[number]:
+                if self._timers[number].candidacy:
+                    self._count_votes(now, shard, saved, peers)
+                if (fitness.willing or 0 in self.led) and number not in self.led:
+                    self._review_vacant(shard, fitness)
+        self.unsettled = any(
+            timers.candidacy or timers.transferee is not None for timers in self._timers
+        )
+
+    def _follow(self, number: int, term: int) -> None:
+        if self.following[number] != term:
+            self.following[number] = term
+            self._outbox.tell_all = True
+            self._timers[number].vacant_since = math.inf
+            if term:
+                self._timers[number] = _Timers(confirmed_at=self._detector.waking_s)
+
+    def _patience_s(self, timers: _Timers) -> float:
+        backed_off_s = self._limits.election_s * (1 << min(timers.failed_terms, _MAX_DOUBLINGS))
+        return backed_off_s + _WRITES_AN_ELECTION * self._detector.quorum_sync_s
+
+    def _holder(self, shard: Shard, peers: dict[int, Heartbeat]) -> int | None:
+        node, timers = leader_of_term(shard.term), self._timers[shard.number]
+        if self.following[shard.number]:
+            return node if timers.transferee is None else timers.transferee
+        winning = self._detector.waking_s - timers.contested_since < self._patience_s(timers)
+        return node if winning and not self._detector.gone(node, peers) else None
+
+    def _anchor(self, shard: Shard, peers: dict[int, Heartbeat]) -> int | None:
+        """Every other shard goes where the first one is, so that a partition has one leader."""
+        node = self._holder(self._shards[0], peers) if shard.number else None
+        return node if node == self._detector.me or node in peers else None
+
+    def _review_vacant(self, shard: Shard, fitness: Fitness) -> None:
+        detector, timers, peers = self._detector, self._timers[shard.number], fitness.up_peers
+        leaderless = [
+            node for node, heartbeat in peers.items() if not heartbeat.following[shard.number]
+        ]
+        is_vacant = detector.membership.is_quorum({detector.me, *leaderless})
+        if not is_vacant or self._holder(shard, peers) is not None:
+            timers.vacant_since = math.inf
+            return
+        if timers.vacant_since == math.inf or detector.newly_up(detector.me):
+            timers.vacant_since, timers.jitter = detector.waking_s, self._random.uniform(1, 2)
+        candidates = fitness.candidates()
+        wait_s = self._patience_s(timers) * timers.jitter * (1 if detector.me in candidates else 4)
+        chosen = self._anchor(shard, peers) if shard.number else self._successor(candidates)
+        if chosen == detector.me or detector.waking_s - timers.vacant_since >= wait_s:
+            self.stand(shard, self._vacancy(shard))
+
+    def _successor(self, candidates: set[int]) -> int | None:
+        detector, voters = self._detector, self._detector.membership.eligible
+        if (home := self._placement.home(voters)) is not None:
+            # Just after a start of the whole cluster, the home node is probably a moment away.
+            candidates = {
+                node for node in candidates if node == home or not detector.newly_up(node)
+            }
+        return self._placement.choose(voters, candidates)
+
+    def _vacancy(self, shard: Shard) -> str:
+        detector, last = self._detector, leader_of_term(shard.term)
+        if not shard.term or last == detector.me or detector.audible(last):
+            return "it had no leader"
+        closed = detector.heard.get(last, -math.inf) == -math.inf
+        return "its leader's connection closed" if closed else "its leader fell silent"
+
+    def _count_votes(
+        self, now: float, shard: Shard, saved: DurableState, peers: dict[int, Heartbeat]
+    ) -> None:
+        detector, number = self._detector, shard.number
+        votes = [
+            (heartbeat.durable.position(number), node)
+            for node, heartbeat in peers.items()
+            if heartbeat.durable.terms[number] == shard.term
+        ]
+        if saved.terms[number] != shard.term:
+            return
+        backers = [node for position, node in votes if position <= shard.log.position]
+        if not shard.membership.is_quorum({detector.me, *backers}):
+            if len(backers) < len(votes):
+                self._catch_up.pull(shard, max(votes)[1])
+            return
+        cause = self._timers[number].candidacy
+        self.led[number] = Leadership(now, shard, detector.me, self._outbox, cause)
+        self._follow(number, shard.term)
+
+    def _review_led(self, shard: Shard, fitness: Fitness) -> None:
+        detector, number = self._detector, shard.number
+        timers, leadership = self._timers[number], self.led[number]
+        if shard.membership.voters == {detector.me}:
+            self.confirmed(number)
+        if (detector.waking_s - timers.confirmed_at) / detector.slowness > self._limits.isolation_s:
+            self._step_down(number, "no majority answered this node")
+            return
+        if timers.transferee is None and (leadership.serving or fitness.flaw):
+            timers.transferee, timers.cause = self._better_leader(shard, fitness)
+            timers.hand_over_by = detector.waking_s + self._limits.hand_over_s
+        transferee = timers.transferee
+        if transferee is None:
+            return
+        self._stop_serving(leadership, timers.cause)
+        if shard.commit == shard.log.last_index or detector.waking_s >= timers.hand_over_by:
+            self._step_down(number, timers.cause)
+            self._outbox.events.append(SendTo(transferee, TimeoutNow(number, shard.term)))
+
+    def _better_leader(self, shard: Shard, fitness: Fitness) -> tuple[int | None, str]:
+        """To whom this node should hand the shard over, if anyone, and why."""
+        peers, voters = fitness.up_peers, self._detector.membership.eligible
+        if (anchor := self._anchor(shard, peers)) is not None:
+            cause = fitness.flaw or "it joins the rest of its partition"
+            return (anchor if anchor != self._detector.me else None), cause
+        able = fitness.transferees()
+        in_step = {n for n in able if peers[n].durable.last_terms[shard.number] == shard.term}
+        if fitness.flaw:
+            return self._placement.choose(voters, in_step or able), fitness.flaw
+        home = self._placement.home(voters)
+        goes_home = shard.number == 0 and home in in_step
+        return (home if goes_home else None), "it returns to its home node"
+
+    def _stop_serving(self, leadership: Leadership, cause: str) -> None:
+        if leadership.serving:
+            leadership.serving = False
+            self._outbox.events.append(Lost(leadership.shard.number, cause))
+
+    def _step_down(self, number: int, cause: str) -> None:
+        if (leadership := self.led.pop(number, None)) is not None:
+            self._stop_serving(leadership, cause)
+        self._timers[number].transferee = None
+        self._follow(number, 0)

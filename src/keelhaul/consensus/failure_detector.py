@@ -1,0 +1,166 @@
+"""Which members are in reach, with what their heartbeats say of their starts and their disks."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.messages import NO_SERIAL, Heartbeat, Serial
+
+
+@dataclass(slots=True)
+class Peer:
+    heartbeat: Heartbeat | None = None
+    # These are on the waking clock. `answered_at` is when it last showed that it hears us.
+    heard_at: float = -math.inf
+    answered_at: float = -math.inf
+    up_since: float = math.inf
+    fit_since: float = math.inf
+    # As `answered_at`, but on the real clock, so that this node's own stalls show too.
+    really_answered_at: float = math.inf
+    # From 1 up: how many times the usual patience its recent delays have earned it.
+    slowness: float = 1.0
+
+
+class FailureDetector:
+    def __init__(self, membership: Membership, me: int, limits: Limits) -> None:
+        self.me = me
+        self.others: list[int] = []
+        # These are by node id, and include this node.
+        self.peers: dict[int, Peer] = {}
+        self.incarnations: dict[int, int] = {}
+        self.witnessed: dict[int, Serial] = {}
+        # The stamp of this node's newest heartbeat, and of the newest heard from each peer.
+        self.stamp = -math.inf
+        self.heard: dict[int, float] = {}
+        # Stands still while this process is stalled, so that a stall condemns no peer.
+        self.waking_s = 0.0
+        # That of most peers, which shows whether this node or the whole cluster is slow.
+        self.slowness = 1.0
+        # The longest that the fastest quorum in reach has lately taken to save a write.
+        self.quorum_sync_s = 0.0
+        self._last_tick: float | None = None
+        self._limits = limits
+        self.adopt(membership)
+
+    def adopt(self, membership: Membership) -> None:
+        """Track the members of the newest membership that is known to be committed.
+
+        It says whom to talk to and who should lead. Safety rests on each shard's own membership.
+        """
+        self.membership = membership
+        nodes = sorted({self.me, *membership.members})
+        self.others = [node for node in nodes if node != self.me]
+        self.peers = {node: self.peers.get(node) or Peer() for node in nodes}
+        self.heard = {node: self.heard.get(node, -math.inf) for node in nodes}
+        self.remember(self.incarnations, self.witnessed)
+
+    def remember(self, incarnations: Mapping[int, int], witnessed: Mapping[int, Serial]) -> None:
+        """Take these as known. They may name nodes that joined since this node's membership."""
+        newer = [node for node in incarnations if node >= self.membership.next_id]
+        self.incarnations = {node: incarnations.get(node, 0) for node in [*self.peers, *newer]}
+        self.witnessed = {node: witnessed.get(node, NO_SERIAL) for node in self.peers}
+
+    def tick(self, now: float, sync_s: float) -> None:
+        """`sync_s` is how long this node's own disk takes over a write."""
+        limits = self._limits
+        elapsed_s = 0.0 if self._last_tick is None else now - self._last_tick
+        self._last_tick = now
+        self.waking_s += min(elapsed_s, limits.heartbeat_s)
+        kept = math.exp(-elapsed_s / limits.forgiveness_s)
+        for peer in self.peers.values():
+            peer.slowness **= kept
+        self.slowness = sorted(peer.slowness for peer in self.peers.values())[len(self.peers) // 2]
+        speeds = {node: -heartbeat.sync_s for node, heartbeat in self.up_peers().items()}
+        speeds[self.me] = -sync_s
+        slowest_s = -self.membership.reached_by_quorum(speeds, -math.inf)
+        self.quorum_sync_s = max(0.0, self.quorum_sync_s - limits.sync_fading * elapsed_s)
+        if slowest_s < math.inf:
+            self.quorum_sync_s = max(self.quorum_sync_s, min(slowest_s, limits.most_sync_s))
+
+    def record(self, now: float, node: int, heartbeat: Heartbeat) -> None:
+        peer, me = self.peers[node], self.me
+        if self.hears_this_start(heartbeat) and (
+            peer.heartbeat is None or heartbeat.heard[me] > peer.heartbeat.heard[me]
+        ):
+            self._note_delay(peer, now - peer.really_answered_at)
+            peer.answered_at, peer.really_answered_at = self.waking_s, now
+        if not heartbeat.durable.recovering and peer.up_since == math.inf:
+            peer.up_since = self.waking_s
+        if not heartbeat.fit:
+            peer.fit_since = math.inf
+        elif peer.fit_since == math.inf or not self.audible(node):
+            peer.fit_since = self.waking_s
+        peer.heartbeat, peer.heard_at = heartbeat, self.waking_s
+        self.heard[node] = heartbeat.stamp
+        if heartbeat.durable.serial > self.witnessed[node]:
+            self.witnessed[node] = heartbeat.durable.serial
+
+    def hears_this_start(self, heartbeat: Heartbeat) -> bool:
+        return heartbeat.durable.incarnations.get(self.me) == self.incarnations[self.me]
+
+    def forget(self, node: int) -> None:
+        if node in self.peers:
+            self.peers[node] = Peer()
+            self.heard[node] = -math.inf
+
+    def disconnected(self, node: int) -> None:
+        if (peer := self.peers.get(node)) is not None:
+            peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
+
+    def gone(self, node: int, up_peers: dict[int, Heartbeat]) -> bool:
+        """Whether this node does not hear it, and none of these reaches it."""
+        return node not in self.peers or (
+            node != self.me
+            and not self.audible(node)
+            and all(node in heartbeat.misses for heartbeat in up_peers.values())
+        )
+
+    def audible(self, node: int) -> bool:
+        peer = self.peers.get(node)
+        return peer is not None and (
+            self.waking_s - peer.heard_at < self._limits.silence_s * peer.slowness
+        )
+
+    def in_reach(self, slowness: float | None = None) -> dict[int, Heartbeat]:
+        """The last heartbeat of each peer that hears this node and is heard by it.
+
+        Each is allowed the `slowness` that it has earned, unless one is given for all.
+        """
+        waking_s, silence_s = self.waking_s, self._limits.silence_s
+        return {
+            node: peer.heartbeat
+            for node, peer in self.peers.items()
+            if peer.heartbeat is not None
+            and waking_s - peer.answered_at < silence_s * (slowness or peer.slowness)
+        }
+
+    def up_peers(self) -> dict[int, Heartbeat]:
+        """Those in reach that have finished recovering. Some may not be voters."""
+        return {
+            n: heartbeat
+            for n, heartbeat in self.in_reach().items()
+            if not heartbeat.durable.recovering
+        }
+
+    def up_nodes(self) -> set[int]:
+        return {self.me, *self.up_peers()}
+
+    def archives(self, shard: int) -> dict[int, int]:
+        """How far the archive of each peer in reach goes."""
+        return {node: heartbeat.archived[shard] for node, heartbeat in self.in_reach().items()}
+
+    def newly_up(self, node: int) -> bool:
+        return self.waking_s - self.peers[node].up_since < self._limits.settle_s
+
+    def settled(self, node: int) -> bool:
+        peer = self.peers[node]
+        return peer.heard_at - peer.fit_since >= self._limits.settle_s * peer.slowness
+
+    def _note_delay(self, peer: Peer, gap_s: float) -> None:
+        """One delay at most doubles the patience, since it may have been an outage."""
+        limits = self._limits
+        overdue = 2 * gap_s / limits.silence_s - 1
+        if overdue > 0:
+            peer.slowness = min(peer.slowness + min(overdue, peer.slowness), limits.most_slowness)

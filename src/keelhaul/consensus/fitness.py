@@ -1,0 +1,110 @@
+"""Whether this node should lead shards, and to whom they may move. This is never about safety."""
+
+import math
+
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.messages import Heartbeat
+
+
+class Fitness:
+    def __init__(self, detector: FailureDetector, limits: Limits) -> None:
+        # Each implies the next. A node that is only willing leads shards if no fit one does.
+        self.fit = False
+        self.can_commit = False
+        self.willing = False
+        self.saving = True
+        # Why its shards should go elsewhere, if they should.
+        self.flaw = ""
+        # The peers that are up and in reach, and the rest.
+        self.up_peers: dict[int, Heartbeat] = {}
+        self.misses = detector.others
+        self._leaving = False
+        # On the waking clock: when each was last true.
+        self._sound_at = self._could_commit_at = self._disk_lagged_at = -math.inf
+        self._well_connected_at = 0.0
+        self._detector = detector
+        self._limits = limits
+
+    def update(self, *, up: bool, disk_lags: bool, able: bool, leaving: bool) -> None:
+        detector = self._detector
+        self.up_peers = peers = detector.up_peers()
+        self.misses = [node for node in detector.others if node not in peers]
+        membership = detector.membership
+        eligible = detector.me in membership.eligible
+        if not self._outreached():
+            self._well_connected_at = detector.waking_s
+        limits = self._limits
+        slowness = max((detector.peers[node].slowness for node in self.misses), default=1)
+        # Others may wait out the longest silence before they miss the same peer.
+        patience_s = max(limits.settle_s * slowness, limits.most_slowness * limits.silence_s)
+        half_connected = detector.waking_s - self._well_connected_at > patience_s
+        if disk_lags:
+            self._disk_lagged_at = detector.waking_s
+        self.saving = detector.waking_s - self._disk_lagged_at > self._limits.doubt_disk_s
+        self._leaving = leaving or not eligible
+        self.willing = up and not disk_lags and not leaving and detector.me in membership.voters
+        savers = {detector.me, *(node for node, heartbeat in peers.items() if heartbeat.saving)}
+        commits = self.willing and eligible and membership.is_quorum(savers)
+        sound = commits and able and not half_connected
+        if commits:
+            self._could_commit_at = detector.waking_s
+        if sound:
+            self._sound_at = detector.waking_s
+        # A node whose disk is only in doubt is given no shard.
+        self.can_commit = commits and self.saving
+        self.fit = sound and self.saving
+        flaws = (
+            (leaving, "this node is stopping"),
+            (not eligible, "this node is leaving the cluster"),
+            (not self.saving, "this node's disk is slow"),
+            (not commits, "no majority with sound disks is in reach"),
+            (not able, "this node's disk is full, failing or refilling"),
+            (half_connected, "this node is apart from a peer that others reach"),
+        )
+        self.flaw = next((flaw for holds, flaw in flaws if holds), "")
+
+    def has_whole_peer(self) -> bool:
+        """Whether a peer with a whole archive is fit to lead."""
+        return any(
+            heartbeat.fit and not heartbeat.backfilling for heartbeat in self.up_peers.values()
+        )
+
+    def candidates(self) -> set[int]:
+        """The nodes that should stand for a shard with no leader."""
+        fit = self._fit_peers() | ({self._detector.me} if self.fit else set())
+        return fit or {self._detector.me, *self.up_peers} & self._detector.membership.eligible
+
+    def transferees(self) -> set[int]:
+        """The peers that this node's shards may move to now."""
+        detector, peers, fit = self._detector, self.up_peers, self._fit_peers()
+        capable = {node for node, heartbeat in peers.items() if heartbeat.can_commit}
+        if self._leaving:
+            return fit or capable
+        settled = {node for node in fit if detector.settled(node)}
+        if not self.flaw and detector.quorum_sync_s > self._limits.hand_over_s:
+            # A move takes several writes, which is too dear for the sake of balance.
+            return set()
+        if not self.flaw:
+            return settled
+        # Trouble that strikes every node, such as a stall of a shared disk, must move nothing.
+        if detector.waking_s - self._sound_at < self._limits.hand_over_s:
+            return set()
+        if fit or detector.waking_s - self._could_commit_at < self._limits.settle_s:
+            return settled
+        return capable
+
+    def _fit_peers(self) -> set[int]:
+        return {node for node, heartbeat in self.up_peers.items() if heartbeat.fit}
+
+    def _outreached(self) -> bool:
+        """Whether others reach a peer that this node does not, and this node is no better off.
+
+        Such a peer cannot serve this node's shards. If one link is down, both its ends say yes.
+        """
+        peers = self.up_peers.values()
+        missed_by = [
+            1 + sum(node in heartbeat.misses for heartbeat in peers) for node in self.misses
+        ]
+        alive = [count for count in missed_by if count <= len(peers)]
+        return bool(alive) and min(alive) <= len(alive)

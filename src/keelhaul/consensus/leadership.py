@@ -1,0 +1,82 @@
+"""The leader's side of one shard, for one term: proposing, committing and confirming."""
+
+from keelhaul.consensus.messages import Append, DurableState
+from keelhaul.consensus.outbox import Gained, Outbox
+from keelhaul.consensus.read_index import ReadIndex
+from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.records import Record
+
+
+class Leadership:
+    def __init__(self, now: float, shard: Shard, me: int, outbox: Outbox, cause: str) -> None:
+        self.shard = shard
+        # True from the commit of this term's first entry until a hand-over begins.
+        self.serving = False
+        self.read_index = ReadIndex(me, outbox)
+        self._outbox = outbox
+        self._cause = cause
+        # By node: the last index of this term on its disk.
+        self._matched: dict[int, int] = {}
+        self._sent = shard.log.last_index
+        self._first = self._sent + 1
+        self.propose(now, None)
+
+    @property
+    def is_open(self) -> bool:
+        """Until an entry of its own term commits, a leader does not know how far others got."""
+        return self.shard.commit >= self._first
+
+    def propose(self, now: float, record: Record | None) -> None:
+        shard = self.shard
+        time_s = max(shard.clock(now), shard.log.last.time_s)
+        shard.extend(shard.log.last_index, [shard.ledger.new_entry(shard.term, time_s, record)])
+        self._outbox.tell_all = True
+
+    def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
+        """For the heartbeat with this stamp and these echoes."""
+        self.read_index.sent(stamp, heard)
+        shard, sent = self.shard, self._sent
+        self._sent = shard.log.last_index
+        return Append(
+            shard.number,
+            shard.term,
+            shard.log.at(sent).term,
+            sent,
+            shard.log.after(sent),
+            shard.commit,
+            shard.clock(now),
+            self.read_index.confirmed if self.is_open else {},
+        )
+
+    def acknowledged(self, node: int, durable: DurableState) -> None:
+        shard = self.shard
+        number = shard.number
+        if durable.recovering or not (
+            durable.terms[number] == durable.last_terms[number] == shard.term
+        ):
+            return
+        self._matched[node] = durable.last_indexes[number]
+        if self._matched[node] <= shard.commit:
+            return
+        # Never past what was sent, because the next Append is cut from the untrimmed log.
+        saved = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
+        if saved > shard.commit and saved >= self._first:
+            was_open = self.is_open
+            shard.commit_through(saved)
+            self._outbox.tell_all = True
+            if not was_open:
+                shard.current_at = self.read_index.confirmed_stamp
+                self.serving = True
+                self._outbox.events.append(Gained(number, self._cause))
+
+    def echoed(self, node: int, stamp: float) -> bool:
+        """Note that `node` followed this term after the heartbeat `stamp`. True on a new quorum."""
+        is_confirmed = self.read_index.echoed(node, stamp, self.shard.membership)
+        if is_confirmed and self.is_open:
+            self.shard.current_at = self.read_index.confirmed_stamp
+        return is_confirmed
+
+    def forget(self, node: int) -> None:
+        """The node restarted, and may have lost what it acknowledged."""
+        self._matched.pop(node, None)
+        self.read_index.forget(node)

@@ -1,0 +1,59 @@
+"""The recent part of one shard's log, in memory."""
+
+from array import array
+from bisect import bisect_left
+from operator import attrgetter
+
+from keelhaul.consensus.messages import Position
+from keelhaul.jobs.records import Entry
+
+
+class Log:
+    def __init__(self, base_index: int = 0, base: Entry | None = None) -> None:
+        # Entries through `base_index` are trimmed, but for the term and time of the last.
+        self.base_index = self.last_index = base_index
+        self.last = base or Entry(0, 0.0)
+        self._entries = [self.last]
+        # Bytes through each entry, so that trimming need not read entries that have gone cold.
+        self._totals = array("Q", [0])
+
+    @property
+    def position(self) -> Position:
+        return self.last.term, self.last_index
+
+    @property
+    def size(self) -> int:
+        return self._totals[-1] - self._totals[0]
+
+    def at(self, index: int) -> Entry:
+        if index < self.base_index:
+            raise IndexError(f"entry {index} is trimmed")
+        return self._entries[index - self.base_index]
+
+    def between(self, after: int, through: int) -> list[Entry]:
+        return self._entries[after + 1 - self.base_index : through + 1 - self.base_index]
+
+    def after(self, index: int) -> list[Entry]:
+        return self._entries[index + 1 - self.base_index :]
+
+    def extend(self, index: int, entries: list[Entry]) -> int:
+        """Cut after `index` and add `entries`. Returns their size."""
+        totals = self._totals
+        if index != self.last_index:
+            kept = index + 1 - self.base_index
+            del self._entries[kept:], totals[kept:]
+        total = before = totals[-1]
+        for entry in entries:
+            total += entry.size
+            totals.append(total)
+        self._entries += entries
+        self.last, self.last_index = self._entries[-1], index + len(entries)
+        return total - before
+
+    def trim(self, at_most_through: int, older_than_s: float, keep_bytes: int) -> None:
+        old = bisect_left(self._entries, older_than_s, key=attrgetter("time_s")) - 1
+        surplus = bisect_left(self._totals, self._totals[-1] - keep_bytes)
+        if (count := min(max(old, surplus), at_most_through - self.base_index)) > 0:
+            del self._entries[:count], self._totals[:count]
+            self._entries[0] = Entry(self._entries[0].term, self._entries[0].time_s)
+            self.base_index += count

@@ -1,0 +1,166 @@
+"""What replicas send each other and write to disk."""
+
+import msgspec
+
+from keelhaul.consensus.membership import Membership
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Entry
+from keelhaul.jobs.row import Row
+
+# The term of a log's last entry, then its index. A replica's position never falls.
+Position = tuple[int, int]
+# How far a disk has got: the incarnation in which its node was last up, and a count of writes.
+Serial = tuple[int, int]
+# Of a disk that is empty or damaged.
+NO_SERIAL: Serial = (0, 0)
+
+
+class DurableState(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a node has on disk. Published after the fsync, it is its vote, ack and report."""
+
+    recovering: bool
+    vouched: bool
+    serial: Serial
+    # By node: its newest start, and the highest serial that it was seen with.
+    incarnations: dict[int, int]
+    witnessed: dict[int, Serial]
+    # By shard.
+    terms: list[int]
+    last_terms: list[int]
+    last_indexes: list[int]
+
+    def position(self, shard: int) -> Position:
+        return self.last_terms[shard], self.last_indexes[shard]
+
+
+class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    shard: int
+    term: int
+    previous_term: int
+    previous_index: int
+    entries: list[Entry]
+    commit: int
+    clock_s: float
+    # By node: one of its stamps. `commit` covers all that was committed before it sent that
+    # heartbeat.
+    confirmed: dict[int, float]
+
+
+class Stopped(msgspec.Struct, frozen=True, array_like=True, tag=8):
+    """The sender has made its last write before a planned stop."""
+
+    serial: Serial
+    # By shard.
+    memberships: list[Membership]
+    witnesses: frozenset[int]
+
+
+class Attestation(msgspec.Struct, frozen=True, array_like=True):
+    """This start of a node is the first that the witness heard of after that stop."""
+
+    incarnation: int
+    stop: Stopped
+
+
+class Heartbeat(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
+    """A node's whole state in brief, the same for every peer, so any heartbeat may be lost."""
+
+    durable: DurableState
+    # Rises with each heartbeat. `heard` echoes the newest stamp from each node.
+    stamp: float
+    heard: dict[int, float]
+    # By shard: the highest term that the sender has seen, saved or not.
+    terms: list[int]
+    # By shard: the term of the live leader that the sender follows or is, or 0.
+    following: list[int]
+    # The other nodes that are not up and in the sender's reach.
+    misses: list[int]
+    # Whether the sender should be given shards, and whether it could commit to them at all.
+    fit: bool
+    can_commit: bool
+    # False if its disk was lately stuck or far behind, so that its acks cannot be counted on.
+    saving: bool
+    # How long its disk takes over a write.
+    sync_s: float
+    wants_reply: bool
+    # The sender has a read that waits for the leader's read index.
+    wants_read_index: bool
+    # By shard: the index through which its archive has every row.
+    archived: list[int]
+    backfilling: bool
+    membership_version: int
+    # By node.
+    attestations: dict[int, Attestation]
+    appends: list[Append]
+
+
+class Fetch(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    shard: int
+    commit: int
+    archived: int
+    # The sender can do without the rows through here for now.
+    covered: int
+    page_bytes: int
+
+
+class FetchPage(msgspec.Struct, frozen=True, array_like=True, tag=7):
+    shard: int
+    archived: int
+    page_bytes: int
+
+
+class Transfer(msgspec.Struct, frozen=True, array_like=True, tag=3):
+    """A log from just after `index`, with the ledger at `index` if the reader lacks it."""
+
+    shard: int
+    index: int
+    index_term: int
+    index_time_s: float
+    entries: list[Entry]
+    ledger: LedgerImage | None = None
+    # Comes with the ledger, except in disk format 1, where it is the founding one.
+    membership: Membership | None = None
+
+
+class Page(msgspec.Struct, frozen=True, array_like=True, tag=4):
+    """Every archived row in (after, through]."""
+
+    shard: int
+    after: int
+    through: int
+    rows: list[Row]
+
+
+class TimeoutNow(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    shard: int
+    term: int
+
+
+class Announce(msgspec.Struct, frozen=True, array_like=True, tag=9):
+    """A committed membership, for a peer whose heartbeat showed an older one."""
+
+    membership: Membership
+
+
+Message = Heartbeat | Fetch | FetchPage | Transfer | Page | TimeoutNow | Stopped | Announce
+
+
+class Extend(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=6):
+    """Cut the log after `index`, then add `entries`."""
+
+    shard: int
+    index: int
+    entries: list[Entry]
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True):
+    """One record of the write-ahead log."""
+
+    changes: list[Extend | Transfer]
+    durable: DurableState
+    commits: list[int]
+    # Each shard's clock less the machine's monotonic one, which `clock_id` names.
+    clock_offsets_s: list[float]
+    clock_id: str
+    # The shards whose checkpoint skipped rows, until the archive has recorded that gap.
+    lacking_rows: list[int] = []

@@ -1,0 +1,170 @@
+"""After any start, a node proves to itself that it holds all that it ever acknowledged.
+
+What it helped to commit is on a majority, so on at least one of any half of the voters, rounded up,
+drawn from the other nodes. The voters are those of the log that it ends up with, since the
+membership on its own disk may be as old as the rest of that disk.
+"""
+
+import math
+from collections.abc import Set as AbstractSet
+
+from keelhaul.consensus.catch_up import CatchUp
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import reports_needed
+from keelhaul.consensus.messages import NO_SERIAL, DurableState, Serial
+from keelhaul.consensus.shard import Shard
+from keelhaul.consensus.witnesses import attesting_witnesses
+
+
+class Recovery:
+    def __init__(
+        self,
+        shards: list[Shard],
+        detector: FailureDetector,
+        limits: Limits,
+        serial: Serial,
+        *,
+        vouched: bool,
+    ) -> None:
+        """`serial` is that of this node's own disk."""
+        self._shards = shards
+        self._detector = detector
+        self._limits = limits
+        self._serial = serial
+        self.vouched = vouched
+        self.may_copy = False
+        # Each peer's first trusted state since it learned of this start. Later ones would move
+        # the goal for as long as the cluster is busy.
+        self._reports: dict[int, DurableState] = {}
+        # By reporter: the stamp of this node's newest heartbeat when the report arrived.
+        self._arrived_after: dict[int, float] = {}
+        self._is_intact = False
+        # The witnesses of a planned stop, once they all attest that this disk is current.
+        self._witnesses: set[int] = set()
+        self._began_at = detector.waking_s
+        self._enough_since = math.inf
+        self._copied_at = -math.inf
+        self.waiting_for = "the first word from other nodes"
+
+    def forget(self, node: int) -> None:
+        self._reports.pop(node, None)
+
+    def finished(self, catch_up: CatchUp) -> bool:
+        detector, shards = self._detector, self._shards
+        reachable = self._gather()
+        reports = self._reports
+        # With more peers in reach the copy can skip more, but this log may name the wrong voters.
+        has_waited = detector.waking_s - self._began_at >= self._limits.recovery_grace_s
+        self.may_copy = has_waited or self._are_enough(reports.keys())
+        behind = 0
+        for shard in shards if reports and self.may_copy else ():
+            position, source = max((s.position(shard.number), n) for n, s in reports.items())
+            if position > shard.log.position:
+                catch_up.pull(shard, source)
+                behind += 1
+        if behind:
+            self.waiting_for = f"{behind} of {len(shards)} shards to be copied from other nodes"
+            return False
+        if not self._are_enough(reports.keys()):
+            self._enough_since = math.inf
+            self.waiting_for = self._shortfall()
+            return False
+        self._enough_since = min(self._enough_since, detector.waking_s)
+        # An attested disk has the gaps that it stopped with, and no others.
+        if not self._witnesses and self._lacks_ended_jobs(shards, catch_up):
+            self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
+            return False
+        # A recovering reporter may itself be on an old disk, and so may a sole voter that has
+        # learners, so others are worth a short wait.
+        up = {node for node, report in reports.items() if not report.recovering}
+        self.waiting_for = "a moment, in case more nodes report"
+        return self._reports_overlap() and (
+            (bool(up) and self._are_enough(up))
+            or reachable == len(detector.others)
+            or detector.waking_s - self._enough_since >= self._limits.recovery_grace_s
+        )
+
+    def _are_enough(self, reporters: AbstractSet[int]) -> bool:
+        me, known = self._detector.me, self._detector.membership
+        is_current = self.vouched or (bool(self._witnesses) and self._witnesses <= reporters)
+        # No shard is ever more than one stage behind a membership that has been committed.
+        return all(
+            (is_current and shard.membership.is_quorum({me, *reporters}))
+            or (
+                shard.membership.version + 1 >= known.version
+                and shard.membership.meets_every_quorum(reporters, me, intact=self._is_intact)
+            )
+            for shard in self._shards
+        )
+
+    def _shortfall(self) -> str:
+        me, membership = self._detector.me, self._detector.membership
+        if membership.voters == {me}:
+            return "the operator to restore the damaged disk, or to --vouch for it"
+        reporters = self._reports.keys()
+        voters = min(membership.voter_sets, key=lambda set_: len(set_ & reporters) / len(set_))
+        return (
+            f"{reports_needed(voters, me)} other nodes with intact disks, of which "
+            f"{len(voters & reporters)} are in reach; if this disk is known to be current, restart "
+            "with --vouch"
+        )
+
+    def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
+        """A vouched node gives up those that nobody in a majority has, as only lost disks did."""
+        short = list(filter(catch_up.lacks_copies, shards))
+        waking_s = self._detector.waking_s
+        if any(map(catch_up.holders, short)):
+            self._copied_at = waking_s
+        waited_s = waking_s - max(self._copied_at, self._enough_since)
+        if self.vouched and waited_s > self._limits.give_up_s:
+            for shard in short:
+                catch_up.give_up(shard)
+        return bool(short)
+
+    def _reports_overlap(self) -> bool:
+        """Whether enough reporters are known to have held this start's number at one moment.
+
+        A reporter that is itself recovering could lose its disk, and this number with it, and come
+        back under a lower number of its own, which no crash vector would show.
+        """
+        me, heartbeats = self._detector.me, self._detector.in_reach()
+        spans = {
+            node: (self._arrived_after[node], heartbeats[node].heard[me]) for node in self._reports
+        }
+        return self._are_enough(set()) or any(
+            self._are_enough({n for n, (since, until) in spans.items() if since <= moment < until})
+            for moment, _ in spans.values()
+        )
+
+    def _gather(self) -> int:
+        """Bring the reports up to date, and count the peers in reach."""
+        detector, me = self._detector, self._detector.me
+        heartbeats = {n: f for n, f in detector.in_reach().items() if detector.hears_this_start(f)}
+        highest = _highest_serials(detector)
+
+        def is_intact(node: int, serial: Serial) -> bool:
+            return serial != NO_SERIAL and serial >= highest[node]
+
+        def trusted(node: int, durable: DurableState) -> bool:
+            return is_intact(node, durable.serial) or durable.vouched or not durable.recovering
+
+        kept = {n: s for n, s in self._reports.items() if n in heartbeats and trusted(n, s)}
+        self._reports = {
+            n: f.durable for n, f in heartbeats.items() if trusted(n, f.durable)
+        } | kept
+        self._arrived_after.update(
+            dict.fromkeys(self._reports.keys() - kept.keys(), detector.stamp)
+        )
+        self._is_intact = self.vouched or is_intact(me, self._serial)
+        self._witnesses = attesting_witnesses(
+            heartbeats, me, detector.incarnations[me], self._serial, self._shards
+        )
+        return len(heartbeats)
+
+
+def _highest_serials(detector: FailureDetector) -> dict[int, Serial]:
+    """By node, the furthest that anyone saw its disk get."""
+    heartbeats = [peer.heartbeat for peer in detector.peers.values() if peer.heartbeat is not None]
+    memories = [detector.witnessed, *(heartbeat.durable.witnessed for heartbeat in heartbeats)]
+    return {node: max(seen.get(node, NO_SERIAL) for seen in memories) for node in detector.peers}

@@ -1,0 +1,49 @@
+"""Rebuilding the shards from the write-ahead log."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from keelhaul.consensus import format_1
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.messages import Batch, DurableState, Transfer
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.shard import Shard
+
+_decode = msgspec.msgpack.Decoder(Batch).decode
+
+
+def founding_batch(shards: int) -> bytes:
+    """The first record of a disk that is empty because its cluster is new, not through loss."""
+    zeros = [0] * shards
+    durable = DurableState(True, False, (0, 1), {}, {}, zeros, zeros, zeros)
+    return msgspec.msgpack.encode(Batch([], durable, zeros, [0.0] * shards, ""))
+
+
+def replay(
+    payloads: Iterable[bytes], shards: list[Shard], outbox: Outbox, limits: Limits
+) -> Batch | None:
+    """Returns the last batch. A shard whose records do not reach it is left short of it."""
+    batch = None
+    for payload in payloads:
+        batch = _read_batch(payload)
+        for change in batch.changes:
+            shard = shards[change.shard]
+            if isinstance(change, Transfer):
+                shard.install(change)
+            # The oldest segment may begin with changes that its checkpoints later supersede.
+            elif shard.commit <= change.index <= shard.log.last_index:
+                shard.splice(change.index, change.entries)
+        for shard, commit in zip(shards, batch.commits, strict=True):
+            if commit > shard.commit and shard.log.position == batch.durable.position(shard.number):
+                shard.commit_through(commit)
+                shard.trim(shard.log.last.time_s - limits.tail_s, limits.tail_bytes)
+        outbox.events.clear()
+    return batch
+
+
+def _read_batch(payload: bytes) -> Batch:
+    try:
+        return _decode(payload)
+    except msgspec.ValidationError:
+        return format_1.read_batch(payload)

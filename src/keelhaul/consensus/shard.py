@@ -1,0 +1,163 @@
+"""One node's copy of one shard: its log, its ledger and its clock.
+
+A log is always a prefix of the log of the leader of its last term, so comparing positions is enough
+to tell which of two logs may replace the other.
+"""
+
+import math
+
+from keelhaul.consensus.log import Log
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.membership_log import MembershipLog
+from keelhaul.consensus.messages import Append, Extend, Transfer
+from keelhaul.consensus.outbox import Applied, Outbox, Replaced
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.records import Entry
+
+
+class Shard:
+    def __init__(
+        self, number: int, founding: Membership, archived: Coverage, outbox: Outbox
+    ) -> None:
+        self.number = number
+        # The highest term seen.
+        self.term = 0
+        self.log = Log()
+        self.founding = founding
+        self.memberships = MembershipLog(0, founding)
+        self.ledger = Ledger()
+        # Entries through here are committed and applied to the ledger.
+        self.commit = 0
+        # The rows that are durable in the archive. It runs ahead of `commit` during catch-up.
+        self.archived = archived
+        self.clock_offset_s = -math.inf
+        # The ledger holds all that was committed before this time. It is on the node's own clock,
+        # since the shard's may be set back at a fail-over.
+        self.current_at = -math.inf
+        self._outbox = outbox
+
+    @property
+    def membership(self) -> Membership:
+        """The one whose quorums elect, commit and confirm."""
+        return self.memberships.newest
+
+    @property
+    def head(self) -> int:
+        """Every row through this index is archived, or is left to the backfill."""
+        return max(self.archived.through, self.ledger.rows_after)
+
+    @property
+    def has_skipped(self) -> bool:
+        """Whether a checkpoint has left a gap that the archive has yet to record."""
+        return self.archived.through < self.ledger.rows_after
+
+    @property
+    def missing_through(self) -> int:
+        """The end of the last gap, or 0."""
+        gaps = self.archived.gaps
+        return self.ledger.rows_after if self.has_skipped else gaps[-1][1] if gaps else 0
+
+    @property
+    def lacks_rows(self) -> bool:
+        """Whether some ended jobs are in neither the ledger nor the archive, but only on peers."""
+        return self.missing_through > 0
+
+    def clock(self, now: float) -> float:
+        return now + self.clock_offset_s
+
+    def extend(self, index: int, entries: list[Entry]) -> None:
+        if index < self.commit:
+            raise RuntimeError(f"shard {self.number} would lose committed entry {self.commit}")
+        self._outbox.change_bytes += self.splice(index, entries)
+        self._outbox.changes.append(Extend(self.number, index, entries))
+
+    def splice(self, index: int, entries: list[Entry]) -> int:
+        """Cut the log after `index` and add `entries`, in memory only. Returns their size."""
+        self.memberships.extend(index, entries)
+        return self.log.extend(index, entries)
+
+    def commit_through(self, index: int) -> None:
+        if index <= self.commit:
+            return
+        entries = self.log.between(self.commit, index)
+        for entry in entries:
+            self.commit += 1
+            self.ledger.apply(self.commit, entry)
+        self._outbox.events.append(Applied(self.number, entries))
+
+    def follow(self, now: float, append: Append, confirmed_at: float) -> bool:
+        """Take an append and the stamp that it confirms here. False if it does not chain."""
+        log = self.log
+        if log.last.term == append.term:
+            known = log.last_index - append.previous_index
+            if known < 0:
+                return False
+            if known < len(append.entries):
+                self.extend(log.last_index, append.entries[known:])
+            self.clock_offset_s = max(self.clock_offset_s, append.clock_s - now)
+        elif append.entries and log.position == (append.previous_term, append.previous_index):
+            self.extend(log.last_index, append.entries)
+            self.clock_offset_s = append.clock_s - now
+        else:
+            return False
+        self.commit_through(min(append.commit, log.last_index))
+        if self.commit >= append.commit:
+            self.current_at = max(self.current_at, confirmed_at)
+        return True
+
+    def transfer_after(self, index: int) -> Transfer:
+        entry = self.log.at(index)
+        return Transfer(self.number, index, entry.term, entry.time_s, self.log.after(index))
+
+    def checkpoint(self, archived: int) -> Transfer:
+        """The whole shard, for a reader whose archive is complete through `archived`."""
+        entry, image = self.log.at(self.commit), self.ledger.image(archived)
+        tail, membership = self.log.after(self.commit), self.memberships.at(self.commit)
+        return Transfer(self.number, self.commit, entry.term, entry.time_s, tail, image, membership)
+
+    def adopt(self, now: float, transfer: Transfer, covered: int) -> None:
+        """Replace this log with a peer's, if that is further on. See `CatchUp.covered`."""
+        entries, last_term = transfer.entries, self.log.last.term
+        theirs = entries[-1].term if entries else transfer.index_term, transfer.index + len(entries)
+        if theirs <= self.log.position:
+            return
+        if transfer.index <= self.commit:
+            self._check_same_history(transfer)
+            self.extend(self.commit, entries[self.commit - transfer.index :])
+        elif transfer.ledger is not None and transfer.ledger.rows_after <= covered:
+            self.install(transfer)
+            self._outbox.changes.append(transfer)
+            self._outbox.events.append(Replaced(self.number))
+        else:
+            return
+        # A clock kept from an earlier term may be ahead of the one that stamped these entries.
+        kept_s = self.clock_offset_s if self.log.last.term == last_term else -math.inf
+        self.clock_offset_s = max(kept_s, self.log.last.time_s - now)
+
+    def install(self, checkpoint: Transfer) -> None:
+        self.ledger = Ledger(checkpoint.ledger)
+        self.log = Log(checkpoint.index, Entry(checkpoint.index_term, checkpoint.index_time_s))
+        self.memberships = MembershipLog(checkpoint.index, checkpoint.membership or self.founding)
+        self.splice(checkpoint.index, checkpoint.entries)
+        self.commit = checkpoint.index
+
+    def trim(self, older_than_s: float, keep_bytes: int) -> None:
+        self.log.trim(self.commit, older_than_s, keep_bytes)
+        # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
+        self.ledger.forget_rows(min(self.archived.through, self.log.base_index))
+        # A row holds a whole job, so a short tail of entries can stand for a great deal of them.
+        if self.ledger.row_bytes > 2 * keep_bytes:
+            self.ledger.forget_rows(self.archived.through)
+
+    def _check_same_history(self, transfer: Transfer) -> None:
+        """Only a fault past the protocol's limits can fail this, and going on would hide it."""
+        marks = [(transfer.index_term, transfer.index_time_s)]
+        marks += [(entry.term, entry.time_s) for entry in transfer.entries]
+        ours, place = self.log.at(self.commit), self.commit - transfer.index
+        if marks[place : place + 1] != [(ours.term, ours.time_s)]:
+            raise RuntimeError(
+                f"the cluster has gone on without entry {self.commit} of shard {self.number}, "
+                "which this disk holds as committed. Several disks were restored, or vouched for, "
+                "that were older than this one. Keep a copy of this node's folder, then empty it"
+            )

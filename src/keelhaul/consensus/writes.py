@@ -1,0 +1,148 @@
+"""What a replica puts in its write-ahead log, and what it takes from there at a start."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from operator import attrgetter
+
+import msgspec
+
+from keelhaul.consensus.encoding import encode_in_pieces
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.recovery import Recovery
+from keelhaul.consensus.replay import replay
+from keelhaul.consensus.shard import Shard
+
+_encode = msgspec.msgpack.Encoder().encode
+# A write is no sign of a bad disk until it has taken this many times as long as a quorum's.
+_STUCK_FACTOR = 4
+_LARGE_BYTES = 512 << 10
+
+
+@dataclass
+class Write:
+    """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
+
+    batch: Batch
+    # It holds a checkpoint or many entries, so it is slow to encode and to save.
+    is_large: bool
+    starts_segment: bool
+    # Once this is durable, no earlier segment is needed.
+    frees_older: bool
+    tell: Iterable[int]
+
+    @property
+    def durable(self) -> DurableState:
+        return self.batch.durable
+
+    @cached_property
+    def payload(self) -> bytes:
+        """Any thread may ask for this, since nothing in the batch changes."""
+        return encode_in_pieces(self.batch) if self.is_large else _encode(self.batch)
+
+
+class Writes:
+    def __init__(
+        self, shards: list[Shard], detector: FailureDetector, outbox: Outbox, limits: Limits
+    ) -> None:
+        self.serial = NO_SERIAL
+        self._clock_id = ""
+        self._to_checkpoint: list[int] = []
+        # On the waking clock: when the write that is under way began.
+        self._writing_since = math.inf
+        self._last_sync_s = self._synced_at = 0.0
+        # While this is set, checkpoints wait.
+        self.gives_way = False
+        self._shards = shards
+        self._detector = detector
+        self._outbox = outbox
+        self._limits = limits
+
+    def load(self, now: float, payloads: Iterable[bytes], clock_id: str) -> None:
+        self._clock_id = clock_id
+        if (last := replay(payloads, self._shards, self._outbox, self._limits)) is not None:
+            self._resume(last)
+        for shard in self._shards:
+            shard.clock_offset_s = max(shard.clock_offset_s, shard.log.last.time_s - now)
+
+    @property
+    def wanted(self) -> bool:
+        outbox = self._outbox
+        return bool(outbox.changes or outbox.state_changed or self._checkpoints_next)
+
+    @property
+    def stuck(self) -> bool:
+        patience_s = max(self._limits.stuck_disk_s, _STUCK_FACTOR * self._detector.quorum_sync_s)
+        return self._detector.waking_s - self._writing_since > patience_s
+
+    @property
+    def sync_s(self) -> float:
+        """How long the last write took, or the present one if that is longer."""
+        now = self._detector.waking_s
+        faded_s = self._limits.sync_fading * (now - self._synced_at)
+        return max(0.0, self._last_sync_s - faded_s, now - self._writing_since)
+
+    @property
+    def _checkpoints_next(self) -> bool:
+        return bool(self._to_checkpoint) and not self.gives_way
+
+    def compact(self) -> None:
+        self._to_checkpoint = self._to_checkpoint or list(range(len(self._shards)))
+
+    def take(self, recovery: Recovery | None) -> Write:
+        outbox, detector, shards = self._outbox, self._detector, self._shards
+        left = len(self._to_checkpoint) if self._checkpoints_next else 0
+        starts_segment, frees_older = left == len(shards), left == 1
+        if left:
+            shard = shards[self._to_checkpoint.pop()]
+            outbox.changes.append(shard.checkpoint(shard.archived.through))
+        if recovery is None:
+            self.serial = detector.incarnations[detector.me], self.serial[1] + 1
+        durable = DurableState(
+            recovery is not None,
+            recovery is not None and recovery.vouched,
+            self.serial,
+            dict(detector.incarnations),
+            dict(detector.witnessed),
+            [shard.term for shard in shards],
+            [shard.log.last.term for shard in shards],
+            [shard.log.last_index for shard in shards],
+        )
+        commits = [shard.commit for shard in shards]
+        offsets_s = [shard.clock_offset_s for shard in shards]
+        lacking = [shard.number for shard in shards if shard.has_skipped]
+        batch = Batch(outbox.changes, durable, commits, offsets_s, self._clock_id, lacking)
+        tell = detector.others if outbox.state_changed else outbox.tell_after_sync
+        is_large = outbox.change_bytes > _LARGE_BYTES or Transfer in map(type, outbox.changes)
+        outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
+        outbox.state_changed = False
+        self._writing_since = detector.waking_s
+        return Write(batch, is_large, starts_segment, frees_older, tell)
+
+    def synced(self) -> None:
+        self._synced_at = self._detector.waking_s
+        self._last_sync_s = self._synced_at - self._writing_since
+        self._writing_since = math.inf
+
+    def _resume(self, last: Batch) -> None:
+        durable = last.durable
+        self.serial = durable.serial
+        decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
+        self._detector.adopt(max(self._detector.membership, *decided, key=attrgetter("version")))
+        self._detector.remember(durable.incarnations, durable.witnessed)
+        for number, shard in enumerate(self._shards):
+            whole = shard.log.position == durable.position(number)
+            if not whole or (shard.has_skipped and number not in last.lacking_rows):
+                empty = Shard(number, shard.founding, shard.archived, self._outbox)
+                shard = self._shards[number] = empty
+                self.serial = NO_SERIAL
+                # So that no later replay joins new entries to what is dropped here.
+                self._outbox.changes.append(shard.checkpoint(0))
+                self.compact()
+            elif last.clock_id == self._clock_id:
+                shard.clock_offset_s = last.clock_offsets_s[number]
+            shard.term = durable.terms[number]

@@ -1,0 +1,239 @@
+"""The archive as the event loop uses it: every call runs on a thread."""
+
+import asyncio
+import logging
+import random
+import threading
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any, TypeVar
+
+import msgspec
+
+from keelhaul.consensus.messages import Page
+from keelhaul.consensus.replica import Replica
+from keelhaul.disk.backfill_progress import BackfillProgress
+from keelhaul.disk.thread import DiskThread
+from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.jobs.row import Row
+from keelhaul.peers.requests import ArchivePage, ArchiveRows, ArchiveScan, ArchiveSums, CopyRow
+from keelhaul.storage.archive import Archive
+from keelhaul.storage.errors import Damaged, DamagedRow
+
+_log = logging.getLogger(__name__)
+_ROUND_S = 1.0
+# A commit costs as much as 400 rows do, so rows are stored in batches. The log has them meanwhile.
+_STORE_EVERY_S = 4.0
+_STORE_BYTES = 8 << 20
+# More than one round of expiry covers, as when the retention has been lowered.
+_LARGE_EXPIRY_S = 60.0
+
+_T = TypeVar("_T")
+# A slot, and the rows found by the read that looked for it among others: None if that failed.
+_Wanted = tuple[bytes, asyncio.Future[dict[bytes, Row] | None]]
+
+
+class Archiver:
+    def __init__(
+        self,
+        archive: Archive,
+        replica: Replica,
+        pump: Callable[[], None],
+        ask_peers: Callable[[CopyRow], Awaitable[list[msgspec.Raw]]],
+    ) -> None:
+        self._archive = archive
+        self.damaged = False
+        # By kind of write. A failure stops new jobs, so its end must not wait for one to be stored.
+        self._failures: dict[str, str] = {}
+        self._replica = replica
+        self._pump = pump
+        self._ask_peers = ask_peers
+        self._writer = DiskThread("archive")
+        # Two, so that no submission waits behind a listing or a peer's catch-up.
+        self._finder = DiskThread("archive-finder")
+        self._scanner = DiskThread("archive-scanner")
+        self._loop = asyncio.get_running_loop()
+        self._wanted: deque[_Wanted] = deque()
+        self._will_find = False
+        # At most two for each shard.
+        self._pages: list[Run] = []
+        self.progress = BackfillProgress()
+        self._paged = asyncio.Event()
+        self._is_untidy = False
+        self._closing = threading.Event()
+        archive.give_way_with(self._await_election)
+
+    @property
+    def failure(self) -> str:
+        return next(iter(self._failures.values()), "")
+
+    async def run(self) -> None:
+        """Move ended jobs to the archive and expired ones out of it, until cancelled."""
+        due_at = 0.0
+        times_s: dict[int, float] = {}
+        while True:
+            if not self._is_untidy:
+                with suppress(TimeoutError):
+                    # Uneven, so that workers which share a disk do not all store at one moment.
+                    async with asyncio.timeout(_ROUND_S * random.uniform(0.5, 1.5)):
+                        await self._paged.wait()
+            self._paged.clear()
+            runs = self._replica.unarchived()
+            before_s = times_s
+            times_s = {s.number: s.ledger.expired_through_s for s in self._replica.shards}
+            # Until the archive knows of an expiry, a listing must look at each row that it hides.
+            is_large_expiry = any(times_s[n] > s + _LARGE_EXPIRY_S for n, s in before_s.items())
+            if self._loop.time() >= due_at or is_large_expiry or self._is_urgent(runs):
+                await self._write("expiry", partial(self._expire, times_s))
+                await self._store("rows", runs)
+                due_at = 0.0 if self.failure else self._loop.time() + _STORE_EVERY_S - _ROUND_S / 2
+                self._is_untidy = True
+            if (pages := list(self._pages)) and await self._store("pages", pages):
+                del self._pages[: len(pages)]
+                self.progress.count(pages)
+            if self._is_untidy:
+                self._is_untidy = False
+                await self._write("tidying", self._tidy)
+
+    async def find(self, slot: bytes) -> Row | None:
+        if not self._archive.may_hold(slot):
+            return None
+        # A busy loop lets a thread run only a few hundred times a second, so all the slots that
+        # come up meanwhile are looked for in one call.
+        found: asyncio.Future[dict[bytes, Row] | None] = self._loop.create_future()
+        self._wanted.append((slot, found))
+        if not self._will_find:
+            self._will_find = True
+            self._finder.run(self._find_wanted)
+        if (rows := await found) is not None:
+            return rows.get(slot)
+        return await self._read(self._finder, partial(self._archive.find, slot))
+
+    async def scan(self, query: ArchiveScan) -> Any:
+        scans: dict[type, Callable[..., object]] = {
+            ArchivePage: self._archive.summaries,
+            ArchiveRows: self._archive.jobs_after,
+            ArchiveSums: self._archive.sums,
+        }
+        read = partial(scans[type(query)], *msgspec.structs.astuple(query))
+        return await self._read(self._scanner, read)
+
+    async def read_page(self, shard: int, after: int, max_bytes: int) -> Page | None:
+        read = partial(self._archive.page, shard, after, max_bytes)
+        try:
+            rows, through = await self._read(self._scanner, read)
+        except Problem:
+            return None
+        return Page(shard, after, through, rows)
+
+    async def copy_row(self, wanted: CopyRow) -> list[Row]:
+        """For a peer whose own copy is damaged. Empty if there is no good one here."""
+        read = partial(self._archive.page, wanted.shard, wanted.index - 1, 0)
+        try:
+            rows, _ = await self._scanner.run(read)
+        except (OSError, Damaged):
+            return []
+        return [row for row in rows if row.index == wanted.index]
+
+    def store_page(self, page: Page) -> None:
+        self._pages.append(Run(page.shard, page.rows, page.through, page.after))
+        self._paged.set()
+
+    async def close(self) -> None:
+        self._closing.set()
+        for thread in self._finder, self._scanner, self._writer:
+            await thread.close()
+        await asyncio.to_thread(self._archive.close)
+
+    def _await_election(self) -> None:
+        """On the writer's thread, also within a commit, which takes many seconds on a slow disk."""
+        while self._replica.electing and not self._closing.wait(_ROUND_S / 10):
+            pass
+
+    def _find_wanted(self) -> None:
+        """On the finder's thread. If it fails, each slot is read alone and meets its own error."""
+        self._will_find = False
+        wanted, rows = [self._wanted.popleft() for _ in range(len(self._wanted))], None
+        try:
+            with suppress(OSError, Damaged):
+                rows = self._archive.find_all({slot for slot, found in wanted if not found.done()})
+        finally:
+            self._loop.call_soon_threadsafe(_tell, wanted, rows)
+
+    async def _read(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
+        try:
+            return await self._read_mending(thread, call)
+        except (OSError, Damaged) as error:
+            self._note(error)
+            raise unavailable("This node cannot read its disk.") from error
+
+    async def _read_mending(self, thread: DiskThread, call: Callable[[], _T]) -> _T:
+        mended = set()
+        while True:
+            try:
+                return await thread.run(call)
+            except DamagedRow as damage:
+                wanted = CopyRow(damage.shard, damage.index)
+                if wanted in mended or not await self._mend(wanted):
+                    raise
+                mended.add(wanted)
+                _log.warning("repaired a job from another node", extra={"cause": str(damage)})
+
+    async def _mend(self, wanted: CopyRow) -> bool:
+        for reply in await self._ask_peers(wanted):
+            for row in msgspec.msgpack.decode(reply, type=list[Row]):
+                if await self._writer.run(partial(self._archive.mend, wanted.shard, row)):
+                    return True
+        return False
+
+    def _is_urgent(self, runs: list[Run]) -> bool:
+        """A deletion has no records, and erases text. A new gap must be known to backups."""
+        sizes = [
+            len(row.records) for run in runs for row in run.rows if row.records or not row.facts
+        ]
+        has_new_gap = any(shard.has_skipped for shard in self._replica.shards)
+        return has_new_gap or not all(sizes) or sum(sizes) > _STORE_BYTES
+
+    async def _store(self, kind: str, runs: list[Run]) -> bool:
+        is_stored = await self._write(kind, partial(self._archive.store, runs))
+        if is_stored and runs:
+            for run in runs:
+                self._replica.archived(run)
+            self._pump()
+        return is_stored
+
+    async def _write(self, kind: str, call: Callable[[], None]) -> bool:
+        try:
+            await self._writer.run(call)
+        except (OSError, Damaged) as error:
+            self._note(error)
+            self._failures[kind] = f"The archive cannot be written: {error}."
+            return False
+        self._failures.pop(kind, None)
+        return True
+
+    def _expire(self, times_s: dict[int, float]) -> None:
+        for shard, through_s in times_s.items():
+            self._archive.expire(shard, through_s)
+
+    def _tidy(self) -> None:
+        has_more = self._archive.purge()
+        # Without a filter, look-ups are slower and meet the error themselves.
+        with suppress(OSError, Damaged):
+            has_more |= self._archive.renew_filter()
+        self._is_untidy = has_more
+
+    def _note(self, error: Exception) -> None:
+        if not (self.damaged or self.failure):
+            _log.error("the archive failed", extra={"cause": str(error)})
+        # One bad row is no reason to give up the rest, which may be a peer's only good copy.
+        self.damaged |= isinstance(error, Damaged) and not isinstance(error, DamagedRow)
+
+
+def _tell(wanted: list[_Wanted], rows: dict[bytes, Row] | None) -> None:
+    for _, found in wanted:
+        if not found.done():
+            found.set_result(rows)

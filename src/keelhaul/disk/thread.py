@@ -1,0 +1,50 @@
+"""A thread for blocking calls that are frequent enough for an executor's futures to cost."""
+
+import asyncio
+import threading
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any, TypeVar
+
+from keelhaul.eventloop.event_batching import end_nap
+
+_T = TypeVar("_T")
+
+
+class DiskThread:
+    def __init__(self, name: str) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._calls: SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Any]] | None]
+        self._calls = SimpleQueue()
+        self._thread = threading.Thread(target=self._work, name=name, daemon=True)
+        self._thread.start()
+
+    def run(self, call: Callable[[], _T]) -> asyncio.Future[_T]:
+        """Calls run one at a time, in order. One that is cancelled before its turn is skipped."""
+        result: asyncio.Future[_T] = self._loop.create_future()
+        self._calls.put((result, call))
+        return result
+
+    async def close(self) -> None:
+        self._calls.put(None)
+        await asyncio.to_thread(self._thread.join)
+
+    def _work(self) -> None:
+        while (item := self._calls.get()) is not None:
+            result, call = item
+            if result.cancelled():
+                continue
+            try:
+                self._loop.call_soon_threadsafe(_settle, result, call(), None)
+            except Exception as error:
+                self._loop.call_soon_threadsafe(_settle, result, None, error)
+            end_nap()
+
+
+def _settle(result: asyncio.Future[Any], value: object, error: Exception | None) -> None:
+    if result.done():
+        return
+    if error is None:
+        result.set_result(value)
+    else:
+        result.set_exception(error)

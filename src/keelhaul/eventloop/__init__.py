@@ -1,0 +1,1 @@
+"""What any busy event loop needs: short turns, few wake-ups and listening sockets."""

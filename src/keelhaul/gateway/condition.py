@@ -1,0 +1,109 @@
+"""Whether a worker can serve, and if not, why."""
+
+import math
+from collections.abc import Mapping
+
+from keelhaul.api.service import NodeState
+from keelhaul.consensus.replica import Replica
+from keelhaul.membership.identity import describe_refusals
+
+# A fail-over or a hiccup is shorter than this, and requests wait it out.
+_OUTAGE_S = 2.5
+# On slow disks it takes up to this many writes longer.
+_WRITES_A_FAIL_OVER = 4
+_STARTING_S = 3.0
+# A submission that waits for this long has all but failed.
+_STALL_S = 5.0
+_NO_MAJORITY = "No majority of the nodes is in reach."
+BACKFILLING = "This node is still copying ended jobs."
+
+
+class Condition:
+    def __init__(self, replica: Replica, refusals: Mapping[int, str]) -> None:
+        self.stopped = False
+        self.out_of_step = set(range(len(replica.shards)))
+        self._replica = replica
+        self._refusals = refusals
+        # On the waking clock, which starts at 0.
+        self._majority_at = -_OUTAGE_S
+        self._owned_at = [-math.inf] * len(replica.shards)
+        # By shard: its commit index, and when that last rose or had no entry to wait for.
+        self._progress: dict[int, tuple[int, float]] = {}
+
+    def tick(self) -> bool:
+        """Whether a shard has just fallen out of step, so that waiting on its jobs is futile."""
+        replica, waking_s = self._replica, self._replica.detector.waking_s
+        if replica.has_majority:
+            self._majority_at = waking_s
+        for number, shard in enumerate(replica.shards):
+            if replica.elections.following[number] == shard.log.last.term > 0:
+                self._owned_at[number] = waking_s
+            commit, _ = self._progress.get(number, (-1, 0.0))
+            if shard.commit != commit or shard.commit == shard.log.last_index:
+                self._progress[number] = shard.commit, waking_s
+        before = self.out_of_step
+        since = waking_s - self._stretched(_OUTAGE_S)
+        self.out_of_step = {n for n, at in enumerate(self._owned_at) if at <= since}
+        return not self.out_of_step <= before
+
+    def unusable(self) -> str | None:
+        """Why every request must be refused, if so."""
+        replica = self._replica
+        if self.stopped:
+            return "This node is stopping."
+        if replica.recovery is not None:
+            names = {node: m.name for node, m in replica.membership.members.items()}
+            causes = describe_refusals(self._refusals, names)
+            # The details may suggest --vouch, which is bad advice while the others are starting.
+            awaited = replica.recovery.waiting_for
+            if replica.detector.waking_s < _STARTING_S:
+                awaited = "the other nodes" if replica.detector.others else "its disk"
+            return f"This node is recovering{causes}. It waits for {awaited}."
+        if not replica.has_majority and replica.detector.waking_s - self._majority_at >= _OUTAGE_S:
+            return _NO_MAJORITY
+        return None
+
+    def outnumbered(self) -> str | None:
+        """As `unusable`, but without waiting to see whether the majority comes back."""
+        return self.unusable() or (None if self._replica.has_majority else _NO_MAJORITY)
+
+    def unready(self) -> str | None:
+        replica = self._replica
+        if (cause := self.outnumbered()) is not None:
+            return cause
+        if replica.leaving:
+            return "This node is handing its work over."
+        if behind := len(self.out_of_step):
+            return f"This node is not in step with the leaders of {behind} shards."
+        if replica.congested:
+            return "This node's disk is too far behind to take more jobs."
+        since = replica.detector.waking_s - self._stretched(_STALL_S)
+        if any(at <= since for _, at in self._progress.values()):
+            return "Nothing is being committed, because too few nodes can save it."
+        return None
+
+    def shortfall(self) -> str:
+        return BACKFILLING if self._replica.backfilling else ""
+
+    def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
+        replica = self._replica
+        # People need less haste than elections do.
+        reached = replica.detector.in_reach(replica.limits.most_slowness)
+        states = []
+        for node, member in replica.membership.members.items():
+            name = member.name
+            if node == replica.me:
+                states.append(NodeState(name, "up" if replica.up else "recovering", own_trouble))
+            elif node not in reached:
+                states.append(
+                    NodeState(name, "down", troubles.get(node) or self._refusals.get(node, ""))
+                )
+            else:
+                recovering = reached[node].durable.recovering
+                detail = troubles.get(node, BACKFILLING if reached[node].backfilling else "")
+                states.append(NodeState(name, "recovering" if recovering else "up", detail))
+            states[-1].votes = node in replica.membership.voters
+        return states
+
+    def _stretched(self, limit_s: float) -> float:
+        return max(limit_s, _WRITES_A_FAIL_OVER * self._replica.detector.quorum_sync_s)

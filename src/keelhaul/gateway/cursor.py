@@ -1,0 +1,35 @@
+"""A place in the feed of ended jobs: an index in each shard of each partition."""
+
+import base64
+import hashlib
+from typing import Annotated
+
+import msgspec
+
+from keelhaul.jobs.problem import Problem
+from keelhaul.membership.identity import Charter
+
+_Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]
+_decode = msgspec.msgpack.Decoder(tuple[int, list[list[_Index]]]).decode
+
+
+def write_cursor(charter: Charter, positions: list[list[int]]) -> str:
+    encoded = msgspec.msgpack.encode((_mark(charter), positions))
+    return base64.urlsafe_b64encode(encoded).decode().rstrip("=")
+
+
+def read_cursor(charter: Charter, cursor: str) -> list[list[int]]:
+    if not cursor:
+        return [[] for _ in range(charter.partitions)]
+    try:
+        mark, positions = _decode(base64.urlsafe_b64decode(f"{cursor}=="))
+    except (ValueError, msgspec.DecodeError):
+        mark, positions = -1, []
+    if (mark, len(positions)) != (_mark(charter), charter.partitions):
+        raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
+    return positions
+
+
+def _mark(charter: Charter) -> int:
+    """Tells clusters apart. The id itself is the key that hides where a job will be placed."""
+    return int.from_bytes(hashlib.blake2b(charter.id, digest_size=4).digest())

@@ -1,0 +1,288 @@
+"""A client's request, at the worker whose partition has its job."""
+
+import asyncio
+import time
+
+import msgspec
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.leader_calls import RETRY_S, Doubt, LeaderCalls, NotDone, in_time
+from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.naming import new_job_id, shard_of
+from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.jobs.affinity import affinity
+from keelhaul.jobs.history import JobState, same_request
+from keelhaul.jobs.ledger import acceptance, is_waiting, live_version
+from keelhaul.jobs.packing import pack_request, pack_steps
+from keelhaul.jobs.problem import Problem, conflict, not_found, unavailable
+from keelhaul.jobs.records import Accepted, Appended, Entry
+from keelhaul.jobs.request import (
+    DEFAULT_DEADLINE_S,
+    DEFAULT_TENANT,
+    DEFAULT_TIMEOUT_S,
+    MAX_STEPS_IN_ALL,
+    Append,
+    JobRequest,
+)
+from keelhaul.jobs.steps import caller_of, first_objection
+from keelhaul.jobs.view import Draft, Rendered
+from keelhaul.peers.requests import (
+    Accept,
+    AddSteps,
+    Cancel,
+    Erase,
+    Feedback,
+    Label,
+    NextDraft,
+    Read,
+    ReadDraft,
+)
+
+# An ended job is served without asking the leader if no deletion older than this can be unheard of.
+_FRESH_S = 1.5
+# How long a wait gives a job that is in the log but not yet known to be committed.
+_COMMIT_NEWS_S = 0.05
+_OUT_OF_STEP_POLL_S = 0.25
+
+
+class Front:
+    def __init__(
+        self,
+        replica: Replica,
+        jobs: LocalJobs,
+        leaders: LeaderCalls,
+        condition: Condition,
+        confirmations: ReadBarrier,
+    ) -> None:
+        self.closing = False
+        self._replica = replica
+        self._jobs = jobs
+        self._leaders = leaders
+        self._condition = condition
+        self._confirmations = confirmations
+        # By shard: its log's last term and index when it was scanned, and where acceptances are.
+        self._proposed: dict[int, tuple[int, int, dict[bytes, int]]] = {}
+        self._now = asyncio.get_running_loop().time
+
+    async def submit(
+        self, slot: bytes, request: JobRequest, *, keyed: bool
+    ) -> tuple[Rendered, bool]:
+        async with in_time() as doubt:
+            return await self._submit(slot, request, keyed, doubt)
+
+    async def is_taken(self, slot: bytes) -> bool:
+        shard = shard_of(slot, len(self._replica.shards))
+        async with in_time():
+            await self._confirmations.catch_up(shard)
+            return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
+
+    async def read(self, read: Read) -> Rendered:
+        return (await self._read(read)).render(with_request=read.with_request)
+
+    async def cancel(self, job: Read) -> Rendered:
+        async with in_time() as doubt:
+            state = await self._read(job)
+            if not state.ended:
+                await self._leaders.call(Cancel(self._shard(job), job.slot, job.job_id), doubt)
+                state = await self._read(job)
+            return state.render()
+
+    async def append(self, job: Read, append: Append) -> Rendered:
+        async with in_time() as doubt:
+            state = await self._read(job)
+            _check_append(state, append)
+            record = Appended(
+                job.slot,
+                state.accepted.nonce,
+                append.after,
+                len(append.steps),
+                append.close,
+                pack_steps(append.steps),
+            )
+            await self._leaders.call(
+                AddSteps(self._shard(job), job.slot, job.job_id, record), doubt
+            )
+            doubt.raised = True
+            return (await self._read(job)).render()
+
+    async def read_draft(self, read: ReadDraft) -> Draft | None:
+        job, shard = read.job, self._shard(read.job)
+        if (live := self._jobs.live(shard, job.slot)) is None or not _is_asked_for(live, job):
+            raise not_found()
+        wanted = NextDraft(shard, job.slot, job.job_id, read.source, read.offset)
+        async with in_time():
+            draft = await self._leaders.call(wanted, Doubt())
+        return draft if isinstance(draft, Draft | None) else msgspec.convert(draft, Draft)
+
+    async def delete(self, job: Read) -> None:
+        async with in_time() as doubt:
+            await self._read_ended(job)
+            shard = self._shard(job)
+            try:
+                await self._leaders.call(Erase(shard, job.slot, job.job_id), doubt)
+            except Problem as problem:
+                if not (problem.code == "not_found" and doubt.raised):
+                    raise
+            await self._confirmations.catch_up(shard)
+
+    async def feedback(self, feedback: Feedback) -> None:
+        job = feedback.job
+        async with in_time() as doubt:
+            await self._read_ended(job)
+            label = Label(self._shard(job), job.slot, job.job_id, feedback.correct)
+            await self._leaders.call(label, doubt)
+
+    async def _submit(
+        self, slot: bytes, request: JobRequest, keyed: bool, doubt: Doubt
+    ) -> tuple[Rendered, bool]:
+        tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
+        limits_s = request.timeout_s or DEFAULT_TIMEOUT_S, request.deadline_s or DEFAULT_DEADLINE_S
+        open_steps = len(request.steps) if request.open else 0
+        tries: dict[str, Accepted] = {}
+        while True:
+            # An earlier try's job may be erased or expired by now, and its id must not return.
+            record = Accepted(
+                slot,
+                new_job_id(slot),
+                tenant,
+                time.time(),
+                body,
+                *limits_s,
+                open_steps,
+                request.tags,
+            )
+            tries[record.job_id] = record
+            shard = shard_of(record.slot, len(self._replica.shards))
+            accept = Accept(shard, record, keyed or doubt.raised, affinity(request))
+            doubted = doubt.raised
+            try:
+                job_id = await self._leaders.try_once(accept, doubt)
+            except NotDone:
+                await asyncio.sleep(RETRY_S)
+                continue
+            if job_id in tries:
+                return JobState(tries[job_id], request, []).render(), True
+            doubt.raised = doubted
+            await self._confirmations.catch_up(shard)
+            # None means that the job was erased just now, which frees its key.
+            if (history := await self._find(Read(slot, job_id, tenant))) is not None:
+                job = await self._unpack(shard, history)
+                if not same_request(job.submitted, request):
+                    raise Problem(422, "key_reused", "This key was used with another body.")
+                return job.render(), False
+
+    async def _read(self, read: Read) -> JobState:
+        shard, until = self._shard(read), self._now() + read.wait_s
+        signals = self._jobs.ended if read.after_version is None else self._jobs.changed
+        if read.wait_s and self._is_proposed(shard, read.slot):
+            await self._jobs.changed.wait(read.slot, _COMMIT_NEWS_S)
+        while True:
+            # The wait comes before the confirmation, so a long poll usually needs none.
+            while self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
+                if self.closing:
+                    raise unavailable("This node is stopping.")
+                await signals.wait(read.slot, left_s)
+            async with in_time(min(0.0, until - self._now())):
+                history = await self._find_current(shard, read)
+                if history is None:
+                    raise not_found()
+                job = await self._unpack(shard, history)
+            is_wanted = job.waiting if read.after_version is None else _is_news(job.version, read)
+            if job.ended or is_wanted or self._now() >= until:
+                return job
+            if shard in self._condition.out_of_step:
+                await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
+
+    async def _unpack(self, shard: int, history: list[Entry]) -> JobState:
+        job = await self._jobs.unpack(history)
+        if job.ended:
+            job.correct = await self._jobs.correct(shard, job.accepted.slot, job.accepted.job_id)
+        return job
+
+    async def _read_ended(self, job: Read) -> JobState:
+        state = await self._read(job)
+        if not state.ended:
+            raise Problem(409, "not_ended", "The job has not ended yet.")
+        return state
+
+    async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
+        shard = self._replica.shards[number]
+        fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
+        live = self._jobs.live(number, read.slot)
+        # An ended job never changes, and a stream's first read has put it past all earlier reads.
+        will_do = fresh and (live is None or _is_news(live_version(live), read))
+        if will_do and (history := await self._find(read)) is not None:
+            return history
+        await self._confirmations.catch_up(number)
+        return await self._find(read)
+
+    async def _find(self, read: Read) -> list[Entry] | None:
+        history = await self._jobs.find(self._shard(read), read.slot)
+        return history if history is not None and _is_asked_for(history, read) else None
+
+    def _keeps_waiting(self, shard: int, read: Read) -> bool:
+        history = self._jobs.live(shard, read.slot)
+        if (
+            history is None
+            or not _is_asked_for(history, read)
+            or shard in self._condition.out_of_step
+        ):
+            return False
+        if read.after_version is None:
+            return not is_waiting(history)
+        return not _is_news(live_version(history), read)
+
+    def _is_proposed(self, number: int, slot: bytes) -> bool:
+        """Whether the job's acceptance is in the log but not known to be committed."""
+        shard = self._replica.shards[number]
+        log = shard.log
+        term, scanned, indexes = self._proposed.get(number, (None, 0, {}))
+        # A flood asks for every refusal, so each entry is looked at once. Within one term the log
+        # only grows, and what was found stays true until it is committed.
+        if term != log.last.term or not shard.commit < scanned <= log.last_index:
+            scanned, indexes = shard.commit, {}
+        elif len(indexes) > 2 * (log.last_index - shard.commit):
+            indexes = {slot: index for slot, index in indexes.items() if index > shard.commit}
+        for index, entry in enumerate(log.after(scanned), scanned + 1):
+            if isinstance(entry.record, Accepted):
+                indexes[entry.record.slot] = index
+        self._proposed[number] = log.last.term, log.last_index, indexes
+        return indexes.get(slot, 0) > shard.commit and slot not in shard.ledger.live
+
+    def _shard(self, read: Read) -> int:
+        return shard_of(read.slot, len(self._replica.shards))
+
+
+def _is_news(version: int, read: Read) -> bool:
+    return read.after_version is not None and version > read.after_version
+
+
+def _check_append(job: JobState, append: Append) -> None:
+    """A job's steps never change, so what holds of them here holds at the leader."""
+    steps, count = job.request.steps, append.after + len(append.steps)
+    if not job.submitted.open:
+        raise conflict("The job is not open.")
+    if append.after > len(steps):
+        raise conflict(f"The job has {len(steps)} steps, not {append.after}.")
+    if append.after < len(steps) or not job.request.open or job.ended:
+        return  # it is a repeat or a conflict, and the leader says which
+    if count > MAX_STEPS_IN_ALL:
+        raise _invalid(f"`steps` would give the job {count}, and the limit is {MAX_STEPS_IN_ALL}.")
+    if found := first_objection(append.steps, steps):
+        raise _invalid(f"`steps[{found[0]}].{found[1].field}` {found[1].cause}.")
+    # Only while every step before it is known can a call be said never to have been made.
+    for index, step in enumerate(append.steps if job.waiting else ()):
+        if step.output is None:
+            break
+        if step.tool_call_id is not None and caller_of(step.tool_call_id, job.results) is None:
+            raise _invalid(f"`steps[{index}].tool_call_id` names no call that a step has made.")
+
+
+def _invalid(detail: str) -> Problem:
+    return Problem(422, "invalid_request", detail)
+
+
+def _is_asked_for(history: list[Entry], read: Read) -> bool:
+    job = acceptance(history)
+    return job.job_id == read.job_id and read.tenant in (None, job.tenant)

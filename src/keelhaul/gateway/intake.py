@@ -1,0 +1,107 @@
+"""Lets new jobs through to their leaders no faster than those take them in.
+
+A leader reads all that has arrived in one turn of its loop. If every process sent it a flood as it
+came, each turn would be longer than the last, and its first refusals would come too late for the
+doors to learn from. So a process has only a window of submissions that the leader may not have
+read yet. A read index shows that it has, and unlike a commit does not wait for a slow disk.
+"""
+
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
+from keelhaul.admission.door import Door
+from keelhaul.admission.fair_share import FairShare
+from keelhaul.gateway.leader_calls import RELAY_S, in_time
+from keelhaul.jobs.problem import Problem, busy
+from keelhaul.routing.interface import Refusal
+
+_T = TypeVar("_T")
+
+_WINDOW = 64
+# A job is refused once it has waited for both. A fail-over takes long but is only one round.
+_MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
+_BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
+
+
+class Intake:
+    def __init__(self) -> None:
+        self._door = Door()
+        # By partition.
+        self._windows = defaultdict[int, FairShare](lambda: FairShare(_WINDOW))
+        self._now = time.monotonic
+
+    async def submit(
+        self,
+        partition: int,
+        tenant: str,
+        send: Callable[[], Awaitable[_T]],
+        is_taken: Callable[[], Awaitable[bool]],
+        *,
+        keyed: bool,
+    ) -> _T:
+        """`is_taken` says, after a read index, whether a job already has the submission's key."""
+        refusal = self._door.refusal(self._now(), tenant)
+        if refusal is None and self._windows[partition].fits(tenant, 1):
+            return await self._send(partition, tenant, send)
+        if refusal is not None and not keyed:
+            raise _busy(refusal)
+        # One limit covers both the wait and the submission.
+        async with in_time(RELAY_S) as doubt:
+            await self._wait(partition, tenant, refusal, is_taken)
+            doubt.raised = True
+            try:
+                return await self._send(partition, tenant, send)
+            except Problem:
+                doubt.raised = False  # Its own code already says what is sure.
+                raise
+
+    async def _wait(
+        self,
+        partition: int,
+        tenant: str,
+        refusal: Refusal | None,
+        is_taken: Callable[[], Awaitable[bool]],
+    ) -> None:
+        """Return when the submission may go on. A repeat always may, since it must get its job."""
+        began_at, rounds, window = self._now(), 0, self._windows[partition]
+        while not await is_taken():
+            if self._windows[partition] is window:
+                del self._windows[partition]
+            window, rounds = self._windows[partition], rounds + 1
+            # The door may have learned of a flood during the wait.
+            if refusal is None and rounds > 1:
+                refusal = self._door.refusal(self._now(), tenant)
+            if refusal is not None:
+                raise _busy(refusal)
+            if window.fits(tenant, 1):
+                return
+            if rounds >= _MOST_ROUNDS and self._now() - began_at > _MOST_WAIT_S:
+                refusal = Refusal(_BACKED_UP, 2.0)
+                self._door.refused(tenant, _busy(refusal))
+                raise _busy(refusal)
+
+    async def _send(self, partition: int, tenant: str, send: Callable[[], Awaitable[_T]]) -> _T:
+        window = self._windows[partition]
+        window.add(tenant, 1)
+        try:
+            sent = await send()
+        except Problem as problem:
+            if problem.code == "busy":
+                self._door.refused(tenant, problem)
+            raise
+        finally:
+            window.add(tenant, -1)
+        self._door.admitted(tenant)
+        return sent
+
+
+def _busy(refusal: Refusal) -> Problem:
+    return busy(
+        refusal.cause,
+        refusal.retry_after_s,
+        over_share=refusal.over_share,
+        offers_wanted=FEWEST_OFFERS_WANTED,
+    )

@@ -1,0 +1,251 @@
+"""What a shard's leader does for a client's request, whichever node the client called."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from keelhaul.admission.controller import Controller, Storage
+from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.local_jobs import LocalJobs, Signals
+from keelhaul.gateway.naming import verdict_slot
+from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.jobs.history import unpacked_bytes
+from keelhaul.jobs.ledger import acceptance, appends, open_steps
+from keelhaul.jobs.packing import expand
+from keelhaul.jobs.problem import Problem, busy, conflict, not_found
+from keelhaul.jobs.records import Appended, Deleted, Entry, Facts, Failed, Labelled, Verdict
+from keelhaul.jobs.view import Draft
+from keelhaul.leader.job import Stage
+from keelhaul.leader.leader import Leader
+from keelhaul.peers.requests import Accept, AddSteps, Cancel, Erase, Label, LeaderRequest, NextDraft
+from keelhaul.routing.interface import Refusal
+
+# Between workers only. The first says that nothing was done; the second, that something may be.
+NOT_LEADER = "not_leader"
+DEPOSED = "deposed"
+_MOVED = "The shard has moved."
+
+_LABELS_REMEMBERED = 16_384
+# A job with all that was appended to it is read, sent and stored as one piece.
+MAX_JOB_BYTES = 32 << 20
+_DRAFT_WAIT_S = 2.0
+
+
+class LeaderRequests:
+    def __init__(
+        self,
+        replica: Replica,
+        leader: Leader,
+        jobs: LocalJobs,
+        confirmations: ReadBarrier,
+        admission: Controller,
+        disk_trouble: Callable[[], str],
+        pump: Callable[[], None],
+    ) -> None:
+        self._replica = replica
+        self._leader = leader
+        self._jobs = jobs
+        self._confirmations = confirmations
+        self._admission = admission
+        self._disk_trouble = disk_trouble
+        self._pump = pump
+        self._now = asyncio.get_running_loop().time
+        self._locked: set[bytes] = set()
+        self._unlocked = Signals()
+        self._decided = Signals()
+        self._drafted = Signals()
+        self._labels: OrderedDict[Label, None] = OrderedDict()
+
+    async def serve(self, request: LeaderRequest) -> str | Draft | None:
+        """`Accept` returns the id of the slot's job."""
+        term = self._replica.shards[request.shard].term
+        self._check(request.shard, term, NOT_LEADER)
+        if isinstance(request, NextDraft):
+            return await self._next_draft(request)
+        if not isinstance(request, Accept):
+            async with self._turn(request.slot):
+                await self._change(request, term)
+            return None
+        async with self._turn(request.record.slot):
+            began = self._replica.detector.stamp
+            outcome = await self._accept(request, term)
+        if isinstance(outcome, str):
+            return outcome
+        if request.may_exist:
+            # "Busy" promises that no job has this key, which a deposed leader cannot know. A
+            # round that went by while an executor judged the job is proof enough.
+            await self._confirm(request.shard, term, began)
+        raise busy(
+            outcome.cause,
+            outcome.retry_after_s,
+            over_share=outcome.over_share,
+            offers_wanted=self._admission.offers_wanted,
+        )
+
+    def review(self) -> None:
+        """Wake the requests whose new jobs the leader has decided on."""
+        if decided := self._leader.decided:
+            for slot in decided:
+                self._decided.wake(slot)
+            decided.clear()
+        while self._leader.drafted:
+            self._drafted.wake(self._leader.drafted.pop())
+
+    @asynccontextmanager
+    async def _turn(self, slot: bytes) -> AsyncIterator[None]:
+        """One request at a time for a slot, so what it finds there stays true while it acts."""
+        while slot in self._locked:
+            await self._unlocked.wait(slot)
+        self._locked.add(slot)
+        try:
+            yield
+        finally:
+            self._locked.remove(slot)
+            self._unlocked.wake(slot)
+
+    async def _accept(self, request: Accept, term: int) -> str | Refusal:
+        shard, record = request.shard, request.record
+        history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
+        if history is not None:
+            return acceptance(history).job_id
+        if (refusal := self._admission.refusal(record.tenant, self._storage())) is not None:
+            return refusal
+        job = self._leader.offer(self._now(), shard, record, request.affinity)
+        try:
+            self._pump()
+            while job.stage is not Stage.ACCEPTED and not job.ending:
+                await self._decided.wait(record.slot)
+        finally:
+            self._leader.withdraw(job)
+        if job.stage is Stage.ACCEPTED:
+            return record.job_id
+        if job.refusal is not None:
+            return job.refusal
+        if job.stage is Stage.REFUSED:
+            raise Problem(500, "internal", "Admitting this job raised an error. It was not saved.")
+        raise Problem(503, NOT_LEADER if job.stage is Stage.OFFERED else DEPOSED, _MOVED)
+
+    async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
+        shard, slot = request.shard, request.slot
+        if isinstance(request, AddSteps | Label):
+            # An earlier try of this request may still be on its way through the log.
+            await self._settle(shard, term, NOT_LEADER)
+        history = await self._find(shard, term, slot, on_disk=True)
+        if history is None or acceptance(history).job_id != request.job_id:
+            await self._confirm(shard, term)
+            raise not_found()
+        now = self._now()
+        if isinstance(request, Label):
+            await self._label(request, term)
+            if not isinstance(history[-1].record, Failed):
+                self._learn(request, history)
+        elif isinstance(request, AddSteps):
+            if (problem := self._append(request.record, history)) is not None:
+                # The job's end may be only proposed so far, and could yet be lost.
+                await self._settle(shard, term, NOT_LEADER)
+                # A deposed leader may have missed this very append, made through its successor.
+                await self._confirm(shard, term)
+                raise problem
+        elif isinstance(request, Erase):
+            self._replica.propose(now, shard, Deleted(slot))
+        elif (job := self._leader.jobs.get(slot)) is not None:
+            self._leader.fail(now, job, "cancelled", "The job was cancelled.")
+        await self._settle(shard, term, DEPOSED)
+
+    def _append(self, record: Appended, history: list[Entry]) -> Problem | None:
+        """Propose the record, unless it repeats an earlier one or is refused."""
+        for earlier in appends(history):
+            if earlier.after == record.after:
+                is_same = (earlier.close, expand(earlier.body)) == (
+                    record.close,
+                    expand(record.body),
+                )
+                return None if is_same else conflict("Other steps were appended at that place.")
+        job, steps = self._leader.jobs.get(record.slot), open_steps(history)
+        if job is None or job.ending or not steps:
+            return conflict("The job is not open.")
+        if steps == record.after and record.count:
+            if job.request_bytes + unpacked_bytes(record) > MAX_JOB_BYTES:
+                limit = f"{MAX_JOB_BYTES >> 20} MiB"
+                return Problem(413, "too_large", f"The job would pass the size limit of {limit}.")
+            if refusal := self._admission.refusal(job.record.tenant, self._storage()):
+                return busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
+        if not self._leader.append(self._now(), job, record):
+            return conflict(f"The job has {steps} steps, not {record.after}.")
+        return None
+
+    async def _next_draft(self, request: NextDraft) -> Draft | None:
+        job = self._leader.jobs.get(request.slot)
+        if job is None or job.record.job_id != request.job_id or job.stage is not Stage.ACCEPTED:
+            await asyncio.sleep(_DRAFT_WAIT_S)
+            return None
+        is_new = job.drafting is None
+        drafting = self._leader.watch(self._now(), job)
+        if is_new:
+            self._pump()
+        if (draft := drafting.after(request.source, request.offset)) is None:
+            await self._drafted.wait(request.slot, _DRAFT_WAIT_S)
+        return draft or drafting.after(request.source, request.offset)
+
+    async def _label(self, label: Label, term: int) -> None:
+        """Propose the job's verdict, unless it has one."""
+        shard, slot = label.shard, label.slot
+        job = await self._jobs.row(shard, slot)
+        is_first = await self._jobs.correct(shard, slot, label.job_id) is None
+        self._check(shard, term, NOT_LEADER)
+        if job is not None and is_first:
+            verdict = Verdict(label.correct)
+            if isinstance(facts := job.facts, Facts):
+                verdict = Verdict(label.correct, job.ended_s, facts.workflow, facts.trial)
+            record = Labelled(verdict_slot(slot, label.job_id), job.tenant, verdict)
+            self._replica.propose(self._now(), shard, record)
+
+    def _learn(self, label: Label, history: list[Entry]) -> None:
+        """Clients repeat requests, and a repeated label is no more evidence than the first."""
+        if label in self._labels:
+            return
+        self._labels[label] = None
+        if len(self._labels) > _LABELS_REMEMBERED:
+            self._labels.popitem(last=False)
+        self._leader.label(history, label.correct)
+        self._pump()
+
+    async def _find(
+        self, shard: int, term: int, slot: bytes, *, on_disk: bool
+    ) -> list[Entry] | None:
+        if (job := self._leader.jobs.get(slot)) is not None and job.stage is Stage.PROPOSED:
+            # An earlier request proposed this job, and gave up waiting for it.
+            await self._settle(shard, term, NOT_LEADER)
+        history = await self._jobs.find(shard, slot, on_disk=on_disk)
+        self._check(shard, term, NOT_LEADER)
+        return history
+
+    def _storage(self) -> Storage:
+        replica = self._replica
+        packed_bytes = sum([shard.ledger.live_bytes + shard.log.size for shard in replica.shards])
+        return Storage(self._disk_trouble(), replica.congested, packed_bytes)
+
+    async def _settle(self, number: int, term: int, code: str) -> None:
+        """Wait until all that was proposed so far is committed."""
+        shard = self._replica.shards[number]
+        index = shard.log.last_index
+        self._pump()
+        while shard.commit < index:
+            self._check(number, term, code)
+            await self._jobs.progressed.wait(number)
+        # Under a later term, other entries may have taken those places.
+        if shard.term != term:
+            raise Problem(503, code, _MOVED)
+
+    async def _confirm(self, shard: int, term: int, since: float | None = None) -> None:
+        try:
+            await self._confirmations.catch_up(shard, since)
+        except Problem as problem:
+            # The caller's node may well reach a majority, and so the next leader.
+            raise Problem(503, NOT_LEADER, problem.detail) from None
+        self._check(shard, term, NOT_LEADER)
+
+    def _check(self, shard: int, term: int, code: str) -> None:
+        if self._replica.shards[shard].term != term or not self._replica.serves(shard):
+            raise Problem(503, code, _MOVED)

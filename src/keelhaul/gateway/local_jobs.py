@@ -1,0 +1,125 @@
+"""Finding jobs in this worker's own replica, and waiting for it to change."""
+
+import asyncio
+from collections.abc import Hashable
+
+from keelhaul.consensus.outbox import Applied, Event, Lost, Replaced
+from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.naming import verdict_slot
+from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
+from keelhaul.jobs.ledger import is_waiting
+from keelhaul.jobs.records import Entry, Expired, Reconfigured, Verdict, ends_job
+from keelhaul.jobs.row import Row
+
+# About a millisecond's work to unpack and render.
+_LARGE_BYTES = 512 << 10
+
+
+class Signals:
+    """Wakes whoever waits on a key. A waiter must look again, since nothing says why it woke."""
+
+    def __init__(self) -> None:
+        self.waiting: dict[Hashable, set[asyncio.Future[None]]] = {}
+
+    async def wait(self, key: Hashable, timeout_s: float | None = None) -> None:
+        loop = asyncio.get_running_loop()
+        woken: asyncio.Future[None] = loop.create_future()
+        waiters = self.waiting.setdefault(key, set())
+        waiters.add(woken)
+        timer = None if timeout_s is None else loop.call_later(timeout_s, _wake, woken)
+        try:
+            await woken
+        finally:
+            if timer is not None:
+                timer.cancel()
+            waiters.discard(woken)
+            if not waiters and self.waiting.get(key) is waiters:
+                del self.waiting[key]
+
+    def wake(self, key: Hashable) -> None:
+        for woken in self.waiting.pop(key, ()):
+            _wake(woken)
+
+    def wake_all(self) -> None:
+        for key in list(self.waiting):
+            self.wake(key)
+
+
+def _wake(woken: asyncio.Future[None]) -> None:
+    if not woken.done():
+        woken.set_result(None)
+
+
+class LocalJobs:
+    def __init__(self, replica: Replica, archived: EndedJobs) -> None:
+        # By slot.
+        self.changed = Signals()
+        # Also when an open job begins to wait.
+        self.ended = Signals()
+        # By shard: its commit index rose, or its ownership here was lost.
+        self.progressed = Signals()
+        self._replica = replica
+        self._archived = archived
+        self._unpacking = asyncio.Lock()
+
+    def handle(self, event: Event) -> None:
+        if isinstance(event, Applied):
+            if self.changed.waiting or self.ended.waiting:
+                self._wake_jobs(event.shard, event.entries)
+        elif isinstance(event, Replaced):
+            self.wake_jobs()
+        elif not isinstance(event, Lost):
+            return
+        if self.progressed.waiting:
+            self.progressed.wake(event.shard)
+
+    def wake_jobs(self) -> None:
+        self.changed.wake_all()
+        self.ended.wake_all()
+
+    def live(self, shard: int, slot: bytes) -> list[Entry] | None:
+        return self._replica.shards[shard].ledger.live.get(slot)
+
+    async def find(self, shard: int, slot: bytes, *, on_disk: bool = True) -> list[Entry] | None:
+        """The slot's job, as this replica had it at some moment during the call."""
+        ledger = self._replica.shards[shard].ledger
+        if (history := ledger.live.get(slot)) is not None:
+            return history
+        row = await self.row(shard, slot, on_disk=on_disk)
+        return history_of(row) if row is not None and row.records else None
+
+    async def row(self, shard: int, slot: bytes, *, on_disk: bool = True) -> Row | None:
+        """The slot's newest row, unless it has expired."""
+        ledger = self._replica.shards[shard].ledger
+        row = ledger.newest_row.get(slot)
+        if row is None and on_disk and ledger.rows_after:
+            row = await self._archived.find(shard, slot)
+        return None if row is None or row.ended_s <= ledger.expired_through_s else row
+
+    async def correct(self, shard: int, slot: bytes, job_id: str) -> bool | None:
+        """An ended job's first feedback."""
+        # A verdict comes after its job, so it leaves memory no sooner.
+        on_disk = slot not in self._replica.shards[shard].ledger.newest_row
+        row = await self.row(shard, verdict_slot(slot, job_id), on_disk=on_disk)
+        return row.facts.correct if row is not None and isinstance(row.facts, Verdict) else None
+
+    async def unpack(self, history: list[Entry]) -> JobState:
+        """Large jobs take a turn of the loop each, or a crowd of readers would stall the worker."""
+        if sum([unpacked_bytes(entry.record) for entry in history]) > _LARGE_BYTES:
+            async with self._unpacking:
+                await asyncio.sleep(0)
+        return JobState.from_history(history)
+
+    def _wake_jobs(self, shard: int, entries: list[Entry]) -> None:
+        changed, ended = self.changed.waiting, self.ended.waiting
+        for entry in entries:
+            record = entry.record
+            if record is None or isinstance(record, (Expired, Reconfigured)):
+                continue
+            if record.slot in changed:
+                self.changed.wake(record.slot)
+            if record.slot in ended and (
+                ends_job(record) or ((live := self.live(shard, record.slot)) and is_waiting(live))
+            ):
+                self.ended.wake(record.slot)

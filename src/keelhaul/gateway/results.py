@@ -1,0 +1,121 @@
+"""One partition's part of the feed of ended jobs, and of a report."""
+
+import asyncio
+
+import msgspec
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
+from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.leader_calls import in_time
+from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.jobs import tallies
+from keelhaul.jobs.history import history_of
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.row import Row
+from keelhaul.jobs.view import Rendered
+from keelhaul.peers.requests import ArchiveRows, ArchiveSums, ReadFeed, SumUp
+
+# Of jobs as they are shown. A page holds at least one job, however large.
+PAGE_BYTES = 8 << 20
+# The loop turns after this many jobs, which take a few milliseconds to render.
+_JOBS_A_TURN = 32
+_ORDER = ("tenant", "workflow", "trial")
+
+
+class FeedPart(msgspec.Struct, array_like=True):
+    jobs: list[Rendered]
+    # By shard: the index through which the reader has now had every job.
+    positions: list[int]
+    is_at_end: bool
+    size: int = 0
+
+
+class Results:
+    def __init__(
+        self, replica: Replica, jobs: LocalJobs, archived: EndedJobs, confirmations: ReadBarrier
+    ) -> None:
+        self._replica = replica
+        self._jobs = jobs
+        self._archived = archived
+        self._confirmations = confirmations
+        self._now = asyncio.get_running_loop().time
+
+    async def feed(self, read: ReadFeed) -> FeedPart:
+        """Every replica has the same rows at the same indexes, so a position holds at any node."""
+        shards = self._replica.shards
+        part = FeedPart([], list(read.positions or [0] * len(shards)), is_at_end=True)
+        if len(part.positions) != len(shards):
+            raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
+        async with in_time():
+            await self._confirmations.catch_up_all()
+            # Starting with the one that is furthest behind, so that none is starved.
+            for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
+                end = shard.commit
+                if not _is_full(part, read) and part.positions[shard.number] < end:
+                    await self._read_on(shard, read, part)
+                part.is_at_end &= part.positions[shard.number] >= end
+        return part
+
+    async def sums(self, query: SumUp) -> dict[str, tallies.Sums]:
+        parts: list[tuple[str, tallies.Sums]] = []
+        async with in_time():
+            await self._confirmations.catch_up_all()
+            for shard in self._replica.shards:
+                since_s = shard.clock(self._now()) - query.since_s
+                first = int(max(since_s, shard.ledger.expired_through_s, 0) // tallies.TICK_S)
+                # Taken first, since the ledger may let go of these while the archive is read.
+                recent = shard.ledger.rows_since(0)
+                stored = await self._archived.sums(
+                    ArchiveSums(shard.number, first, query.by, query.tenant)
+                )
+                parts += stored.by_name.items()
+                groups = tallies.tally(row for row in recent if row.index > stored.through)
+                parts += [
+                    (names[_ORDER.index(query.by)], sums)
+                    for (tick, *names), sums in groups.items()
+                    if tick >= first and query.tenant in (None, names[0])
+                ]
+        return tallies.merged(parts)
+
+    async def _read_on(self, shard: Shard, read: ReadFeed, part: FeedPart) -> None:
+        after, ledger, room = (
+            part.positions[shard.number],
+            shard.ledger,
+            read.limit - len(part.jobs),
+        )
+        # Deletions are looked for as of now, since the archive may be read before it has them.
+        newest, through = ledger.newest_row.copy(), shard.commit
+        if after < ledger.rows_after:
+            wanted = ArchiveRows(shard.number, after, room, read.tenant)
+            rows, through = await self._archived.rows(wanted)
+        else:
+            rows = ledger.rows_since(after)
+        rows = [
+            row
+            for row in rows
+            if row.records
+            and read.tenant in (None, row.tenant)
+            and row.ended_s > ledger.expired_through_s
+            and newest.get(row.slot, row).index <= row.index
+        ]
+        for start in range(0, len(rows), _JOBS_A_TURN):
+            some = rows[start : start + _JOBS_A_TURN]
+            for row, correct in zip(some, await self._verdicts(shard, some), strict=True):
+                if _is_full(part, read):
+                    return
+                job = await self._jobs.unpack(history_of(row))
+                job.correct = correct
+                part.jobs.append(rendered := job.render())
+                part.size += len(rendered.json)
+                part.positions[shard.number] = row.index
+        part.positions[shard.number] = max(through, after)
+
+    async def _verdicts(self, shard: Shard, rows: list[Row]) -> list[bool | None]:
+        found = (self._jobs.correct(shard.number, row.slot, row.job_id) for row in rows)
+        return await asyncio.gather(*found)
+
+
+def _is_full(part: FeedPart, read: ReadFeed) -> bool:
+    return len(part.jobs) >= read.limit or part.size >= PAGE_BYTES

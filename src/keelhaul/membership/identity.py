@@ -1,0 +1,163 @@
+"""Whose disk a data folder is, and how a worker introduces itself to its peers."""
+
+import os
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+import msgspec
+
+from keelhaul.config.schema import Config, split_address
+from keelhaul.config.tls import peer_client_context, peer_server_context
+from keelhaul.consensus.membership import Membership
+from keelhaul.peers.mesh import Security, Unwelcome
+from keelhaul.storage.errors import UnknownFormat
+from keelhaul.storage.files import (
+    FORMAT_VERSION,
+    OLDEST_FORMAT_VERSION,
+    read_checked,
+    write_atomically,
+)
+
+# Covers the identity file and the records in every worker's log and archive.
+DISK_FORMAT = FORMAT_VERSION
+
+
+class CannotStart(Exception):
+    """The operator has to change something first."""
+
+
+class Charter(msgspec.Struct, frozen=True):
+    """What was fixed when the cluster formed."""
+
+    id: bytes
+    partitions: int = msgspec.field(name="workers")
+    # The disks that were empty then. One that has not yet joined has lost nothing.
+    founders: tuple[bytes, ...]
+    # In each partition. Disk format 1 leaves it out, and has one for each founder.
+    shards: int | None = None
+
+
+class Identity(msgspec.Struct, frozen=True):
+    format: int
+    name: str
+    # The founders' names, or those of the file until the node has joined. They are sorted, so
+    # that their ids do not depend on the order of the file.
+    nodes: tuple[str, ...]
+    disk_id: bytes
+    charter: Charter | None = None
+    # The folder holds data but had lost this file, so it must not help to found a new cluster.
+    orphaned: bool = False
+    # These are left out while they are those of the founding.
+    id: int | None = None
+    membership: Membership | None = None
+    # The id of the first cluster that this node was in touch with while it waited to join one.
+    met: bytes | None = None
+    # The peer addresses that files have given, by name, for when a later file leaves a member out.
+    addresses: dict[str, str] = {}
+
+    @classmethod
+    def blank(cls, name: str, config: Config) -> "Identity":
+        return cls(DISK_FORMAT, name, node_names(config), os.urandom(16))
+
+    @property
+    def number(self) -> int:
+        return self.nodes.index(self.name) if self.id is None else self.id
+
+    @property
+    def shards(self) -> int:
+        return (self.charter and self.charter.shards) or len(self.nodes)
+
+    @property
+    def founding(self) -> Membership:
+        return Membership.founding(self.nodes)
+
+    @property
+    def current(self) -> Membership:
+        """The newest committed membership that this node has saved."""
+        return self.membership or self.founding
+
+    @property
+    def member_names(self) -> tuple[str, ...]:
+        return tuple(self.current.names(self.current.members))
+
+    @property
+    def is_removed(self) -> bool:
+        return self.current.has_removed(self.number)
+
+    @property
+    def peers(self) -> dict[str, str]:
+        """The last known peer address of each member, by name. It may be empty."""
+        members = self.current.members.values()
+        return {m.name: m.peer or self.addresses.get(m.name, "") for m in members}
+
+    def emptied(self) -> "Identity":
+        """That of a node which waits to join this cluster afresh."""
+        met = self.met if self.charter is None else self.charter.id
+        return Identity(DISK_FORMAT, self.name, (self.name,), os.urandom(16), met=met)
+
+    def save(self, data: Path) -> None:
+        write_atomically(data / "identity", msgspec.msgpack.encode(self))
+
+
+class _Versioned(msgspec.Struct):
+    format: int
+
+
+class Greeting(msgspec.Struct, frozen=True):
+    identity: Identity
+    partition: int
+
+
+def node_names(config: Config) -> tuple[str, ...]:
+    return tuple(sorted(node.name for node in config.nodes))
+
+
+def read_identity(data: Path) -> Identity | None:
+    if (saved := read_checked(data / "identity")) is None:
+        return None
+    if (found := msgspec.msgpack.decode(saved, type=_Versioned).format) not in range(
+        OLDEST_FORMAT_VERSION, DISK_FORMAT + 1
+    ):
+        raise UnknownFormat(f"{data} is in format {found}; this release reads up to {DISK_FORMAT}")
+    return msgspec.msgpack.decode(saved, type=Identity)
+
+
+def check_settings(identity: Identity, config: Config) -> None:
+    """Refuse a file that differs in what was fixed when the cluster formed."""
+    charter = identity.charter
+    if charter is not None and config.cluster.partitions not in (None, charter.partitions):
+        raise CannotStart(
+            f"cluster.partitions was fixed at {charter.partitions} when this cluster formed"
+        )
+
+
+def encode_greeting(identity: Identity, partition: int) -> bytes:
+    return msgspec.msgpack.encode(Greeting(identity, partition))
+
+
+def read_greeting(encoded: bytes) -> Greeting:
+    try:
+        return msgspec.msgpack.decode(encoded, type=Greeting)
+    except msgspec.ValidationError:
+        raise Unwelcome("it is not a node") from None
+
+
+def describe_refusals(refusals: Mapping[int, str], names: Mapping[int, str]) -> str:
+    return "".join(f"; {name}: {refusals[n]}" for n, name in names.items() if refusals.get(n))
+
+
+def peer_address(config: Config, name: str, partition: int) -> tuple[str, int]:
+    host, port = split_address(next(node.peer for node in config.nodes if node.name == name))
+    return host, port + partition
+
+
+def peer_security(config: Callable[[], Config]) -> Security:
+    return Security(
+        lambda: [secret.encode() for secret in config().cluster.secrets] or [b""],
+        peer_server_context(config),
+        lambda: peer_client_context(config()),
+    )
+
+
+def worker_folder(data: Path, partition: int) -> Path:
+    return data / f"worker-{partition}"

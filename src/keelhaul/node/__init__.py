@@ -1,1 +1,0 @@
-"""The shell that gives the cores sockets, disks and time."""

@@ -1,1 +1,0 @@
-"""A worker's disk, kept off the event loop."""

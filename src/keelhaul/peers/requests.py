@@ -1,0 +1,212 @@
+"""What one worker asks of another."""
+
+import msgspec
+
+from keelhaul.api.service import WantedNodes
+from keelhaul.consensus.membership import Membership
+from keelhaul.jobs.records import Accepted, Appended
+from keelhaul.jobs.tallies import Dimension
+from keelhaul.jobs.view import ListedStatus
+
+
+class _Request(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    pass
+
+
+class Accept(_Request, frozen=True, tag=1):
+    shard: int
+    record: Accepted
+    # False only for a slot that was drawn at random and never sent before.
+    may_exist: bool
+    affinity: int = 0
+
+
+class Cancel(_Request, frozen=True, tag=3):
+    shard: int
+    slot: bytes
+    job_id: str
+
+
+class Erase(_Request, frozen=True, tag=4):
+    shard: int
+    slot: bytes
+    job_id: str
+
+
+class Label(_Request, frozen=True, tag=5):
+    shard: int
+    slot: bytes
+    job_id: str
+    correct: bool
+
+
+class AddSteps(_Request, frozen=True, tag=6):
+    shard: int
+    slot: bytes
+    job_id: str
+    record: Appended
+
+
+class NextDraft(_Request, frozen=True, tag=7):
+    """Waits a moment for text beyond `offset` in the attempt `source`, or for another attempt's."""
+
+    shard: int
+    slot: bytes
+    job_id: str
+    source: int
+    offset: int
+
+
+# For a shard's leader.
+LeaderRequest = Accept | Cancel | Erase | Label | AddSteps | NextDraft
+
+
+class Submit(_Request, frozen=True, tag=10):
+    slot: bytes
+    keyed: bool
+    json: bytes
+
+
+class Read(_Request, frozen=True, tag=11):
+    slot: bytes
+    job_id: str
+    tenant: str | None
+    wait_s: float = 0.0
+    after_version: int | None = None
+    with_request: bool = False
+
+
+class Stop(_Request, frozen=True, tag=12):
+    job: Read
+
+
+class Delete(_Request, frozen=True, tag=13):
+    job: Read
+
+
+class Feedback(_Request, frozen=True, tag=14):
+    job: Read
+    correct: bool
+
+
+class Extend(_Request, frozen=True, tag=42):
+    job: Read
+    # An `Append`, as JSON, since a step may hold numbers that MessagePack cannot.
+    json: bytes
+
+
+class ReadDraft(_Request, frozen=True, tag=43):
+    job: Read
+    source: int
+    offset: int
+
+
+class ListJobs(_Request, frozen=True, tag=15):
+    tenant: str | None
+    status: ListedStatus | None
+    before: tuple[float, str] | None
+    limit: int
+    tag: str | None = None
+
+
+class ReadFeed(_Request, frozen=True, tag=50):
+    tenant: str | None
+    # By shard: the index after which to go on. Empty at first.
+    positions: list[int]
+    limit: int
+
+
+class SumUp(_Request, frozen=True, tag=51):
+    tenant: str | None
+    by: Dimension
+    since_s: float
+
+
+class Report(_Request, frozen=True, tag=16):
+    # A node's name or a runner's address, or None for the whole cluster.
+    machine: str | None
+
+
+class Health(_Request, frozen=True, tag=17):
+    pass
+
+
+class CopyRow(_Request, frozen=True, tag=18):
+    shard: int
+    index: int
+
+
+class ArchivePage(_Request, frozen=True, tag=1):
+    """The arguments of `Archive.summaries`."""
+
+    tenant: str | None
+    failed: bool | None
+    before: tuple[float, str] | None
+    limit: int
+    expired_through_s: dict[int, float]
+    tag: str | None = None
+
+
+class ArchiveRows(_Request, frozen=True, tag=2):
+    """The arguments of `Archive.jobs_after`."""
+
+    shard: int
+    after: int
+    limit: int
+    tenant: str | None
+
+
+class ArchiveSums(_Request, frozen=True, tag=3):
+    """The arguments of `Archive.sums`."""
+
+    shard: int
+    first_tick: int
+    by: Dimension
+    tenant: str | None
+
+
+ArchiveScan = ArchivePage | ArchiveRows | ArchiveSums
+
+
+class ReadArchive(_Request, frozen=True, tag=19):
+    # By shard: how far the archive must go.
+    through: dict[int, int]
+    # A slot's newest row, or a scan.
+    query: bytes | ArchiveScan
+
+
+class IsTaken(_Request, frozen=True, tag=9):
+    """Whether a job has this slot. A no is as good as the leader's own."""
+
+    slot: bytes
+
+
+class Reconfigure(_Request, frozen=True, tag=40):
+    """For the first partition. A follower passes it on to the leader, once."""
+
+    wanted: WantedNodes
+    is_passed_on: bool = False
+
+
+class LearnMembership(_Request, frozen=True, tag=41):
+    """From the first partition to another on its node, which answers with its progress."""
+
+    membership: Membership
+
+
+JobsRequest = (
+    LeaderRequest
+    | Submit
+    | IsTaken
+    | Read
+    | Stop
+    | Delete
+    | Feedback
+    | Extend
+    | ReadDraft
+    | ListJobs
+    | ReadFeed
+    | SumUp
+    | ReadArchive
+)
+Request = JobsRequest | Report | Health | CopyRow | Reconfigure | LearnMembership

@@ -1,0 +1,113 @@
+"""All that a request passes through on its way to the log and back, wired together.
+
+It opens no socket or file itself, so the fault simulator runs this very assembly.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from keelhaul.admission.controller import Controller
+from keelhaul.consensus.outbox import Event
+from keelhaul.consensus.replica import Replica
+from keelhaul.disk.archiver import Archiver
+from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.front import Front
+from keelhaul.gateway.leader_calls import LeaderCalls
+from keelhaul.gateway.leader_requests import LeaderRequests
+from keelhaul.gateway.listing import list_jobs
+from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.results import Results
+from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import Append, JobRequest
+from keelhaul.leader.leader import Leader
+from keelhaul.peers import requests
+from keelhaul.runtime.bugs import request_failed
+from keelhaul.runtime.partition_peers import PartitionPeers
+
+
+class JobPath:
+    def __init__(
+        self,
+        replica: Replica,
+        leader: Leader,
+        archiver: Archiver,
+        peers: PartitionPeers,
+        condition: Condition,
+        admission: Controller,
+        *,
+        disk_trouble: Callable[[], str],
+        pump: Callable[[], None],
+    ) -> None:
+        self._replica = replica
+        self._condition = condition
+        self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
+        self._jobs = jobs = LocalJobs(replica, self._archived)
+        self.confirmations = confirmations = ReadBarrier(replica, condition.unusable, pump)
+        self._leading = LeaderRequests(
+            replica, leader, jobs, confirmations, admission, disk_trouble, pump
+        )
+        self._leaders = LeaderCalls(
+            replica, self._leading, peers.mesh, peers.calls, condition.unusable
+        )
+        self._results = Results(replica, jobs, self._archived, confirmations)
+        self.front = Front(replica, jobs, self._leaders, condition, confirmations)
+
+    async def serve(self, request: requests.JobsRequest) -> Any:
+        try:
+            return await self._serve(request)
+        except Problem:
+            raise
+        except Exception as error:
+            raise request_failed(error) from None
+
+    async def _serve(self, request: requests.JobsRequest) -> Any:
+        match request:
+            case requests.Read():
+                return await self.front.read(request)
+            case requests.Submit():
+                job = msgspec.json.decode(request.json, type=JobRequest)
+                return await self.front.submit(request.slot, job, keyed=request.keyed)
+            case requests.IsTaken():
+                return await self.front.is_taken(request.slot)
+            case requests.Stop():
+                return await self.front.cancel(request.job)
+            case requests.Extend():
+                append = msgspec.json.decode(request.json, type=Append)
+                return await self.front.append(request.job, append)
+            case requests.ReadDraft():
+                return await self.front.read_draft(request)
+            case requests.Delete():
+                return await self.front.delete(request.job)
+            case requests.Feedback():
+                return await self.front.feedback(request)
+            case requests.ListJobs():
+                return await list_jobs(request, self._replica, self._archived, self.confirmations)
+            case requests.ReadFeed():
+                return await self._results.feed(request)
+            case requests.SumUp():
+                return await self._results.sums(request)
+            case requests.ReadArchive():
+                return await self._archived.serve(request)
+            case _:
+                return await self._leading.serve(request)
+
+    def handle(self, event: Event) -> None:
+        self._jobs.handle(event)
+
+    def review(self) -> None:
+        """Wake the requests that what the replica has just heard may have settled."""
+        self._leading.review()
+        self._leaders.notice_new_leaders()
+        self.confirmations.review()
+
+    def tick(self) -> None:
+        if self._condition.tick():
+            self._jobs.wake_jobs()
+
+    def end_waits(self) -> None:
+        self.front.closing = True
+        self._jobs.wake_jobs()

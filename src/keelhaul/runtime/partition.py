@@ -1,0 +1,330 @@
+"""This node's copy of one partition and its leader, with their timers and sockets."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any
+
+import msgspec
+
+from keelhaul.admission.controller import Controller
+from keelhaul.api.service import WorkerReport
+from keelhaul.config.schema import Config
+from keelhaul.consensus import limits
+from keelhaul.consensus.changes import Progress
+from keelhaul.consensus.encoding import encode_in_pieces
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.messages import Message, Page, Transfer
+from keelhaul.consensus.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
+from keelhaul.disk.archiver import Archiver
+from keelhaul.disk.group_commit import GroupCommit
+from keelhaul.disk.keeper import DiskKeeper
+from keelhaul.disk.opening import WorkerDisk
+from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
+from keelhaul.gateway.condition import Condition
+from keelhaul.jobs.problem import unavailable
+from keelhaul.leader.executors import LOCAL
+from keelhaul.leader.leader import Leader
+from keelhaul.leader.protocol import Notice
+from keelhaul.membership.identity import Charter
+from keelhaul.membership.own_identity import OwnIdentity
+from keelhaul.peers import requests
+from keelhaul.runtime.bugs import log_job_bug, stop_process
+from keelhaul.runtime.coordinator import Coordinator
+from keelhaul.runtime.executor_host import ExecutorHost
+from keelhaul.runtime.guests import Guests
+from keelhaul.runtime.job_path import JobPath
+from keelhaul.runtime.partition_peers import PartitionPeers
+from keelhaul.telemetry.tally import Tally
+
+_log = logging.getLogger(__name__)
+_encode = msgspec.msgpack.Encoder().encode
+_REPORT_S = 1.0
+_HAND_OVER_S = 4.0
+_WITNESS_S = 3.0
+_SAVE_LEARNING_S = 30.0
+
+
+class Partition:
+    def __init__(
+        self,
+        own: OwnIdentity,
+        charter: Charter,
+        number: int,
+        config: Callable[[], Config],
+        disk: WorkerDisk,
+        tally: Tally,
+        *,
+        executor: ExecutorHost,
+        report: Callable[[], Awaitable[list[WorkerReport]]],
+        on_busy: Callable[[float], None],
+        tell_partitions: Callable[[Membership], Awaitable[list[Progress] | None]],
+    ) -> None:
+        """`executor` is this partition's in the same process, and `report` is that process's."""
+        self._own, self._name, self._config = own, own.identity.name, config
+        self._executor, self._report, self._on_busy = executor, report, on_busy
+        self._now = asyncio.get_running_loop().time
+        self._tasks = asyncio.TaskGroup()
+        self._running = False
+        self.replica = replica = disk.replica
+        executor.restore(disk.learned)
+        self.leader = leader = Leader(
+            replica,
+            number,
+            charter.partitions,
+            tally,
+            on_bug=log_job_bug,
+            learned=executor.core.save,
+        )
+        self.guests = Guests(charter.id, number, leader, self._now, self._pump)
+        self.peers = peers = PartitionPeers(
+            own.identity,
+            number,
+            config,
+            self.guests,
+            detector=replica.detector,
+            serve=self.serve,
+            on_message=self._received,
+            on_disconnect=self._disconnected,
+            on_membership=self._learn,
+        )
+        self.condition = Condition(replica, peers.mesh.refusals)
+        self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
+        self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
+        self._keeper = DiskKeeper(disk, self._commits, self._archiver)
+        self.space, self.backfill = self._keeper.space, self._archiver.progress
+        self._troubles = DiskTroubles(replica.detector)
+        self._admission = Controller(leader.account)
+        self.path = JobPath(
+            replica,
+            leader,
+            self._archiver,
+            peers,
+            self.condition,
+            self._admission,
+            disk_trouble=self._disk_trouble,
+            pump=self._pump,
+        )
+        self._coordinator = Coordinator(
+            replica,
+            own,
+            config,
+            peers,
+            tell_partitions=tell_partitions,
+            confirm=self.path.confirmations.catch_up,
+            pump=self._pump,
+        )
+
+    def configure(self) -> None:
+        self.leader.executors.configure(self._config().models)
+
+    async def run(self) -> None:
+        """Work until cancelled."""
+        try:
+            async with self._tasks:
+                self._running = True
+                self.configure()
+                self._executor.senders[self._name] = self._hear_own_executor
+                self.leader.executors.connected(LOCAL)
+                for part in self.peers, self._archiver, self._keeper, self._coordinator:
+                    self._spawn(part.run())
+                for timer in self._tick, self._tell_state, self._keep_learning:
+                    self._spawn(timer())
+        finally:
+            self._running = False
+            self.condition.stopped = True
+            self.path.end_waits()
+            del self._executor.senders[self._name]
+            self._executor.disconnected(self._name)
+            await self._save_learning()
+            await self._keeper.close()
+
+    async def hand_over(self) -> None:
+        replica = self.replica
+        replica.leaving = True
+        until = self._now() + _HAND_OVER_S
+        # The next leader needs this node's vote too, so stay until every shard has one again.
+        while replica.has_majority and self._now() < until:
+            settled = not replica.elections.led and all(replica.elections.following)
+            if settled or not any(
+                heartbeat.fit for heartbeat in replica.detector.up_peers().values()
+            ):
+                break
+            await asyncio.sleep(limits.TICK_S)
+
+    async def stop_writing(self, until: float) -> None:
+        """Have the peers witness the disk's last state. Only the process's exit may follow."""
+        self.replica.stop()
+        self._pump()
+        until = min(until, self._now() + _WITNESS_S + 2 * self.replica.detector.quorum_sync_s)
+        while not self.replica.has_stopped and self._now() < until:
+            await asyncio.sleep(limits.TICK_S / 5)
+
+    def show_life(self, now: float) -> None:
+        self._commits.show_life(now)
+
+    async def serve(self, request: requests.Request) -> Any:
+        match request:
+            case requests.Report():
+                return await self._reports(request)
+            case requests.Health():
+                nodes = self.condition.nodes(self._state(), self._troubles.current())
+                return self._unready(), nodes, self.guests.runners()
+            case requests.Reconfigure():
+                return await self._coordinator.serve(request)
+            case requests.LearnMembership():
+                self._learn(request.membership)
+                return self.replica.changes.progress()
+            case requests.CopyRow():
+                return await self._archiver.copy_row(request)
+            case _:
+                return await self.path.serve(request)
+
+    def _spawn(self, work: Coroutine[Any, Any, object]) -> None:
+        try:
+            self._tasks.create_task(work)
+        except RuntimeError:  # The partition is closing.
+            work.close()
+
+    def _received(self, node: int, message: Message | DiskTrouble) -> None:
+        if isinstance(message, DiskTrouble):
+            self._troubles.hear(node, message)
+        else:
+            self.replica.receive(self._now(), node, message)
+            self._pump()
+
+    def _learn(self, membership: Membership) -> None:
+        self.replica.learn(membership)
+        self._pump()
+
+    def _hear_own_executor(self, notices: list[Notice]) -> None:
+        self.leader.receive(self._now(), LOCAL, notices)
+        self._pump()
+
+    def _disconnected(self, node: int) -> None:
+        self.replica.disconnected(self._now(), node)
+        self._pump()
+
+    def _pump(self) -> None:
+        """Carry out whatever the replica and the leader now want."""
+        if not self._running:
+            return
+        now = self._now()
+        try:
+            for event in self.replica.take_events():
+                self._handle(now, event)
+            for connection, orders in self.leader.take_orders(now):
+                if connection == LOCAL:
+                    self._executor.receive(self._name, orders)
+                else:
+                    self.guests.send(connection, orders)
+            self.path.review()
+            self._commits.schedule(now)
+        except Exception as error:
+            # The caller may be an API handler, which would answer 500 and carry on.
+            stop_process(error)
+        self._on_busy(now)
+
+    def _handle(self, now: float, event: Event) -> None:
+        if not isinstance(event, Applied):
+            self._perform(event)
+        self.leader.handle(now, event)
+        self.path.handle(event)
+
+    def _perform(self, event: Event) -> None:
+        match event:
+            case SendTo():
+                self._send(event.node, event.message)
+            case ReadPage():
+                self._spawn(self._send_page(event))
+            case StorePage():
+                self._archiver.store_page(event.page)
+            case Gained():
+                _log.info("took over a shard", extra={"shard": event.shard, "cause": event.cause})
+                if live := self.replica.shards[event.shard].ledger.live:
+                    self._admission.expect_a_rush(len(live))
+            case Lost():
+                _log.info("gave up a shard", extra={"shard": event.shard, "cause": event.cause})
+
+    def _send(self, node: int, message: Message) -> None:
+        if isinstance(message, Transfer | Page):
+            self._admission.expect_a_rush()
+        mesh = self.peers.mesh
+        if node in mesh.outgoing and isinstance(message, Transfer):
+            # The heartbeats that follow chain on it, so none of them may arrive first.
+            encoding = asyncio.get_running_loop().run_in_executor(None, encode_in_pieces, message)
+            mesh.send_when_encoded(node, encoding)
+        elif node in mesh.outgoing:
+            mesh.send([node], _encode(message))
+        else:
+            # Otherwise the replica would wait out its patience for an answer.
+            asyncio.get_running_loop().call_soon(self._disconnected, node)
+
+    async def _send_page(self, wanted: ReadPage) -> None:
+        page = await self._archiver.read_page(wanted.shard, wanted.after, wanted.max_bytes)
+        if page is not None:
+            self._send(wanted.node, page)
+
+    async def _tick(self) -> None:
+        replica, load, ticked_at = self.replica, self._executor.load, self._now()
+        while True:
+            now = self._now()
+            late_s = max(load.late_s, self.leader.executors.late_s)
+            self._admission.observe(now - ticked_at, late_s)
+            self._commits.economize(late_s)
+            replica.able = not self._keeper.trouble
+            replica.tick(now)
+            self.path.tick()
+            self._pump()
+            self.leader.tick(now, self._config().cluster.retention_s)
+            self._pump()
+            ticked_at = now
+            await asyncio.sleep(limits.TICK_S)
+
+    async def _tell_state(self) -> None:
+        said = ""
+        while True:
+            if said != (state := self._state() or "Ready."):
+                _log.info(said := state)
+            if (news := self._troubles.news(self._keeper.trouble)) is not None:
+                self.peers.mesh.send(self.replica.detector.others, _encode(news))
+            self.guests.tell_members(self.peers.members())
+            await asyncio.sleep(_REPORT_S)
+
+    async def _keep_learning(self) -> None:
+        while True:
+            await asyncio.sleep(_SAVE_LEARNING_S)
+            await self._save_learning()
+
+    async def _save_learning(self) -> None:
+        if learned := self._executor.core.save():
+            await self._keeper.save_learned(learned)
+
+    def _unready(self) -> str | None:
+        # A node whose own disk is in trouble still accepts jobs for the shards that others lead.
+        refuses = self.replica.elections.led or self._troubles.are_too_many
+        trouble = self._disk_trouble() if refuses else ""
+        return self._commits.failure or self.condition.unready() or trouble or None
+
+    def _disk_trouble(self) -> str:
+        """Why no new job should be accepted here, if so."""
+        too_many = "Too many disks are full or failing." if self._troubles.are_too_many else ""
+        return self._keeper.trouble or too_many
+
+    def _state(self) -> str:
+        """What an operator should know first about this partition. Empty if all is well."""
+        is_blind = self._executor.core.holding.is_blind(self._now())
+        blind = "This node reaches no model server." if is_blind else ""
+        return self._unready() or self._disk_trouble() or blind or self.condition.shortfall()
+
+    async def _reports(self, request: requests.Report) -> list[WorkerReport]:
+        """Every worker runs an executor, and every executor is connected to every node."""
+        if request.machine is None and (cause := self.condition.outnumbered()) is not None:
+            raise unavailable(cause)
+        own = await self._report() if request.machine in (None, self._name) else []
+        answers = await self.peers.ask(self.guests.executors(request.machine), request)
+        return own + [
+            report
+            for answer in answers
+            for report in msgspec.msgpack.decode(answer, type=list[WorkerReport])
+        ]

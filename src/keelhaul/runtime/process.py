@@ -1,0 +1,198 @@
+"""The life of a node's or a runner's processes. Worker 0 is the first, and starts the others."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+import sys
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+import uvloop
+
+from keelhaul.api.server import ApiServer, start_api
+from keelhaul.config.discovery import Discovery
+from keelhaul.config.error import ConfigError
+from keelhaul.config.load import load_config
+from keelhaul.config.schema import Config, Node, split_address
+from keelhaul.config.tls import api_context
+from keelhaul.eventloop.garbage import collect_garbage
+from keelhaul.eventloop.sockets import bind
+from keelhaul.leader.protocol import Profile
+from keelhaul.membership.identity import CannotStart, Charter
+from keelhaul.runtime.bugs import handle_loop_error
+from keelhaul.runtime.reloading import take_reloadable
+from keelhaul.runtime.service import NodeService
+from keelhaul.runtime.siblings import Siblings, exit_with_parent
+from keelhaul.runtime.worker import Worker
+from keelhaul.telemetry.logs import configure_logging
+
+_log = logging.getLogger(__name__)
+
+# A process exits within 30 s of SIGTERM. Callers, and then steps, may go on for this long.
+_DRAIN_S = 22.0
+_FINISH_S = 26.0
+# What is left after that for peers to witness the stop.
+_WITNESS_S = 2.0
+_DISCOVER_S = 2.0
+
+
+class Process(ABC):
+    def __init__(
+        self, file: Path, config: Config, own: Node, profile: Profile, workers: int | None
+    ) -> None:
+        """Worker 0 decides how many `workers` there are, and tells the others."""
+        # The file's settings in force. The service has them with the discovered servers added.
+        self._settings = config
+        self._discovery = Discovery()
+        self._discovery.refresh(config)
+        config = self._discovery.apply(config)
+        self.service = NodeService(own.name, config, is_runner=profile.is_runner)
+        self._file = file
+        self._own = own
+        self._profile = profile
+        self._workers = workers or config.cluster.workers or self.count_workers(config)
+        self._siblings = Siblings(first=profile.worker == 0)
+        self._stop = asyncio.Event()
+
+    @abstractmethod
+    def count_workers(self, config: Config) -> int:
+        """The default for `cluster.workers` on this machine."""
+
+    @abstractmethod
+    def arguments(self) -> list[str]:
+        """The command and options that start another worker, apart from `--config`."""
+
+    @abstractmethod
+    async def join(self) -> Charter:
+        """Wait until there is a cluster to work for."""
+
+    async def work(self, worker: Worker) -> None:
+        """Until cancelled."""
+        await worker.run()
+
+    def check(self, config: Config) -> None:  # noqa: B027
+        """Raise `CannotStart` if a reloaded file must not be used."""
+
+    def run(self) -> None:
+        """Until SIGTERM or SIGINT."""
+        name, number = self._own.name, self._profile.worker
+        if number == 0:
+            _check_api_is_free(self._own.api)
+        else:
+            exit_with_parent()
+        configure_logging(f"{name}/{number}" if number else name)
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+        # A disk thread that has finished should not wait 5 ms for its turn to say so.
+        sys.setswitchinterval(0.001)
+        uvloop.run(self._run())
+
+    def stop(self) -> None:
+        """As on SIGTERM."""
+        self._stop.set()
+
+    async def _run(self) -> None:
+        loop, service = asyncio.get_running_loop(), self.service
+        loop.set_exception_handler(handle_loop_error)
+        loop.add_signal_handler(signal.SIGTERM, self._stop.set)
+        loop.add_signal_handler(signal.SIGINT, self._stop.set)
+        loop.add_signal_handler(signal.SIGHUP, self._reload)
+        self._reload(quietly=True)
+        tls = api_context(lambda: service.config)
+        api = await start_api(service, self._own.api, reuse_port=True, tls=tls)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                working = tasks.create_task(self._start_working(tasks))
+                collecting = tasks.create_task(collect_garbage())
+                discovering = tasks.create_task(self._discover())
+                await self._stop.wait()
+                await self._stop_working(api)
+                working.cancel()
+                collecting.cancel()
+                discovering.cancel()
+        except* (OSError, CannotStart) as errors:
+            raise CannotStart(str(_first(errors))) from errors
+
+    async def _start_working(self, tasks: asyncio.TaskGroup) -> None:
+        service, workers, charter = self.service, self._workers, await self.join()
+        if self._stop.is_set():
+            return
+        arguments = [*self.arguments(), "--config", str(self._file), "--workers", str(workers)]
+        for number in range(1, workers) if self._profile.worker == 0 else ():
+            tasks.create_task(self._siblings.run([*arguments, "--worker", str(number)]))
+        worker = Worker(self._profile, workers, charter, lambda: service.config, service.tally)
+        service.worker = worker
+        await self.work(worker)
+
+    async def _stop_working(self, api: ApiServer) -> None:
+        """Let callers and then steps finish. Either may need another worker, so all wait."""
+        worker, siblings = self.service.worker, self._siblings
+        until = asyncio.get_running_loop().time() + _FINISH_S
+        siblings.stop()
+        draining = asyncio.create_task(api.drain(_DRAIN_S))
+        if worker is not None:
+            await worker.hand_over()
+        await draining
+        await siblings.meet()
+        closing = asyncio.create_task(api.stop())
+        if worker is not None:
+            for partition in worker.partitions.values():
+                partition.path.end_waits()
+            await worker.finish_steps(until)
+        await closing
+        await siblings.meet()
+        if worker is not None:
+            last = until + _WITNESS_S
+            await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
+        await siblings.wait()
+
+    def _reload(self, *, quietly: bool = False) -> None:
+        try:
+            config = load_config(self._file)
+            self.check(config)
+            self._settings = take_reloadable(self._settings, config, self._own)
+        except (ConfigError, CannotStart) as error:
+            _log.error("the new settings are refused", extra={"cause": str(error)})
+            return
+        self._configure(self._discovery.apply(self._settings))
+        self._siblings.signal(signal.SIGHUP)
+        if not quietly:
+            _log.info("reloaded the settings")
+
+    async def _discover(self) -> None:
+        while True:
+            await asyncio.sleep(_DISCOVER_S)
+            if any(model.servers_file or model.servers_dns for model in self._settings.models):
+                await asyncio.to_thread(self._discovery.refresh, self._settings)
+                if (config := self._discovery.apply(self._settings)) != self.service.config:
+                    counts = {model.name: len(model.servers) for model in config.models}
+                    _log.info("the servers changed", extra={"servers": counts})
+                    self._configure(config)
+
+    def _configure(self, config: Config) -> None:
+        self.service.config = config
+        if self.service.worker is not None:
+            self.service.worker.configure()
+
+
+def cores_for(config: Config, peer: str) -> int:
+    """This machine's cores, shared with any other node of the file that is on it."""
+    host = split_address(peer)[0]
+    sharing = len({peer} | {n.peer for n in config.nodes if split_address(n.peer)[0] == host})
+    # A machine that runs several nodes is likely to run their clients and servers too.
+    return len(os.sched_getaffinity(0)) // sharing - (sharing > 1)
+
+
+def _check_api_is_free(address: str) -> None:
+    """Workers share the API's port, so binding it would not show that a stranger has it too."""
+    try:
+        for listening in bind(*split_address(address), reuse_port=False):
+            listening.close()
+    except OSError as error:
+        raise CannotStart(f"cannot listen on {address}: {error.strerror}") from error
+
+
+def _first(error: BaseException) -> BaseException:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error

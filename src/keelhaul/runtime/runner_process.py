@@ -1,0 +1,51 @@
+"""A process of `keelhaul runner`: executors and the API, with no disk and no vote."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from keelhaul.config.load import load_config
+from keelhaul.config.rules import check_runner
+from keelhaul.config.schema import Config, Node
+from keelhaul.config.tls import renew_certificates
+from keelhaul.leader.protocol import Profile
+from keelhaul.leader.sizing import default_workers
+from keelhaul.membership.identity import Charter
+from keelhaul.runtime.guests import Guest
+from keelhaul.runtime.process import Process, cores_for
+from keelhaul.runtime.uplink import Uplink
+
+_log = logging.getLogger(__name__)
+_POLL_S = 0.02
+
+
+class RunnerProcess(Process):
+    def __init__(self, file: Path, api: str, peer: str, worker: int, workers: int | None) -> None:
+        config = load_config(file)
+        name = check_runner(config, api, peer)
+        renew_certificates(config)
+        profile = Profile(name, worker, is_runner=True)
+        super().__init__(file, config, Node(name, api, peer), profile, workers)
+
+    def count_workers(self, config: Config) -> int:
+        return default_workers(config.models, 1, cores_for(config, self._own.peer))
+
+    def arguments(self) -> list[str]:
+        return ["runner", "--api", self._own.api, "--peer", self._own.peer]
+
+    async def join(self) -> Charter:
+        """Any node of a formed cluster can say what was fixed when it formed."""
+        _log.info("waiting for a node of the cluster")
+        guest = Guest(self._profile, 0, has_executor=False, cluster=None)
+        uplink = Uplink(guest, lambda: self.service.config, lambda node: True, None, _no_report)
+        async with asyncio.TaskGroup() as tasks:
+            dialling = tasks.create_task(uplink.mesh.dial())
+            while uplink.charter is None:
+                await asyncio.sleep(_POLL_S)
+            dialling.cancel()
+        _log.info("joined the cluster")
+        return uplink.charter
+
+
+async def _no_report() -> list[object]:
+    return []

@@ -1,0 +1,244 @@
+"""The API's way into a node: sends each request to the process that keeps its partition."""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable
+from typing import TypeVar, cast
+
+import msgspec
+
+from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, WorkerReport
+from keelhaul.config.schema import Config
+from keelhaul.gateway.cursor import read_cursor, write_cursor
+from keelhaul.gateway.intake import Intake
+from keelhaul.gateway.listing import newest
+from keelhaul.gateway.naming import partition_of, random_slot, slot_of_id, slot_of_key
+from keelhaul.gateway.results import PAGE_BYTES, FeedPart
+from keelhaul.jobs.problem import Problem, not_found, unavailable
+from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
+from keelhaul.jobs.tallies import Dimension, ReportRow, Sums, merged, report_row
+from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
+from keelhaul.membership.formation import Formation
+from keelhaul.peers import requests
+from keelhaul.runtime.worker import Worker
+from keelhaul.telemetry.tally import Tally
+
+_T = TypeVar("_T")
+_MAYBE_DRAFT = cast(type[Draft], Draft | None)
+# No further partition is asked for a page after this long.
+_FEED_S = 1.0
+_STATES_WORST_FIRST = ("down", "recovering", "up")
+
+
+class NodeService:
+    def __init__(self, name: str, config: Config, *, is_runner: bool) -> None:
+        self.name = name
+        self.config = config
+        self.tally = Tally()
+        self._is_runner = is_runner
+        # Set in turn as the node starts.
+        self.formation: Formation | None = None
+        self.worker: Worker | None = None
+        self._intake = Intake()
+
+    async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
+        worker = self._started()
+        tenant = request.tenant or DEFAULT_TENANT
+        slot = random_slot() if key is None else slot_of_key(worker.charter.id, tenant, key)
+        partition = partition_of(slot, worker.charter.partitions)
+        keyed = key is not None
+
+        def send() -> Awaitable[tuple[Rendered, bool]]:
+            if (kept := worker.partitions.get(partition)) is not None:
+                return kept.path.front.submit(slot, request, keyed=keyed)
+            submit = requests.Submit(slot, keyed, msgspec.json.encode(request))
+            return self._ask(partition, submit, tuple[Rendered, bool])
+
+        def is_taken() -> Awaitable[bool]:
+            return self._ask(partition, requests.IsTaken(slot), bool)
+
+        job, created = await self._intake.submit(partition, tenant, send, is_taken, keyed=keyed)
+        # A relay's second try may find the job that its first created.
+        return job, created or not keyed
+
+    async def read(
+        self,
+        job_id: str,
+        tenant: str | None,
+        wait_s: float = 0,
+        after_version: int | None = None,
+        *,
+        with_request: bool = False,
+    ) -> Rendered:
+        partition, job = self._locate(job_id, tenant)
+        read = requests.Read(job.slot, job_id, tenant, wait_s, after_version, with_request)
+        return await self._ask(partition, read, Rendered, wait_s=wait_s)
+
+    async def read_draft(
+        self, job_id: str, tenant: str | None, source: int, offset: int
+    ) -> Draft | None:
+        partition, job = self._locate(job_id, tenant)
+        return await self._ask(partition, requests.ReadDraft(job, source, offset), _MAYBE_DRAFT)
+
+    async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
+        partition, job = self._locate(job_id, tenant)
+        return await self._ask(
+            partition, requests.Extend(job, msgspec.json.encode(append)), Rendered
+        )
+
+    async def cancel(self, job_id: str, tenant: str | None) -> Rendered:
+        partition, job = self._locate(job_id, tenant)
+        return await self._ask(partition, requests.Stop(job), Rendered)
+
+    async def delete(self, job_id: str, tenant: str | None) -> None:
+        partition, job = self._locate(job_id, tenant)
+        await self._ask(partition, requests.Delete(job), object)
+
+    async def feedback(self, job_id: str, tenant: str | None, correct: bool) -> None:
+        partition, job = self._locate(job_id, tenant)
+        await self._ask(partition, requests.Feedback(job, correct), object)
+
+    async def list_jobs(
+        self,
+        tenant: str | None,
+        status: ListedStatus | None,
+        before: tuple[float, str] | None,
+        limit: int,
+        tag: str | None = None,
+    ) -> list[JobSummary]:
+        query = requests.ListJobs(tenant, status, before, limit, tag)
+        jobs = []
+        for page in await self._ask_every_partition(query, list[JobSummary]):
+            if isinstance(page, Problem):
+                raise page
+            jobs += page
+        return newest(jobs, limit)
+
+    async def ended(
+        self, tenant: str | None, cursor: str, limit: int
+    ) -> tuple[list[Rendered], str, bool]:
+        charter, until = self._started().charter, time.monotonic() + _FEED_S
+        positions = read_cursor(charter, cursor)
+        jobs: list[Rendered] = []
+        size, is_at_end = 0, True
+        # In a new order each time, so that a partition with a backlog starves no other.
+        for partition in random.sample(range(charter.partitions), charter.partitions):
+            if len(jobs) == limit or size >= PAGE_BYTES or time.monotonic() > until:
+                return jobs, write_cursor(charter, positions), False
+            read = requests.ReadFeed(tenant, positions[partition], limit - len(jobs))
+            part = await self._ask(partition, read, FeedPart)
+            jobs += part.jobs
+            positions[partition], size = part.positions, size + part.size
+            is_at_end &= part.is_at_end
+        return jobs, write_cursor(charter, positions), is_at_end
+
+    async def report(self, tenant: str | None, by: Dimension, since_s: float) -> list[ReportRow]:
+        parts: list[tuple[str, Sums]] = []
+        for sums in await self._ask_every_partition(
+            requests.SumUp(tenant, by, since_s), dict[str, Sums]
+        ):
+            if isinstance(sums, Problem):
+                raise sums
+            parts += sums.items()
+        return [
+            report_row(*named) for named in sorted(merged(parts).items()) if "ended" in named[1]
+        ]
+
+    async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
+        if self.worker is None and not whole_cluster:
+            return []
+        query = requests.Report(None if whole_cluster else self.name)
+        answers = await self._ask_every_partition(query, list[WorkerReport])
+        answered = [answer for answer in answers if not isinstance(answer, Problem)]
+        if whole_cluster and not answered:
+            raise cast(Problem, answers[0])
+        return [report for answer in answered for report in answer]
+
+    async def nodes(self) -> list[NodeState]:
+        """In the order of the file, and then any that were added since it was read."""
+        order = {node.name: place for place, node in enumerate(self.config.nodes)}
+        return sorted((await self._health())[1], key=lambda node: order.get(node.name, len(order)))
+
+    async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
+        return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)
+
+    async def runners(self) -> list[str]:
+        return sorted((await self._health())[2])
+
+    async def unready(self) -> str | None:
+        return (await self._health())[0]
+
+    async def _health(self) -> tuple[str | None, list[NodeState], set[str]]:
+        """A node is only as well as its worst worker."""
+        cause, views, runners = None, [], set()
+        if self.worker is not None:
+            for answer in await self._ask_every_partition(
+                requests.Health(), tuple[str | None, list[NodeState], list[str]]
+            ):
+                if isinstance(answer, Problem):
+                    cause = "One of this node's workers is starting or does not answer."
+                else:
+                    cause = cause or answer[0]
+                    views.append(answer[1])
+                    runners.update(answer[2])
+        if not views:
+            unheard = [self._before_start(node.name) for node in self.config.nodes]
+            return self._starting(), unheard, runners
+        # During a change of membership the partitions' lists differ, and the first one's is newest.
+        nodes = [
+            min(
+                (state for view in views for state in view if state.name == node.name),
+                key=lambda state: (_STATES_WORST_FIRST.index(state.state), not state.detail),
+            )
+            for node in views[0]
+        ]
+        return cause, nodes, runners
+
+    def _before_start(self, name: str) -> NodeState:
+        if name == self.name:
+            return NodeState(name, "recovering", self._starting())
+        heard = self.formation is not None and name in self.formation.introductions.heard
+        return NodeState(name, "recovering" if heard else "down")
+
+    def _starting(self) -> str:
+        if self._is_runner:
+            return "This runner reaches no node of its cluster."
+        forming = self.formation is not None and self.worker is None
+        waiting_for = self.formation.waiting_for if forming and self.formation else "its disk"
+        return f"This node is starting, and waits for {waiting_for}."
+
+    def _started(self) -> Worker:
+        if self.worker is None:
+            raise unavailable(self._starting())
+        # Every request passes here, and a flood of them makes for long turns of the loop.
+        self.worker.stir(asyncio.get_running_loop().time())
+        return self.worker
+
+    def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:
+        if (slot := slot_of_id(job_id)) is None:
+            raise not_found()
+        return partition_of(slot, self._started().charter.partitions), requests.Read(
+            slot, job_id, tenant
+        )
+
+    async def _ask_every_partition(
+        self, request: requests.Request, result: type[_T]
+    ) -> list[_T | Problem]:
+        async def ask(partition: int) -> _T | Problem:
+            try:
+                return await self._ask(partition, request, result)
+            except Problem as problem:
+                return problem
+
+        return await asyncio.gather(*map(ask, range(self._started().charter.partitions)))
+
+    async def _ask(
+        self,
+        partition: int,
+        request: requests.Request,
+        result: type[_T],
+        *,
+        wait_s: float = 0.0,
+    ) -> _T:
+        return await self._started().ask(partition, request, result, wait_s)

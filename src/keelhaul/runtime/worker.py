@@ -1,0 +1,203 @@
+"""What one worker process does: the partitions that it keeps, and the executors that it runs.
+
+Every machine runs an executor for every partition, and a node also keeps a copy of each. Its
+workers take the partitions in turn, so their number is free. Workers beyond that add executors.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from typing import TypeVar, cast
+
+import msgspec
+
+from keelhaul.admission.load import LoadSignal
+from keelhaul.api.service import WorkerReport
+from keelhaul.config.schema import Config
+from keelhaul.consensus.changes import Progress
+from keelhaul.consensus.membership import Membership
+from keelhaul.disk.keeper import ArchiveDamaged
+from keelhaul.disk.opening import open_worker_disk
+from keelhaul.eventloop.event_batching import EventBatching
+from keelhaul.gateway.leader_calls import RELAY_S, in_time
+from keelhaul.jobs.problem import Problem, unavailable
+from keelhaul.leader.protocol import Profile
+from keelhaul.membership.identity import Charter, worker_folder
+from keelhaul.membership.own_identity import OwnIdentity
+from keelhaul.peers.requests import LearnMembership, Request
+from keelhaul.runtime.executor_host import ExecutorHost
+from keelhaul.runtime.guests import Guest
+from keelhaul.runtime.partition import Partition
+from keelhaul.runtime.uplink import Uplink
+from keelhaul.storage.files import set_aside
+from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.vitals import VitalsRecorder
+
+_log = logging.getLogger(__name__)
+_T = TypeVar("_T")
+_LOAD_TICK_S = 0.05
+_POLL_S = 0.02
+# An election is over by then. With no leader for longer, no output could be committed.
+_LEADERLESS_S = 1.5
+
+
+class Worker:
+    def __init__(
+        self,
+        profile: Profile,
+        workers: int,
+        charter: Charter,
+        config: Callable[[], Config],
+        tally: Tally,
+    ) -> None:
+        self.charter = charter
+        # Those that are open.
+        self.partitions: dict[int, Partition] = {}
+        own = range(profile.worker, charter.partitions, workers)
+        self.kept = range(0) if profile.is_runner else own
+        self._profile = profile
+        self._config = config
+        self._tally = tally
+        self._now = asyncio.get_running_loop().time
+        self._vitals = VitalsRecorder(tally)
+        self._batching = EventBatching()
+        self._load = LoadSignal()
+        self.executors = {
+            number: ExecutorHost(profile, config(), tally, self._load, self.stir)
+            for number in own or [profile.worker % charter.partitions]
+        }
+        self.uplinks = {number: self._uplink(number) for number in range(charter.partitions)}
+
+    def configure(self) -> None:
+        for executor in self.executors.values():
+            executor.configure(self._config())
+        for partition in self.partitions.values():
+            partition.configure()
+
+    def stir(self, now: float) -> None:
+        """Call whenever there was work to do. In a flood, no timer may run for a long while."""
+        self._batching.stir(now)
+        for partition in self.partitions.values():
+            partition.show_life(now)
+
+    async def run(self) -> None:
+        """Run the executors until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for executor in self.executors.values():
+                tasks.create_task(executor.run())
+            tasks.create_task(self._measure_load())
+            for uplink in self.uplinks.values():
+                tasks.create_task(uplink.mesh.dial())
+            while True:
+                self._vitals.observe(self._now(), self._config())
+                await asyncio.sleep(1.0)
+
+    async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
+        """Keep this node's copy of a partition until cancelled."""
+        folder, executor = worker_folder(data, number), self.executors[number]
+        while True:
+            disk = await asyncio.to_thread(
+                open_worker_disk, folder, own.identity, number, self._now(), vouched=vouched
+            )
+            self.partitions[number] = partition = Partition(
+                own,
+                self.charter,
+                number,
+                self._config,
+                disk,
+                self._tally,
+                executor=executor,
+                report=partial(self.report, number),
+                on_busy=self._batching.stir,
+                tell_partitions=self._tell_partitions,
+            )
+            try:
+                await partition.run()
+            except* ArchiveDamaged:
+                _log.error("the archive is damaged; copying it again from the other nodes")
+            del self.partitions[number]
+            vouched = False
+            set_aside(folder / "archive")
+
+    async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
+        """Have a partition serve a request, in whichever process keeps it."""
+        if (partition := self.partitions.get(number)) is not None:
+            return cast(_T, await partition.serve(request))
+        if number in self.kept:
+            raise unavailable("This node is starting, and waits for its disk.")
+        async with in_time(wait_s + RELAY_S) as doubt:
+            raw = await self.uplinks[number].relay.call(request, doubt)
+        return msgspec.msgpack.decode(raw, type=result)
+
+    async def hand_over(self) -> None:
+        """Give up leadership, slots and waiting jobs, as far as others can take them."""
+        for executor in self.executors.values():
+            executor.drain()
+        await asyncio.gather(*(partition.hand_over() for partition in self.partitions.values()))
+
+    async def finish_steps(self, until: float) -> None:
+        """Start no more steps, and wait for the running ones to be committed."""
+        cores, led_at = [executor.core for executor in self.executors.values()], self._now()
+        for core in cores:
+            core.stop_starting()
+        while (busy := [core for core in cores if not core.is_idle]) and self._now() < until:
+            if any(core.attachment.node is not None for core in busy):
+                led_at = self._now()
+            elif self._now() - led_at > _LEADERLESS_S:
+                break
+            await asyncio.sleep(_POLL_S)
+
+    async def report(self, partition: int) -> list[WorkerReport]:
+        """Every partition's executors are asked, so a process answers for its first only."""
+        if partition != min(self.executors):
+            return []
+        now, kept = self._now(), self.partitions.values()
+        routers = [executor.core.router for executor in self.executors.values()]
+        full_in = [p.space.full_in_s for p in kept if p.space.full_in_s is not None]
+        report = WorkerReport(
+            node=self._profile.machine,
+            worker=self._profile.worker,
+            shards_owned=sum(len(p.leader.shards) for p in kept),
+            jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
+            servers=[load for router in routers for load in router.server_loads(now)],
+            models=[load for router in routers for load in router.model_loads(now)],
+            tally=self._tally,
+            cpu_s=time.process_time(),
+            disk_free_bytes=min((p.space.free_bytes for p in kept), default=0),
+            disk_full_in_s=min(full_in, default=None),
+            backfill_jobs_copied=sum(p.backfill.jobs_copied for p in kept),
+            backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
+            is_runner=self._profile.is_runner,
+            vitals=self._vitals.report(now),
+        )
+        return [report]
+
+    async def _tell_partitions(self, membership: Membership) -> list[Progress] | None:
+        news, others = LearnMembership(membership), range(1, self.charter.partitions)
+        try:
+            return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
+        except Problem:
+            return None
+
+    async def _measure_load(self) -> None:
+        while True:
+            due_at = self._now() + _LOAD_TICK_S
+            await asyncio.sleep(_LOAD_TICK_S)
+            now = self._now()
+            lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
+            self._load.observe(now - due_at, lag)
+
+    def _uplink(self, number: int) -> Uplink:
+        profile, executor = self._profile, self.executors.get(number)
+
+        def dials(node: str) -> bool:
+            if node == profile.machine:
+                return number not in self.kept
+            return profile.is_runner or executor is not None
+
+        guest = Guest(profile, number, executor is not None, self.charter.id)
+        report: Callable[[], Awaitable[object]] = partial(self.report, number)
+        return Uplink(guest, self._config, dials, executor, report)

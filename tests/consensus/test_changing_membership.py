@@ -1,0 +1,83 @@
+import pytest
+from simulation.endings import finish_change
+from simulation.reconfiguring import ask_for
+from simulation.script import Script
+
+from keelhaul.consensus.changes import UnsafeChange
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Stage
+
+
+def begin(cluster, names):
+    assert cluster.within(5, lambda: ask_for(cluster, names))
+    assert cluster.within(1, lambda: cluster.membership.stage is Stage.LEARNING)
+
+
+def change_to(cluster, names):
+    begin(cluster, names)
+    finish_change(cluster)
+    assert cluster.membership.names(cluster.membership.voters) == sorted(names)
+    assert cluster.within(5, cluster.is_led)
+    cluster.commit(0, count=5)
+
+
+def test_one_node_grows_to_three_and_twelve_and_back_with_every_entry_kept():
+    cluster = Script(1, limits=Limits(tail_s=0.2))
+    cluster.commit(0, count=30)
+    for names in "abc", "abcdefghijkl", "jkl", "l":
+        change_to(cluster, names)
+    (last,) = cluster.running()
+    assert not last.replica.backfilling
+    cluster.checks.check_copy(last, last.replica.shards[0])
+
+
+def test_a_name_that_returns_gets_a_new_id():
+    cluster = Script(3)
+    change_to(cluster, "ab")
+    change_to(cluster, "abc")
+    assert cluster.membership.id_of("c") == 3
+
+
+def test_a_dead_node_is_replaced_and_learns_of_it_when_it_returns():
+    cluster = Script(3)
+    dead = cluster.nodes[2]
+    cluster.cut_power(dead)
+    cluster.wait(1)
+    begin(cluster, "abd")
+    cluster.start(cluster.machines[3])
+    assert cluster.within(3, lambda: cluster.membership.has_removed(2))
+    cluster.start(dead)
+    assert cluster.within(1, lambda: dead.process is None)
+
+
+@pytest.mark.parametrize(("names", "reason"), [("xyz", "keeps none"), ("ac", "without c")])
+def test_an_unsafe_change_is_refused(names, reason):
+    cluster = Script(3)
+    cluster.kill(cluster.nodes[2])
+    cluster.wait(1)
+    with pytest.raises(UnsafeChange, match=reason):
+        ask_for(cluster, names)
+    cluster.wait(1)
+    assert cluster.membership == cluster.founding
+
+
+def test_a_change_whose_new_node_never_comes_is_called_off():
+    cluster = Script(3)
+    begin(cluster, "abcd")
+    cluster.wait(5)
+    assert cluster.replica(0).changes.progress().waiting_for == "d to be in reach"
+    cluster.commit(0)
+    assert cluster.within(20, lambda: cluster.membership.stage is Stage.STABLE)
+    assert cluster.membership.voters == {0, 1, 2}
+
+
+def test_a_change_goes_on_after_every_node_loses_power():
+    cluster = Script(3)
+    begin(cluster, "cde")
+    for node in cluster.nodes[3:]:
+        cluster.start(node)
+    assert cluster.within(3, lambda: cluster.membership.stage is Stage.JOINT)
+    for node in cluster.nodes:
+        cluster.cut_power(node)
+    finish_change(cluster)
+    assert cluster.membership.names(cluster.membership.voters) == list("cde")

@@ -1,0 +1,92 @@
+import math
+from random import Random
+
+import msgspec
+import pytest
+from simulation.script import Script
+
+from keelhaul.consensus.encoding import encode_in_pieces
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.messages import Append, Batch, DurableState, Message, Transfer
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Accepted, Entry, Failed
+
+FIVE = Membership.founding("abcde")
+
+
+def test_a_catch_up_turns_to_another_peer_when_its_source_stops_hearing_it():
+    cluster = Script(5)
+    cluster.commit(0)
+    cluster.wipe(1)
+    assert cluster.within(1, lambda: len(cluster.replica(1).detector.in_reach()) > 0)
+    # Its Fetch is lost, though it goes on hearing the node that it asked.
+    cluster.nodes[1].process.pause()
+    cluster.wait(0.05)
+    cluster.cut([1], [4], both_ways=False)
+    cluster.nodes[1].process.resume()
+    assert cluster.within(2, lambda: cluster.nodes[1].up)
+
+
+def test_a_replica_is_no_fresher_for_its_clock_being_set_back():
+    shard = Shard(0, FIVE, Coverage(), Outbox())
+    shard.follow(100.0, Append(0, 3, 0, 0, [Entry(3, 0.0)], 1, 30.0, {}), confirmed_at=99.8)
+    # The new leader's clock resumed from the last entry, 30 s behind the old one's.
+    shard.follow(101.0, Append(0, 4, 3, 1, [Entry(4, 0.0)], 2, 0.0, {}), confirmed_at=-math.inf)
+    assert 110.0 - shard.current_at == pytest.approx(10.2)
+
+
+def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own():
+    shard = Shard(0, FIVE, Coverage(), Outbox())
+    shard.extend(0, [Entry(3, 0.0), Entry(3, 1.0)])
+    shard.commit_through(2)
+    with pytest.raises(RuntimeError, match="gone on without entry 2 of shard 0"):
+        shard.adopt(5.0, Transfer(0, 1, 3, 0.0, [Entry(4, 2.0), Entry(4, 3.0)]), 0)
+    assert shard.log.position == (3, 2)
+
+
+def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_replay():
+    abandoned, winning = Entry(3, 2.0), [Entry(3, 1.0), Entry(4, 3.0), Entry(4, 4.0)]
+    checkpoint = Transfer(0, 1, 3, 1.0, [abandoned], LedgerImage({}, [], 1, -1.0, -1.0))
+    rest = [0] * 4
+    durable = DurableState(False, False, (1, 9), {}, {}, [3, *rest], [3, *rest], [2, *rest])
+    payloads = [msgspec.msgpack.encode(Batch([checkpoint], durable, [1, *rest], [0.0] * 5, ""))]
+
+    def start_without_archive():
+        replica = Replica(FIVE, 0, 5, archived={}, random=Random(0))
+        replica.load(0.0, payloads, "boot")
+        replica.start()
+        return replica
+
+    replica = start_without_archive()
+    replica.shards[0].extend(0, winning[:2])
+    replica.shards[0].extend(2, winning[2:])
+    replica.shards[0].commit_through(3)
+    payloads.append(replica.take_write().payload)
+    assert start_without_archive().shards[0].log.after(0) == winning
+
+
+def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():
+    cluster = Script(3, limits=Limits(tail_bytes=10_000, backlog_bytes=100_000))
+    leader, slots = cluster.nodes[0].process, [b"%d" % number for number in range(8)]
+    for slot in slots:
+        leader.replica.propose(leader.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(30_000)))
+        cluster.commit(0)
+    for slot in slots:
+        leader.replica.propose(leader.now, 0, Failed(slot, "cancelled", ""))
+    cluster.commit(0)
+    cluster.wait(0.3)
+    assert not any(process.replica.congested for process in cluster.running())
+
+
+def test_a_checkpoint_that_is_encoded_in_pieces_reads_back_the_same():
+    cluster = Script(3)
+    cluster.commit(0, count=30)
+    checkpoint = cluster.replica(0).shards[0].checkpoint(0)
+    assert checkpoint.ledger.live
+    assert checkpoint.ledger.rows
+    assert msgspec.msgpack.decode(encode_in_pieces(checkpoint), type=Message) == checkpoint
