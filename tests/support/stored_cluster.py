@@ -22,6 +22,7 @@ from keelhaul.jobs.request import StepRequest
 from keelhaul.local.fetch import fetch
 from keelhaul.sim.servers.condition import Condition
 from keelhaul.storage.backup import back_up, restore
+from keelhaul.storage.files import FORMAT_VERSION
 
 STEP = {"instruction": "Think.", "max_tokens": 20}
 WORKFLOW = Workflow("review", (StepRequest("Plan.", max_tokens=20), StepRequest(**STEP)))
@@ -48,8 +49,9 @@ def call(url, body=None, key=None, method=None):
 def requests(name):
     """By key: a path, and what is posted to it."""
     plain = {"input": f"Why {name}?", "steps": [STEP] * 2, "metadata": {"n": 2**70}}
+    newer = {"tags": ["é"]} if FORMAT_VERSION > 1 else {}
     return {
-        f"{name}-plain": ("jobs", plain),
+        f"{name}-plain": ("jobs", plain | newer),
         f"{name}-workflow": ("jobs", {"input": name, "workflow": "review", "deadline_s": 99}),
         f"{name}-chat": ("chat/completions", {"model": "review", "messages": TALK}),
     }
@@ -70,6 +72,11 @@ def write(folder, nodes, workers):
             time.sleep(wait_s)
         listed = call(f"{api}/jobs?limit=1000")["jobs"]
         told["ended"] = [call(f"{api}/jobs/{job['id']}?wait=30") for job in listed]
+        if FORMAT_VERSION > 1:
+            for job in told["ended"][::5]:
+                call(f"{api}/jobs/{job['id']}/feedback", {"correct": True})
+                job["correct"] = True
+            told["tagged"] = call(f"{api}/jobs?tag=%C3%A9&limit=1000")["jobs"]
         for n in range(2 * workers + nodes):
             long_job = {"input": f"Go on {n}.", "steps": [STEP] * 32, "timeout_s": 30 * 86_400}
             told["live"].append(call(f"{api}/jobs", long_job)["id"])
@@ -124,6 +131,15 @@ def _check_node(api, told):
         assert _includes(job["steps"][: len(done)], done)
     listed = [job["id"] for job in call(f"{api}/jobs?limit=1000")["jobs"]]
     assert sorted(listed) == sorted(job["id"] for job in told["ended"] + told["live"])
+    pages = [call(f"{api}/ended")]
+    while pages[-1]["more"]:
+        pages.append(call(f"{api}/ended?cursor={pages[-1]['cursor']}"))
+    assert sorted(job["id"] for page in pages for job in page["jobs"]) == sorted(listed)
+    if "tagged" in told:
+        assert call(f"{api}/jobs?tag=%C3%A9&limit=1000")["jobs"] == told["tagged"] != []
+        (row,) = call(f"{api}/report?by=tenant&since_s=1e9")["rows"]
+        assert row["ended"] == len(listed) + len(told["deleted"])
+        assert row["correct"] == sum(job["correct"] is True for job in told["ended"])
 
 
 def _includes(now, then):
