@@ -87,5 +87,7 @@ elections and recovery on two to five nodes:
 | two of three replaced; 4 to 5 | 1 crash of one node, no entry after the change | 0.7 million each |
 
 Wider bounds on the second and last rows were stopped unfinished at 20 to 30 GB, with no violation so far.
+So was four nodes with three crashes of any node, since a start may now pick any unused number. It holds
+when two of the four may crash.
 The simulator covers more: 19,300 schedules passed, 7,500 of them with changes, in which 8,237 changes were
 completed among 22,000 lost or old disks in all.
