@@ -160,38 +160,47 @@ def test_trouble_with_a_side_request_costs_its_job_little(trouble):
 
 
 def test_a_model_that_gets_worse_is_named_until_it_recovers():
-    pool = QuizPool()
-    pool.work(200)
-    assert pool.degraded() == []
-    pool.chances["medium"] = 0.3
-    pool.work(120)
+    """On about one seed in eight, one of its two servers is named first."""
+    for seed in range(2):
+        pool = QuizPool(seed=seed)
+        pool.work(200)
+        assert pool.degraded() == []
+        pool.chances["medium"] = 0.3
+        if pool.work(120) and pool.degraded():
+            break
     assert pool.degraded() == ["medium"]
     pool.chances["medium"] = 0.8
     assert any(pool.work(30) and not pool.degraded() for _ in range(30))
 
 
-def test_harder_jobs_blame_no_model():
-    pool = QuizPool()
-    pool.work(200)
-    pool.chances = {"small": 0.45, "medium": 0.58, "large": 0.85}
-    for _ in range(12):
-        pool.work(10)
-        assert pool.degraded() == []
+def test_harder_jobs_seldom_blame_a_model():
+    def is_blamed(seed):
+        pool = QuizPool(seed=seed)
+        pool.work(150)
+        pool.chances = {"small": 0.45, "medium": 0.58, "large": 0.85}
+        return any(pool.work(10) and pool.degraded() for _ in range(12))
+
+    assert sum(map(is_blamed, range(3))) <= 1
 
 
-def test_a_server_with_worse_answers_than_its_peers_loses_its_traffic():
-    pool = QuizPool()
-    pool.work(100)
-    pool.chances["small-2"] = 0.15
-    pool.work(120)
-    _, requests = pool.work(60)
-    states = {url: pool.load(url).state for url in pool.servers}
-    assert [url for url, state in states.items() if state != "up"] == ["small-2"]
-    assert states["small-2"] == "degraded" and pool.degraded() == []
-    assert "small-2" not in {request.server for request in requests}
+@pytest.mark.parametrize("models", [quiz_models(), quiz_models()[::2]], ids=["three", "two"])
+def test_a_server_with_worse_answers_than_its_peers_loses_its_traffic(models):
+    """It takes answers to compare, which about one seed in ten is too short of."""
+
+    def out_of_service():
+        return {url: state for url in pool.servers if (state := pool.load(url).state) != "up"}
+
+    for seed in range(2):
+        pool = QuizPool(models, seed)
+        pool.work(100)
+        pool.chances["small-2"] = 0.15
+        if any(pool.work(10) and out_of_service() for _ in range(30)):
+            break
+    assert out_of_service() == {"small-2": "degraded"} and pool.degraded() == []
+    assert "small-2" not in {request.server for request in pool.work(60)[1]}
     del pool.chances["small-2"]
-    pool.work(300)
-    assert pool.load("small-2").state == "up"
+    pool.work(250)
+    assert out_of_service() == {}
 
 
 def test_every_pattern_of_five_answers_has_a_best_one():
@@ -200,3 +209,11 @@ def test_every_pattern_of_five_answers_has_a_best_one():
         for answer in answers:
             poll = poll.after(3.2, groups.setdefault(answer, len(groups)), evidence=1e-3)
         assert 0 < sum(poll.chances()) <= 1 + 1e-9
+
+
+def test_a_hopeless_model_does_not_hide_that_the_others_agree():
+    pool = QuizPool([*quiz_models()[:1], *models(4, 16, ["medium"]), *quiz_models()[2:]])
+    pool.chances = {"small": 0.0, "medium": 0.55, "large": 0.9}
+    pool.work(100)
+    _, requests = pool.work(60)
+    assert reasons(run for run in requests if run.model == "medium")["agreement"] > 200

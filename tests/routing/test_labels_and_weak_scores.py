@@ -119,3 +119,13 @@ def test_labels_teach_each_models_good_topics():
         task = pool.submit(text=text, step=StepRequest("Do it.", "solve"))
         pool.run(5)
         assert task.results[0].model == expert
+
+
+def test_a_tenant_that_reports_only_failures_does_not_condemn_the_models():
+    pool = ScriptedPool()
+    for _ in range(2000):
+        pool.router.feedback(pool.now, job(results=[recorded("large")] * 3), False)
+    task = pool.submit(step=StepRequest("Do it.", "draft"), tenant="other")
+    pool.run(5)
+    assert task.results[0].model == "large"
+    assert task.results[0].routing[0].options[-1].confidence > 0.8

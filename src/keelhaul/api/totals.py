@@ -64,7 +64,8 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
         tokens_per_s=sum(part.tokens_per_s for part in measured) / max(len(measured), 1),
         scored=any(part.scored for part in parts),
         compared=any(part.compared for part in parts),
-        degraded=any(part.degraded for part in parts),
+        # Each executor judges for itself, and among many, one will be wrong now and then.
+        degraded=3 * sum(part.slots for part in parts if part.degraded) >= max(slots, 1),
     )
 
 

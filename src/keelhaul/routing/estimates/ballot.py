@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 
 class Rates(NamedTuple):
-    """Each rate is the sum of two weights: the kind's, and the step's within its workflow."""
+    """Where a step's rates have their weights: the kind's, and its own within its workflow."""
 
     answered: tuple[int, int]
     coinciding: tuple[int, int]
-    agreeing: tuple[int, int]
+    agreeing: int
 
 
 class Vote(NamedTuple):
@@ -28,8 +28,7 @@ class Ballot:
     # The chances that an output has an answer, and that two wrong answers are the same.
     answered: float
     collision: float
-    # Whether agreement has been seen to mean something here, and whether it is too soon to say.
+    # Whether agreement has been seen to mean something here.
     is_trusted: bool
-    is_new: bool
     # Each distinct answer's number.
     groups: dict[int, int] = field(default_factory=dict)

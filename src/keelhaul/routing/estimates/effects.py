@@ -46,6 +46,12 @@ class Effect:
         self.mean += reach * gradient
         self.variance -= reach * reach * curvature
 
+    def learn(self, model: int, lesson: Lesson) -> None:
+        """As `observe`, for a lesson that does not yet allow for this effect's own uncertainty."""
+        _, shared, own = self.on(model)
+        damping = 1 + lesson[1] * (shared + own)
+        self.observe(model, lesson[0] / damping, lesson[1] / damping)
+
     def own_parts(self) -> list[tuple[float, float]]:
         """The mean and variance of each model's difference from the shared part."""
         return [

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from keelhaul.routing.estimates.effects import Effect, Lesson
-from keelhaul.routing.estimates.table import CEILING, TABLE_SIZE, Positions, Table
+from keelhaul.routing.estimates.table import CEILING, TABLE_SIZE, TOPICS, Positions, Table
 
 # By model: what a job's words predicted for that model alone.
 Topics = dict[int, float]
@@ -41,7 +41,7 @@ class Regression:
         self._sparse_variances = 1 / self._prior
         self._unshared_precisions = np.zeros(TABLE_SIZE)
         self._unshared_pulls = np.zeros(TABLE_SIZE)
-        self._has_news = False
+        self._has_news = self._knows_topics = False
         self._levels = defaultdict[int, float](float)
         # Views give plain floats, which are several times faster than numpy's one at a time.
         self.weights, *self._views = [
@@ -59,6 +59,8 @@ class Regression:
         return float(self._sparse_means.take(positions).sum())
 
     def topics(self, positions: Positions, models: Sequence[int]) -> Topics:
+        if not self._knows_topics:
+            return dict.fromkeys(models, 0.0)
         sums = self._sparse_means[self._table.topics(positions, models)].sum(axis=1)
         return dict(zip(models, sums.tolist(), strict=True))
 
@@ -100,12 +102,13 @@ class Regression:
         # For each set of weights: whose they are, their prediction, and a mean and two variances.
         change = effect.mean - effect.prior_mean
         rows = [(-1, effect.prior_mean, change, effect.variance, effect.prior_variance)]
-        places = [positions]
         for model, (mean, variance) in zip(effect.own, effect.own_parts(), strict=True):
             if topics and model in topics:
                 rows.append((model, topics[model], mean, variance, effect.own_variance))
-                places.append(self._table.topics(positions, [model])[0])
-        positions = np.array(places)
+        if models := [row[0] for row in rows[1:]]:
+            positions = np.concatenate((positions[None], self._table.topics(positions, models)))
+        else:
+            positions = positions[None]
         means, variances = self._sparse_means[positions], self._sparse_variances[positions]
         lessons = []
         for (owner, predicted, change, variance, prior), sum_ in zip(
@@ -163,6 +166,7 @@ class Regression:
         self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
 
     def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
+        self._knows_topics = self._knows_topics or bool((positions >= TOPICS.start).any())
         before, prior = self.precisions[positions], self._prior[positions]
         after = before + gained
         self._means[positions] = means = (self._means[positions] * before + pulls) / after

@@ -1,6 +1,8 @@
 """Learns where outputs have final answers that can be compared, and reads their agreement."""
 
+from collections.abc import Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 from keelhaul.routing.estimates.ballot import Ballot, Rates, Vote
 from keelhaul.routing.estimates.features import CACHED
@@ -8,6 +10,7 @@ from keelhaul.routing.estimates.forecast import Forecast
 from keelhaul.routing.estimates.poll import Habit, Poll
 from keelhaul.routing.estimates.regression import Regression
 from keelhaul.routing.estimates.table import RATES, Table
+from keelhaul.routing.pool.tier import Tier
 
 # Answers are compared where this share of outputs have one, unless nearly all give the same.
 LEAST_ANSWERED = 0.55
@@ -30,8 +33,18 @@ _COIN_VARIANCE = 0.25
 _CHANGE_NOISE = 0.08
 
 
+class _Habits(NamedTuple):
+    """A model's own weights on one kind of step."""
+
+    answered: int
+    agreeing: int
+    # The share of its repeated attempts that are not mere repetition.
+    fresh: tuple[int, int]
+
+
 class Agreement:
-    def __init__(self, table: Table, regression: Regression) -> None:
+    def __init__(self, tiers: Sequence[Tier], table: Table, regression: Regression) -> None:
+        self._tiers = tiers
         self._table = table
         self._regression = regression
         self._rates = lru_cache(CACHED)(self._locate_rates)
@@ -49,13 +62,14 @@ class Agreement:
         if answered < LEAST_ANSWERED:
             return None
         answered = min(answered, 1.0)
-        coinciding, agreeing = self._rate(rates.coinciding), self._rate(rates.agreeing)
+        coinciding = self._rate(rates.coinciding)
         if coinciding > MOST_COINCIDENCE * answered:
             return None
         collision = round(COLLISION + (1 - COLLISION) * coinciding, 1)
+        # A hopeless model agrees with nobody, which must not hide that the others do.
+        agreeing = max([self._rate(self._agreeing(kind, rates, t.position)) for t in self._tiers])
         is_trusted = agreeing - coinciding > LEAST_KAPPA * (1 - coinciding)
-        is_new = self._is_new(rates.agreeing[0])
-        return Ballot(kind, rates, answered, collision, is_trusted, is_new)
+        return Ballot(kind, rates, answered, collision, is_trusted)
 
     def should_look(self, forecast: Forecast, index: int) -> bool:
         """Whether to look for an answer where none is expected, which soon needs only a sample."""
@@ -67,22 +81,25 @@ class Agreement:
         """From the first output of a step on this model."""
         kind = forecast.features.steps[index][1]
         rates = self._rates(kind, forecast.features.workflow, index)
-        self._observe((*rates.answered, self._habits(kind, model)[0]), answer is not None)
+        self._observe((*rates.answered, self._habits(kind, model).answered), answer is not None)
         if answer is not None:
-            self._observe(rates.coinciding, answer == self._latest.get(kind))
+            self._observe(rates.coinciding, answer == self._latest.get(kind, answer))
             self._latest[kind] = answer
 
     def evidence_of_no_answer(self, ballot: Ballot, model: int) -> float:
-        answered = self._rate((*ballot.rates.answered, self._habits(ballot.kind, model)[0]))
+        answered = self._rate((*ballot.rates.answered, self._habits(ballot.kind, model).answered))
         return min(max(RIGHT_WITHOUT_ANSWER * (1 - answered), LEAST_EVIDENCE), 1.0)
 
     def repetition(self, ballot: Ballot, model: int) -> float:
         """The chance that a model merely repeats its answer, as it does at a temperature of 0."""
-        return min(1 - self._rate(self._habits(ballot.kind, model)[1:]), 0.98)
+        return min(1 - self._rate(self._habits(ballot.kind, model).fresh), 0.98)
 
-    def is_unmeasured(self, ballot: Ballot, model: int) -> bool:
-        """Whether it is too soon to say how often the model repeats itself."""
-        return self._is_new(self._habits(ballot.kind, model)[1])
+    def is_unmeasured(self, ballot: Ballot, first: Tier, second: Tier) -> bool:
+        """Whether it is too soon to say how often these two agree."""
+        if first is second:
+            return self._is_new(self._habits(ballot.kind, first.position).fresh[0])
+        weaker = first if first.rank < second.rank else second
+        return self._is_new(self._habits(ballot.kind, weaker.position).agreeing)
 
     def habit(self, ballot: Ballot, votes: list[Vote], model: int) -> Habit | None:
         for vote in reversed(votes):
@@ -103,10 +120,14 @@ class Agreement:
         first, second, *_ = votes
         if (again := first_repeat(votes)) < len(votes):
             self._learn_repetition(ballot, votes[:again], votes[again])
-        if len({vote.model for vote in votes}) > 1 or first.answer != second.answer:
-            self._observe(ballot.rates.agreeing, len({vote.answer for vote in votes}) < len(votes))
-        elif self.repetition(ballot, first.model) < 0.8:
-            self._observe(ballot.rates.agreeing, True)
+        agree = first.answer == second.answer
+        if first.model != second.model or not agree or self.repetition(ballot, first.model) < 0.8:
+            weaker = first if first.margin < second.margin else second
+            self._observe(self._agreeing(ballot.kind, ballot.rates, weaker.model), agree)
+
+    def _agreeing(self, kind: int, rates: Rates, model: int) -> tuple[int, int]:
+        """The weights for how often a model agrees with one that is at least as strong."""
+        return self._habits(kind, model).agreeing, rates.agreeing
 
     def _learn_repetition(self, ballot: Ballot, votes: list[Vote], vote: Vote) -> None:
         """Of the changes of answer that fresh attempts would bring, repetition prevents a part."""
@@ -114,7 +135,7 @@ class Agreement:
         earlier = next(other.answer for other in votes if other.model == vote.model)
         same = before.after(vote.margin, ballot.groups[earlier]).likelihood / before.likelihood
         change = max(1 - same, LEAST_CHANGE)
-        positions = self._habits(ballot.kind, vote.model)[1:]
+        positions = self._habits(ballot.kind, vote.model).fresh
         self._observe(positions, (vote.answer != earlier) / change, _CHANGE_NOISE / change)
 
     def _is_new(self, position: int) -> bool:
@@ -132,21 +153,21 @@ class Agreement:
         self._regression.observe(positions, residual, noise)
 
     def _locate_rates(self, kind: int, workflow: int, index: int) -> Rates:
-        derived = self._table.derived
+        def of_place(name: str) -> int:
+            return self._table.derived(RATES, (name, index), kind, workflow)
+
         return Rates(
-            *[
-                (derived(RATES, name, kind), derived(RATES, (name, index), kind, workflow))
-                for name in Rates._fields
-            ]
+            (self._table.derived(RATES, "answered", kind), of_place("answered")),
+            (self._table.derived(RATES, "coinciding", kind), of_place("coinciding")),
+            of_place("agreeing"),
         )
 
-    def _locate_habits(self, kind: int, model: int) -> tuple[int, int, int]:
-        """How much more often it gives an answer, and two parts of how seldom it repeats one."""
+    def _locate_habits(self, kind: int, model: int) -> _Habits:
         derived = self._table.derived
-        return (
+        return _Habits(
             derived(RATES, "answered by", kind, model),
-            derived(RATES, "fresh", model),
-            derived(RATES, "fresh", kind, model),
+            derived(RATES, "agreeing", kind, model),
+            (derived(RATES, "fresh", model), derived(RATES, "fresh", kind, model)),
         )
 
 

@@ -25,6 +25,8 @@ LENGTH_UNIT = 0.5
 MEASURED = 100.0
 # Mean token probability has an AUC of about 0.6, so it starts out as a weak score.
 LOGPROBS_SEPARATION = 0.4
+# Clients are likelier to report a failure than a success, so an error rate moves only this far.
+MOST_MARGIN = 0.5
 # Log-odds rise about this much faster than a margin does.
 _LOG_ODDS_A_MARGIN = 1.9
 
@@ -69,7 +71,8 @@ class Calibration:
             # A correction that has nothing left to correct must not wind up further.
             if tier.scale.can_move(lesson[0] * signals.rank):
                 learn(positions.separation[:count], SEPARATION_UNIT * signals.rank, lesson)
-            if tier.scale.separation:
+            margin = self._sum(positions.margin)
+            if tier.scale.separation and (abs(margin) < MOST_MARGIN or margin * lesson[0] < 0):
                 learn(positions.margin[:count], _LOG_ODDS_A_MARGIN, lesson)
         if signals.overrun and (tier.length_slope or lesson[0] * signals.overrun < 0):
             learn(positions.length, LENGTH_UNIT * signals.overrun, lesson)

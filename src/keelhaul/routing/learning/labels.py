@@ -25,6 +25,9 @@ from keelhaul.routing.pool.work import Signals
 
 # Labels are wrong at times too.
 LABEL_NOISE = 0.01
+# The most labels in a row that are believed. No failure is until its tenant has had a success.
+LONGEST_STREAK = {False: 15, True: 200}
+MAX_TENANTS = 10_000
 
 
 class _Judged(NamedTuple):
@@ -53,6 +56,17 @@ class Labels:
         self._voting = voting
         self._calibration = calibration
         self._stakes = stakes
+        # By tenant: its latest label, and how many like it have come in a row.
+        self._streaks: dict[str | None, tuple[bool, int]] = {}
+
+    def is_telling(self, tenant: str | None, correct: bool) -> bool:
+        """False for a tenant that reports only its failures, or only its successes."""
+        latest, count = self._streaks.pop(tenant, (False, LONGEST_STREAK[False]))
+        count = count + 1 if latest == correct else 1
+        if len(self._streaks) >= MAX_TENANTS:
+            del self._streaks[next(iter(self._streaks))]
+        self._streaks[tenant] = correct, count
+        return count <= LONGEST_STREAK[correct]
 
     def learn(
         self,
@@ -70,6 +84,7 @@ class Labels:
         error, variance = correct - chance, chance * (1 - chance)
 
         def lesson(slope: float) -> Lesson:
+            """For something that raises the job's chance by `slope` for each unit."""
             return error * slope / variance, slope * slope / variance
 
         # How much of a change in the job's soundness after a step lasts to its end.
@@ -90,7 +105,7 @@ class Labels:
             self._calibration.learn(tier, signals, in_log_odds, of_output=False)
             in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)
             self._quality.learn(forecast, index, tier, in_margin)
-            forecast.ease.observe(tier.position, *in_margin)
+            forecast.ease.learn(tier.position, in_margin)
             lasting *= 1 - harm * (1 - confidence) - repair * confidence
 
     def _judge_again(

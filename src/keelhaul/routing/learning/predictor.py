@@ -59,7 +59,7 @@ class Predictor:
         self.lengths = Lengths(self._table)
         self.quality = Quality(self._table, self._reader)
         regression = self.quality.regression
-        self.agreement = Agreement(self._table, regression)
+        self.agreement = Agreement(tiers, self._table, regression)
         self._calibration = Calibration(self._table, regression)
         self._declines = Declines(tiers, regression)
         self._validity = Validity()
@@ -101,6 +101,8 @@ class Predictor:
         self._ended.append(forecast)
 
     def feedback(self, task: Task, correct: bool) -> None:
+        if not self._labels.is_telling(task.request.tenant, correct):
+            return
         forecast, tiers = self.forecast(task), {tier.name: tier for tier in self._tiers}
         self._labels.learn(forecast, task.results, tiers, correct)
         self.quality.regression.conclude(forecast.features.words, forecast.ease, forecast.topics)
@@ -127,7 +129,9 @@ class Predictor:
     def _conclude(self, forecast: Forecast) -> None:
         words = forecast.features.words
         self.lengths.conclude(words, forecast.size)
-        self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+        # A long job may end after the scores that it read were found to be useless.
+        if not forecast.favour or any(tier.scale.separation for tier in self._tiers):
+            self.quality.regression.conclude(words, forecast.ease, forecast.topics)
 
     def _calibrate(self) -> None:
         scores.calibrate([tier.scale for tier in self._tiers])

@@ -117,6 +117,12 @@ class Voting:
         drafts = voters[: first_repeat(votes)]
         if len(drafts) > 1:
             self._judge_models(step, ballot, drafts, votes[: len(drafts)])
+        elif voters[0].run.host is not voters[1].run.host:
+            first, second = votes[:2]
+            fallen = [first._replace(margin=first.margin - MARGIN_FALL), second]
+            ratio = self._log_likelihood(ballot, fallen) - self._log_likelihood(ballot, votes[:2])
+            for draft in voters[:2]:
+                self._declines.note_among_peers(draft.run.host, ratio)
 
     def _judge_models(
         self, step: Step, ballot: Ballot, drafts: list[Draft], votes: list[Vote]
@@ -138,7 +144,7 @@ class Voting:
             gradient -= ANCHOR * curvature * odds.bounded(prospect.learned - level, ANCHOR_REACH)
             lesson = gradient / prospect.deviation, curvature / prospect.deviation**2
             self._quality.learn(forecast, step.index, tier, lesson)
-            forecast.ease.observe(tier.position, *lesson)
+            forecast.ease.learn(tier.position, lesson)
 
     def _log_ratio(self, ballot: Ballot, votes: list[Vote], tier: Tier, shift: float) -> float:
         """How much likelier the answers would be if the model's margin were higher by `shift`."""

@@ -10,13 +10,14 @@ from keelhaul.routing.pool.work import AGREEMENT, Choice, Step
 
 # The slower of two requests takes about this much longer than the slower prediction.
 SLOWER_OF_TWO = 1.05
-# While something has yet to be measured: the share of steps at which one model is drawn for that.
-AUDIT_RATE = 0.3
+# The strongest model is never checked by a stronger, so the gain from a tie-break is overrated.
+REALISED = 0.8
+# A model that is drawn for a step, and whose speed is not yet known, is explored with this chance.
 EXPLORATION_RATE = 0.1
 EARLY_SAMPLES = 25
 TELLING_SCORES = 200
 USUAL_DOUBT = 0.15
-DOUBT_RATE = 0.02
+DOUBT_RATE = 0.04
 
 
 class Opinions:
@@ -64,7 +65,7 @@ class Opinions:
                     continue
                 delayed = outlook.if_right(both_s + third.seconds + third.wait_s)
                 third_cost = third.cost + LEAST_GAIN + right * (if_right - delayed)
-                worth = outlook.stake * gain * delayed - disagreement * third_cost
+                worth = REALISED * outlook.stake * gain * delayed - disagreement * third_cost
                 if (worth := ballot.answered * worth - cost) > most:
                     best, most = second, worth
         return most, best
@@ -84,19 +85,18 @@ class Opinions:
         draw = self._cell.rng.random() * len(choices)
         choice, ballot = choices[int(draw)], step.ballot
         tier = choice.tier
-        doubt = 1 - max([c.prospect.chance for c in choices])
-        self._best_doubt += DOUBT_RATE * (doubt - self._best_doubt)
         if ballot is not None:
-            is_needed = ballot.is_new
-            if choice is first:
-                agreement = self._cell.predictor.agreement
-                is_needed = ballot.is_trusted and agreement.is_unmeasured(ballot, tier.position)
-            is_needed = is_needed and tier.allowance.grant > 0 and draw % 1 < AUDIT_RATE
-            if is_needed or tier.allowance.has_earned:
+            allowance, agreement = tier.allowance, self._cell.predictor.agreement
+            # With one model to choose from, there is no hurry to learn whom to believe.
+            may_hurry = allowance.grant and len(choices) > 1
+            if allowance.has_earned or (
+                may_hurry and agreement.is_unmeasured(ballot, first.tier, tier)
+            ):
                 return choice, "audit"
         if choice is first or not tier.allowance.grant:
             return None
-        rate = 0.0
+        doubt, rate = 1 - max([c.prospect.chance for c in choices]), 0.0
+        self._best_doubt += DOUBT_RATE * (doubt - self._best_doubt)
         if tier.speed.samples + len(tier.sides) < EARLY_SAMPLES:
             rate = EXPLORATION_RATE
         elif tier.scored and (tier.scale.total < TELLING_SCORES or not tier.running):

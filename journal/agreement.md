@@ -1,0 +1,85 @@
+# Quality without a score
+
+## The problem
+
+Real servers send no score, so release 0.3.0 made no second attempts on them. On recorded text it
+missed 1.09 times as many jobs as a fixed split, and left over half of the small model's slots idle.
+
+Throwaway prototypes, whose figures are not reproduced here, put second attempts at 6.6 points, more
+than all other knowledge together. They gave mean token probability an AUC of 0.58 on GSM8K, and an
+output's length, shape and words 0.72 to 0.78. Agreement cut misses on chained GSM8K questions from
+34% to 24%, but drafts that ran in turn made jobs 1.6 times slower.
+
+`benchmarks/routing/signals.py` measures two signals on the tuning half of the recordings:
+
+| AUC for a right answer | GSM8K small | medium | MMLU-Pro small | medium |
+| --- | --- | --- | --- | --- |
+| Length | 0.61 | 0.62 | 0.62 | 0.55 |
+| Agreeing with the other | 0.88 | 0.83 | 0.84 | 0.65 |
+
+It also shows the ceiling. On MMLU-Pro the strongest model is right on 72% of questions and the middle
+one on 65%, so no signal can remove a quarter of the misses there.
+
+A first look at the answer finder and at how often wrong answers coincide was made before the
+benchmark's split existed. It covered half of the prompts that were then held out.
+
+## The design
+
+- **Answers are found by general rules, and their worth is measured.** The finder takes a closing
+  number from a third of simulated filler. That does no harm, since a kind of step is compared only
+  once most outputs have an answer and audits show agreement well above chance.
+- **One small model gives every probability:** a hidden difficulty with five values, and a Chinese
+  restaurant process for wrong answers. It ranks answers, prices a further one, and by numerical
+  differences gives the lessons for each model.
+- **The second draft runs beside the first,** on a stand-in for the step. Audits and exploration use
+  the same mechanism, so none of them can fail or hold up a job.
+
+## What went wrong on the way
+
+Figures are miss rates on GSM8K at 30% load, where the release has 28.5%. Each is of one to three
+seeds with noise of about a point. Only the first landed design is on main, as `fad5509`.
+
+| Version | Misses | Why |
+| --- | --- | --- |
+| Lessons from each answer's posterior | 23 to 27 | The large model sees only disagreements, and was blamed for them. |
+| Exact gradients, from the margins predicted at the start of the step | 25 | Hundreds of steps in flight corrected the same error. On MMLU-Pro a model that is right 72% of the time was put at 28%, and the planner stopped asking. |
+| Margins worked out afresh at each lesson | 18.6 to 22 | Good, but not stable. |
+| Same-model agreement teaching only the shared weights | 24 | A broken model that repeats itself looked sound, and the small one was blamed. |
+| **Models judged only by answers that came before any repeat** | 18 to 20 | |
+
+Agreement hardly tells two good models apart. Fitted to whole triples on MMLU-Pro, the large model's
+accuracy ranged from 64% to 99% as the assumed correlation and collision rate varied. So each lesson
+also pulls toward the configured order. The large model is still overrated there (87%), and the planner
+counts 0.8 of a tie-break's gain:
+
+| Share counted | GSM8K at 30%: misses, mean s | MMLU-Pro at 70% |
+| --- | --- | --- |
+| The release | 28.7, 6.1 | 48.7, 1.8 |
+| 1 | 18.2, 7.5 | 48.2, 2.1 |
+| 0.75 | 20.0, 7.3 | 48.6, 2.0 |
+| 0.55 | 24.5, 6.9 | 48.3, 1.9 |
+
+The replay repeats about 330 GSM8K questions, so weights on words can memorise them. Part of the gain
+from learning each model's topics there (about two points) may be that.
+
+Not built: a classifier on an output's words. Length alone, learned from agreement, is worth about a
+point.
+
+## Noticing a decline
+
+| Tried | Result |
+| --- | --- |
+| Name a model when its CUSUM passes a threshold, and mark it down by the whole fall | False alarms on steady GSM8K, and 2.7 points more misses when a scored model did get worse |
+| Reset its weight's precision to the prior, again and again | The weight ran to −7. |
+| **Mark it down a little, relearn at a precision of 80, and name it if it has lost to every other** | No false alarm in 20 steady runs on text |
+
+With 11 steps a second, a middle model that falls from 80% to 30% is named within two minutes on seven
+seeds of eight, and in about 30 s at the median. When jobs get harder for all models,
+one seed of eight names a model wrongly. A large model that only breaks ties takes about two minutes, and sometimes longer.
+
+A bad server is found from cross-model answers in about a minute, on nine seeds of ten. Where a model is
+mostly paired with itself, its servers are also compared with one another, which took 80 to 280 s.
+Without that, none was found. Sending side requests to a doubted server made it worse. With no slack in that test, a sound server was blamed in every run.
+
+In the MMLU-Pro replay the worsened model gives the small one's very outputs. They then agree more,
+not less, and at 70% load nothing is named.
