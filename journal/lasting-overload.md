@@ -70,8 +70,8 @@ Against 0.3.0, with times on the jobs that both complete.
 - A backlog is work borrowed from after the overload. In `cellar` it is about 70 s, so over ten minutes
   0.3.0 has a tenth more capacity to spend, and `bazaar` takes longer still to refuse anything. Shedding
   loses those two. It pays the loan back for a third of the job time, and gains more the longer an overload lasts.
-- The longest tenth conflicts with misses. In `atrium` the longest eighth is 44% of the work offered, and
-  the pool can do a quarter of that work. Misses come first, so long jobs keep only a small share.
+- The longest tenth conflicts with misses. In `atrium` the longest eighth is 43% of the work offered, and
+  the pool can do only 25%. Misses come first, so long jobs keep only a small share.
 - Where deadlines are tight, as in `atrium`, 0.3.0's queue was short already.
 
 On real processes (`benchmarks/routing/real_overload.py`: `quillmark`, 3 nodes, 40 servers, one calm minute

@@ -44,8 +44,8 @@ The aims were 0.92 and 0.85. A higher rate would reach them, but misses come fir
 room to give. A bursting tenant's time is discounted as its success is, or it would buy speed with
 quality faster than others do.
 
-In `cellar`, which has no scores, no rate moved job times by more than 2%. The configured order is then
-all that the router knows, and it promises far more from a strong model than the time costs.
+In `cellar`, which has no scores, the default moves the mean by 1% at most. The configured order is then
+all that the router knows, and it probably promises far more from a strong model than the time costs.
 
 ## `prefer`
 
