@@ -47,7 +47,7 @@ def test_an_overload_that_lasts_takes_short_jobs_first_with_a_short_queue(deadli
     pool = warm_pool()
     started_at = pool.now
     early = offer(pool, 60, deadline_s=deadline_s)
-    offer(pool, 90, deadline_s=deadline_s)
+    offer(pool, 160, deadline_s=deadline_s)
     late = offer(pool, 90, deadline_s=deadline_s)
     pool.run(60)
     assert was_shed(pool)[0].accepted_at > started_at + (35 if deadline_s else 60)

@@ -45,3 +45,10 @@ def test_a_flood_is_seen_after_more_tenants_than_are_kept():
     offer(tenants, 40, hog=300, light=10)
     assert tenants.is_over_part("hog")
     assert not tenants.is_over_part("light")
+
+
+def test_being_one_of_many_small_tenants_does_not_exempt_a_long_job_from_shedding():
+    tenants = Tenants()
+    offer(tenants, 30, **{f"school-{number}": 6 for number in range(50)})
+    assert not tenants.may_be_shed("school-0", 1.0)
+    assert tenants.may_be_shed("school-0", 50.0)

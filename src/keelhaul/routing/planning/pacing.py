@@ -114,7 +114,7 @@ class Pacing(Policy):
         shedding = self._shedding
         if not shedding.applies_to(now, job):
             return False
-        if not self._tenants.may_be_shed(job.tenant):
+        if not self._tenants.may_be_shed(job.tenant, job.remaining_tokens):
             return False
         # Its place can be filled, so a job that may well be late is not worth one.
         has_deadline = job.task.request.deadline_s is not None

@@ -8,6 +8,7 @@ is then drained and kept short, by a limit on a job's tokens that falls as the q
 import math
 
 from keelhaul.routing.backlog import Backlog
+from keelhaul.routing.estimates.odds import bounded
 from keelhaul.routing.pool.work import Job
 
 # An overload begins with a refusal, and goes on while refusals come to this share of what the pool
@@ -19,13 +20,14 @@ LASTING_S = 35.0
 PROMISED_S = 60.0
 # A job whose deadline is this many times the overload's age is expected to outwait it.
 OUTWAITING = 10.0
-# Work counts as queued if it is due within the overload's age and this many mean run times.
+# Work counts as queued if it could have been shed from the start, or is due within the overload's
+# age and this many mean run times.
 DUE_RUNS = 4.0
 # A short queue is this part of the mean job's run time, and at least these seconds.
 QUEUE_RUNS = 0.22
 LEAST_QUEUE_S = 2.0
 # The share of the pool that drains the queue. Draining at once would refuse even the shortest jobs.
-DRAIN = 0.4
+DRAIN = 0.25
 # An admitted job takes its turn within this many times the queue.
 TURN_QUEUES = 3.0
 # Jobs over the limit get this much work, whatever their length, for each token of those under it.
@@ -54,14 +56,17 @@ class Shedding:
 
     def update(self, now: float, elapsed_s: float, mean_tokens: float) -> None:
         lasted_s, run_s = self._lasted_s(now), mean_tokens * self._backlog.token_s
-        queue_s = self._backlog.wait_s(now + lasted_s + DUE_RUNS * run_s) if lasted_s else 0.0
+        due_at = now + max(OUTWAITING * LASTING_S, lasted_s + DUE_RUNS * run_s)
+        queue_s = self._backlog.wait_s(due_at) if lasted_s else 0.0
         short_s = max(QUEUE_RUNS * run_s, LEAST_QUEUE_S)
         self.turn_s = TURN_QUEUES * max(queue_s, short_s)
         if not queue_s:
             self._aim_s = self._most_tokens = math.inf
             return
-        self._aim_s = max(min(self._aim_s - DRAIN * elapsed_s, queue_s + short_s), short_s)
-        self._most_tokens = mean_tokens * math.exp(max((self._aim_s - queue_s) / short_s, -20.0))
+        if self._aim_s == math.inf:
+            self._aim_s = queue_s + short_s
+        self._aim_s = max(self._aim_s - DRAIN * elapsed_s, short_s)
+        self._most_tokens = mean_tokens * math.exp(bounded((self._aim_s - queue_s) / short_s, 20))
 
     def applies_to(self, now: float, job: Job) -> bool:
         if self._most_tokens == math.inf:

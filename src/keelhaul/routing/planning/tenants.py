@@ -49,12 +49,13 @@ class Tenants:
         if tenant := self._tenants.get(name):
             tenant.admitted_tokens += tokens
 
-    def may_be_shed(self, name: str) -> bool:
+    def may_be_shed(self, name: str, tokens: float) -> bool:
         """Never once the pool can meet all offers, nor for the sake of one other tenant's flood."""
         tenant, assured = self._tenants.get(name) or _Tenant(), ASSURED
         if tenant.tokens <= self._part:
             assured = max(1 / max(self._over_part, 1), ASSURED)
-        return tenant.admitted_tokens > assured * self._part
+        # The job itself counts, or each of many small tenants would get one of any length in.
+        return tenant.admitted_tokens + tokens / 2 > assured * self._part
 
     def is_over_part(self, name: str) -> bool:
         return name in self._tenants and self._tenants[name].tokens > self._part
