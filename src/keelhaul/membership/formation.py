@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from keelhaul.config.rules import MAX_WORKERS
 from keelhaul.config.schema import Config, split_address
 from keelhaul.consensus.replay import founding_batch
-from keelhaul.leader.sizing import default_partitions
+from keelhaul.leader.sizing import default_partitions, default_workers
 from keelhaul.membership.identity import (
     DISK_FORMAT,
     CannotStart,
@@ -158,8 +158,11 @@ class Formation:
         peers = sorted(split_address(node.peer) for node in config.nodes)
         # A partition needs a port, and nodes on one host may sit on consecutive ones.
         ports = min([MAX_WORKERS, *(b[1] - a[1] for a, b in pairwise(peers) if a[0] == b[0])])
-        cluster = config.cluster
-        return cluster.partitions or default_partitions(config.models, cluster.workers, ports)
+        workers = config.cluster.workers
+        if workers is None and len(peers) == 1:
+            # With no peers a partition costs no messages, and a worker with its own saves two hops.
+            workers = default_workers(config.models, 1, len(os.sched_getaffinity(0)))
+        return config.cluster.partitions or default_partitions(config.models, workers, ports)
 
     def _join(self, identity: Identity) -> None:
         charter = identity.charter
