@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
+from keelhaul.admission.load import LoadSignal
 from keelhaul.leader.job import Stage
 from keelhaul.leader.protocol import Offer
 from keelhaul.routing.interface import Refusal
@@ -202,3 +203,13 @@ def test_waiting_jobs_spread_to_a_new_executor_and_new_ones_go_to_both(partition
     for _ in range(40):
         partition.submit(deadline_s=30_000, timeout_s=30_000)
     assert 12 < len(first.runs) - before < 28
+
+
+def test_an_executor_with_cpu_to_spare_economizes_while_its_leader_refuses_jobs(partition):
+    executor, told = partition.add_executor(), []
+    executor.router.economize = told.append
+    for is_refusing in True, False:
+        partition.leader.executors.economize(is_refusing)
+        partition.pump()
+        executor.note_load(LoadSignal())
+    assert told == [True, False]

@@ -65,6 +65,11 @@ class Controller:
         shortage = min(self._late_s / (AIM_S / 2), 1.0) ** 2
         return _OFFERS_WANTED - shortage * (_OFFERS_WANTED - FEWEST_OFFERS_WANTED)
 
+    @property
+    def is_refusing(self) -> bool:
+        """For lack of CPU, or nearly: the busiest tenant's jobs come and go around the limit."""
+        return self._most_jobs < math.inf and self._most_jobs < 1.1 * self._busiest() + 1
+
     def refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
@@ -72,8 +77,7 @@ class Controller:
 
     def expect_a_rush(self, inherited_jobs: int = 0) -> None:
         """Work is coming that says nothing about the load, such as a take-over or a catch-up."""
-        is_refusing = self._most_jobs < 1.1 * self._busiest() + 1
-        if not is_refusing:
+        if not self.is_refusing:
             self._rush_s = _RUSH_S
             self._most_jobs += inherited_jobs
 

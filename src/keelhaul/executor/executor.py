@@ -114,7 +114,7 @@ class Executor:
 
     def note_load(self, load: LoadSignal) -> None:
         self._load = load
-        self.router.economize(load.is_high)
+        self.router.economize(load.is_high or self.holding.hold.economize)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
         for order in orders:

@@ -86,7 +86,7 @@ class Executors:
         self._sessions: dict[int, int] = {}
         self._settling_until: float | None = None
         self._review_at = 0.0
-        self._is_stale = False
+        self._is_stale = self._economizes = False
 
     @property
     def is_settled(self) -> bool:
@@ -101,6 +101,11 @@ class Executors:
     def configure(self, models: Sequence[Model]) -> None:
         self._pool = partition_slots(models, self._partition, self._partitions)
         self._is_stale = True
+
+    def economize(self, on: bool) -> None:
+        if on != self._economizes:
+            self._economizes = on
+            self._send_holds()
 
     def lead(self, now: float, term: int) -> None:
         self.term, self._settling_until = term, now + _SETTLE_S
@@ -272,7 +277,7 @@ class Executors:
                 for url, count in overstays.items()
                 if url in slots and count > own.get(url, 0)
             }
-            if (hold := Hold(executor.version, slots, occupied)) != executor.hold:
+            if (hold := Hold(executor.version, slots, occupied, self._economizes)) != executor.hold:
                 executor.hold = hold
                 self.outbox[executor.connection].append(hold)
 

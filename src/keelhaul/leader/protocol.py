@@ -34,6 +34,8 @@ class Hold(_Message, frozen=True, tag=3):
     slots: Slots
     # Of those, the ones that an earlier holder's requests still fill.
     occupied: Slots
+    # Jobs are being refused for lack of CPU, so none should be spent on second drafts.
+    economize: bool = False
 
 
 class Offer(_Message, frozen=True, tag=4):

@@ -272,6 +272,7 @@ class Partition:
             late_s = max(load.late_s, self.leader.executors.late_s)
             self._admission.observe(now - ticked_at, late_s)
             self._commits.economize(late_s)
+            self.leader.executors.economize(self._admission.is_refusing)
             replica.able = not self._keeper.trouble
             replica.tick(now)
             self.path.tick()
