@@ -1,4 +1,5 @@
 from collections import Counter
+from itertools import product
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -67,6 +68,15 @@ def test_no_holder_depends_on_a_single_server():
     for _ in range(3):
         shares = assign(whole(pool((3, 16))), [*shares, {}], ())
         assert {len(share) for share in shares} == {3}
+
+
+def test_no_partition_depends_on_a_single_server():
+    for servers, slots, partitions in product(range(1, 25), (4, 7, 16, 33), range(1, 17)):
+        (model,) = models = pool((servers, slots))
+        if default_partitions(models, partitions, 16) == partitions:
+            parts = [partition_slots(models, n, partitions)[0] for n in range(partitions)]
+            assert min(map(len, parts)) >= min(servers, 3)
+            assert sum(map(Counter, parts), Counter()) == dict.fromkeys(model.servers, slots)
 
 
 def test_partitions_divide_the_pool_and_a_draining_server_gets_no_slots():

@@ -4,6 +4,7 @@ Each slot has one holder, so a router's count of the work on its slots is exact.
 server's cached prefixes and idles the slot for a while, so as few as possible are moved.
 """
 
+import itertools
 import math
 import zlib
 from collections.abc import Collection, Sequence
@@ -29,12 +30,22 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
         end = max(total * (partition + 1) // partitions, start + 1)
         # A draining server has no slots, but somebody must still report on it.
         part = dict.fromkeys(model.draining[partition::partitions], 0)
-        for place, url in enumerate(urls):
-            first = place * model.slots
-            if (overlap := min(end, first + model.slots) - max(start, first)) > 0:
-                part[url] = overlap
+        first = 0
+        for count, url in itertools.product(_pieces(model.slots, len(urls), partitions), urls):
+            if (overlap := min(end, first + count) - max(start, first)) > 0:
+                part[url] = part.get(url, 0) + overlap
+            first += count
         parts.append(part)
     return parts
+
+
+def _pieces(slots: int, servers: int, partitions: int) -> list[int]:
+    """How to cut up each server's slots, so that every partition has some on several servers.
+
+    A job never leaves its partition, so one with a single server would fail when that does.
+    """
+    count = min(math.ceil(_LEAST_SERVERS * partitions / max(servers, 1)), partitions, slots)
+    return [slots * (n + 1) // count - slots * n // count for n in range(count)]
 
 
 def assign(pool: Sequence[Slots], held: Sequence[Slots], down: Collection[str]) -> list[Slots]:
