@@ -20,6 +20,8 @@ TURNED_AWAY = ("busy", "unavailable", "outcome_unknown")
 # Nodes are reloaded one after another, so their settings may differ for a moment.
 _SETTINGS_MAY_DIFFER_S = 10.0
 _SERVERS_OUT_SHARE = 0.2
+# A suspect server is still `up`, but its latest requests have all failed.
+_NOT_OUT = ("draining", "suspect")
 _LATE_SHARE = 0.1
 _FAILED_SHARE = 0.02
 _REFUSED_SHARE = 0.01
@@ -176,9 +178,9 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
         yield Alert("no_servers", "page", message, (model.name,))
     by_state = defaultdict(list)
     for server in servers:
-        if server.state != "up" and server.url in model.servers:
-            by_state[server.state].append(server)
-    out = sum(len(alike) for state, alike in by_state.items() if state != "draining")
+        if (server.state != "up" or server.cause) and server.url in model.servers:
+            by_state["suspect" if server.state == "up" else server.state].append(server)
+    out = sum(len(alike) for state, alike in by_state.items() if state not in _NOT_OUT)
     severity: Severity = "page" if out > _SERVERS_OUT_SHARE * len(model.servers) else "ticket"
     for state, alike in by_state.items():
         urls = [server.url for server in alike]

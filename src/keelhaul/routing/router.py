@@ -175,7 +175,7 @@ class CellRouter:
                 s.state,
                 len(s.runs),
                 s.reserve(now),
-                s.cause,
+                s.cause or s.breaker.recent_trouble(now),
                 s.tier.profiles[s.url].changed_id,
             )
             for s in (*self.cell.servers.values(), *leaving)

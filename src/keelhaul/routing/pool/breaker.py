@@ -17,6 +17,8 @@ VOUCHING_S = 30.0
 TENANTS_REMEMBERED = 4
 FIRST_TRIAL_S = 0.5
 LONGEST_TRIAL_S = 3.0
+# Failures that have not tripped the breaker are shown to the operator for this long.
+SHOWN_S = 60.0
 
 
 @dataclass(slots=True)
@@ -27,6 +29,7 @@ class Breaker:
     strikes: dict[str, set[object]] = field(default_factory=dict)
     failure: Failure | None = None
     struck_at: float = -math.inf
+    failures_in_a_row: int = 0
     # When the last few tenants were served, oldest first.
     served: dict[str, float] = field(default_factory=dict)
     # When the latest request that it answered was sent.
@@ -45,6 +48,7 @@ class Breaker:
         request can cause, for which nobody else's success is an excuse.
         """
         self.struck_at = now
+        self.failures_in_a_row = self.failures_in_a_row + 1 if self.strikes else 1
         if len(self.strikes) < WITNESSES or tenant in self.strikes:
             jobs = self.strikes.setdefault(tenant, set())
             if len(jobs) < WITNESSES:
@@ -90,6 +94,12 @@ class Breaker:
         """Whether this tenant's steps had better go elsewhere for a while."""
         is_recent = now - self.struck_at < LONGEST_TRIAL_S
         return is_recent and len(self.strikes.get(tenant, ())) >= WITNESSES
+
+    def recent_trouble(self, now: float) -> str:
+        """What keeps going wrong, even if too few jobs or tenants have met it to prove a fault."""
+        keeps_failing = self.strikes and self.failures_in_a_row >= WITNESSES
+        is_recent = now - self.struck_at < SHOWN_S
+        return self.failure.message if self.failure and keeps_failing and is_recent else ""
 
     def is_untested_by(self, tenant: str) -> bool:
         """Whether all that is known against the server comes from one other tenant."""
