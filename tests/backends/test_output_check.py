@@ -277,3 +277,10 @@ async def test_a_large_output_is_checked_to_its_end(harness):
     cities = [{"city": str(n)} for n in range(3000)]
     assert (await harness.play(said(json.dumps(cities)), task=rows)).finish_reason == "stop"
     assert "$[3000]" in (await harness.play(said(json.dumps([*cities, {}])), task=rows))[1]
+
+
+async def test_a_running_count_after_the_first_token_is_not_the_end(harness, monkeypatch):
+    monkeypatch.setattr(stream, "TAIL_S", 0.0)
+    first, rest = framed(marked("one ") + usage(1, 9)), [marked("two"), usage(2, 9), DONE]
+    assert (await harness.play([HEAD, first, 1.2, *streamed(*rest)[1:]])).text == "one two"
+    assert (await harness.play([HEAD, first, CLOSE]))[0] is Fault.DISCONNECTED

@@ -29,6 +29,8 @@ from keelhaul.jobs.view import Job, Rendered
 _SUBMIT_TRIES = 3
 # Sending the same request again cannot help with these, which a 400 tells OpenAI's clients.
 _CALLERS_FAULTS = ("context_exceeded", "rejected")
+# A stream's status waits this long for text, since servers refuse a request at once.
+_STATUS_HELD_S = 1.0
 _AUTO = Workflow("auto", (StepRequest(kind="chat"),), live=True)
 
 
@@ -42,6 +44,38 @@ class _Chat:
     is_streamed: bool
     # The step whose text is sent as it comes, if any.
     live_step: int | None
+
+
+class _LateStream:
+    """A stream whose status is sent only with its first event, so that it may yet be a 400."""
+
+    def __init__(self, call: Call, form: ReplyFormat) -> None:
+        self.response = replies.event_stream()
+        self._call, self._form = call, form
+        self._opening: asyncio.Task[None] | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._opening is not None
+
+    async def open(self) -> None:
+        if self._opening is None:
+            self._opening = asyncio.create_task(self._send_opening())
+        # Several tasks write, and one that is cancelled must not leave the stream half open.
+        await asyncio.shield(self._opening)
+
+    async def open_after(self, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        with contextlib.suppress(ConnectionError):
+            await self.open()
+
+    async def write(self, events: bytes) -> None:
+        await self.open()
+        await self.response.write(events)
+
+    async def _send_opening(self) -> None:
+        await self.response.prepare(self._call.http)
+        await self.response.write(self._form.opening())
 
 
 async def models(call: Call) -> web.Response:
@@ -155,30 +189,30 @@ async def _outcome(
 
 async def _stream(call: Call, chat: _Chat) -> web.StreamResponse:
     """Unless the stream is live, text waits for its commit: an attempt may yet be discarded."""
-    response, form, sent = replies.event_stream(), chat.format, list[str]()
-    await response.prepare(call.http)
-    await response.write(form.opening())
+    stream, form, sent = _LateStream(call, chat.format), chat.format, list[str]()
     try:
         with contextlib.ExitStack() as stack:
+            stack.callback(asyncio.create_task(stream.open_after(_STATUS_HELD_S)).cancel)
             if chat.live_step is not None:
-                stack.callback(asyncio.create_task(_send_live(call, chat, response, sent)).cancel)
-            outcome = await _outcome(call, chat, lambda: response.write(form.heartbeat()))
+                stack.callback(asyncio.create_task(_send_live(call, chat, stream, sent)).cancel)
+            outcome = await _outcome(call, chat, lambda: stream.write(form.heartbeat()))
         if not outcome.text.startswith(start := "".join(sent)):
             detail = f"The text so far is not the output of job {chat.job_id}. Read the job."
             raise Problem(502, "stream_superseded", detail)
     except Problem as problem:
-        await response.write(form.error(problem))
-        return response
+        if problem.code in _CALLERS_FAULTS and not stream.has_begun:
+            raise
+        await stream.write(form.error(problem))
+        return stream.response
+    await stream.open()
     rest = outcome.text[len(start) :]
     events = (form.text(rest) if rest else b"") + form.closing(outcome)
     call.reserve_reply(len(events), urgent=True)
-    await call.send(response, events)
-    return response
+    await call.send(stream.response, events)
+    return stream.response
 
 
-async def _send_live(
-    call: Call, chat: _Chat, response: web.StreamResponse, sent: list[str]
-) -> None:
+async def _send_live(call: Call, chat: _Chat, stream: _LateStream, sent: list[str]) -> None:
     """Send one attempt's text. Another can follow it only if the process that ran it was lost."""
     source = None
     with contextlib.suppress(ConnectionError):
@@ -188,5 +222,6 @@ async def _send_live(
             if source not in (None, draft.source):
                 return
             source = draft.source
+            await stream.open()
             sent.append(draft.text)
-            await response.write(chat.format.text(draft.text))
+            await stream.write(chat.format.text(draft.text))

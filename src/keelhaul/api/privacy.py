@@ -28,6 +28,19 @@ _VOCABULARY = STANDARD_OPTIONS | frozenset(
     invalid unsupported unknown missing bad wrong empty not no cannot must should only supported
     allowed expected exceeds too long large small many at least most less greater than between
     range maximum minimum integer number string boolean array object policy filter quota rate limit
+    a an the and or but if of for in on to by with without from as when after before this that it
+    is are was were be been has have had does do did can could may will would need needs requires
+    you your please check use used instead set got given provided received found contain contains
+    one all any each both more higher lower above below equal out none null positive negative
+    request field fields argument arguments keyword keywords feature features option options values
+    parameters property types function functions tools tool_choice parallel_tool_calls calling
+    call calls image images audio text token model template chat conversation last first follow
+    followed regex guided structured output decoding compile parse parsing validation validate
+    error failed refused rejected malformed incorrect illegal unexpected unrecognized undefined
+    unimplemented implemented support supports permitted accepted enabled disabled valid match
+    duplicate recursive nested deep depth size exceed exceeded greatest flagged moderation safety
+    violates violation blocked current plan billing credit credits balance insufficient
+    insufficient_quota rate_limit_exceeded invalid_request_error overloaded busy unavailable
     """.split()  # noqa: SIM905
 )
 _ADDRESS = re.compile(

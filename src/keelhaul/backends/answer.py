@@ -40,6 +40,8 @@ class Answer:
         # Whether `[DONE]` has come.
         self.done = False
         self._has_closing_usage = False
+        # Whether its very first token came with a finish_reason.
+        self._marks_every_chunk = False
         self.fingerprint: object = None
         self._prompt = prompt
         self._model = model
@@ -62,7 +64,12 @@ class Answer:
     @property
     def has_ended(self) -> bool:
         """A finish_reason alone does not show it, since some servers put one on every chunk."""
-        return self.done or (self._has_closing_usage and self.chars == self._chars_at_first_finish)
+        is_closed = self._has_closing_usage and self.chars == self._chars_at_first_finish
+        return self.done or (is_closed and not self._marks_every_chunk)
+
+    @property
+    def has_text(self) -> bool:
+        return bool(self._pieces)
 
     def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
@@ -133,6 +140,8 @@ class Answer:
                         self._reasoning_chars += len(reasoning)
                         chars += len(reasoning)
                 if choice.finish_reason:
+                    if len(pieces) == 1 and delta is not None and delta.content:
+                        self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
             if chunk.usage is not None:
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices

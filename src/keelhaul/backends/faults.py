@@ -37,6 +37,7 @@ class AttemptError(Exception):
         self.wording = wording[:MAX_WORDING_CHARS]
         self.status = status
         self.retry_after_s = retry_after_s
+        self.cut_text = False
 
     def failure(self, model: Model, max_tokens: int) -> Failure:
         """What the router is told of a request for `max_tokens` that ended in this error."""
@@ -46,7 +47,7 @@ class AttemptError(Exception):
             return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
         if may_be_overflow and (limits := read_overflow(self.wording, self.status, max_tokens)):
             return Failure(Fault.CONTEXT, message, self.status, None, *limits)
-        return Failure(self.fault, message, self.status, self.retry_after_s)
+        return Failure(self.fault, message, self.status, self.retry_after_s, cut_text=self.cut_text)
 
 
 def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptError:

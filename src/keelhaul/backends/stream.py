@@ -171,4 +171,6 @@ class Stream(Exchange):
         # A watcher may have closed the attempt on seeing its last text.
         if self.is_open:
             self.close()
+            if isinstance(outcome, AttemptError):
+                outcome.cut_text = self._answer.has_text
             self._on_outcome(self, outcome)

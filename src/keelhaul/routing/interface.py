@@ -112,6 +112,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     cut_tokens: int | None = None
     # The server ran out of a cache that its requests share.
     cache_was_full: bool = False
+    # Some of the output had come by then.
+    cut_text: bool = False
 
 
 @dataclass(slots=True)
@@ -176,7 +178,7 @@ class ServerLoad(msgspec.Struct):
     state: str
     running: int
     reserved_tokens: int
-    # Why it is not `up`.
+    # Why it is not `up`, or else what its latest requests failed with, if they all did.
     cause: str = ""
     # The model id that it gave before and the one that it gives now, if that has changed.
     changed_id: tuple[str, str] | None = None

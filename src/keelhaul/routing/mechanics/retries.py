@@ -49,10 +49,7 @@ class Retries:
         if run is run.task.streaming:
             if fault is not Fault.CONTEXT:
                 blame.note_failure(self._cell, now, run, failure)
-            code = (
-                TOO_LONG[0] if fault is Fault.CONTEXT else _CODES.get(fault, _CODES[Fault.BROKEN])
-            )
-            self._dispatcher.end_live_step(now, step, code, said)
+            self._dispatcher.end_live_step(now, step, _code(failure), said)
             return
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, failure, self._cell.tiers)
@@ -72,7 +69,7 @@ class Retries:
             is_excused = _has_untried_server(step, run.choice.tier)
         if fault in _CODES and not is_excused:
             step.spent += 1
-            step.problem = (_CODES[fault], f"Gave up after {step.spent} failed attempts. {said}")
+            step.problem = (_code(failure), f"Gave up after {step.spent} failed attempts. {said}")
             self._cell.actions.append(SpendRetry(run.task))
             # When an outage begins, servers are found to be failing only after the fact.
             refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
@@ -115,6 +112,13 @@ class Retries:
         due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
         backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
         return now + backoff_s * self._cell.rng.uniform(0.5, 1.5)
+
+
+def _code(failure: Failure) -> str:
+    if failure.fault is Fault.CONTEXT:
+        return TOO_LONG[0]
+    # Text that was broken off is no answer, whatever broke it off.
+    return _CODES.get(Fault.UNUSABLE if failure.cut_text else failure.fault, _CODES[Fault.BROKEN])
 
 
 def _note(now: float, run: Run, failure: Failure) -> str:
