@@ -215,7 +215,54 @@ jobs a minute. Their traffic goes through tunnels that take about 0.4 of a core 
 | 4348bb0 | 5 killed, then 5 paused, a minute each; a rolling restart that waits for readiness. Before the fixes for slow machines | 189,995 | One sample showed a sound node as down, 5 s after its restart. Waits of 0.70 and 0.87 s; misses rose 0.3 and 1.0 points from 12.5%; the restart refused none of 20,232. |
 | d481f3f | The same faults, seed and machines, with the first of those fixes | 174,669 | Every promise held. Waits of 0.62 and 0.68 s; misses rose 0.4 and 1.3 points from 12.3%; the restart refused none of 19,297, but 15.4% of those missed. |
 | 7d56714 | 5 cut off; 5 powered off; one node away for 341 s, and meanwhile delay and loss, 4 slow disks, a replaced machine, an even split and power loss on all | 299,691 | Every promise held. Waits of 0.72 and 0.79 s; misses rose 0.9 and 0.6 points from 12.3%. No job was refused before the split; after the last power loss a few were, for 55 s. The absent node was ready in 2.0 s, but only 23 s of load followed. |
-| 2e82482 | The faults of the last two runs in one of 875 s | 437,851 | Every promise held, and the targets for waits, misses, the rolling restart and the absent node were met: see [the figures](../docs/guarantees.md#what-faults-cost). Three jobs timed out. The servers' record shows a step of each started 9 to 16 times, and closed at each fault or return before the 100 s or more that it needed. Not fixed; stated as a limit. Four jobs were refused some 50 s after five nodes lost power, and the cause was not isolated. |
+| 2e82482 | The faults of the last two runs in one of 875 s | 437,851 | Every promise held, and the targets for waits, misses, the rolling restart and the absent node were met: see [the figures](#what-faults-cost-in-030). Three jobs timed out. The servers' record shows a step of each started 9 to 16 times, and closed at each fault or return before the 100 s or more that it needed. Not fixed; stated as a limit. Four jobs were refused some 50 s after five nodes lost power, and the cause was not isolated. |
 
 The last four runs drew mostly fast machines, on which even the code before the fixes met the timing
 targets. So they show that the fixes do no harm. For slow machines the evidence is [on one machine](slow-hosts.md).
+
+## What faults cost in 0.3.0
+
+Every node led shards then, and a step started afresh whenever its shard moved.
+
+From one run of release 0.3.0 with default settings: 12 virtual machines of 4 cores (AMD EPYC, with
+traffic in tunnels), 600 simulated servers and 30,000 jobs a minute, recorded
+with `keelhaul chaos record`. The faults came in this order within 15 minutes. With 437,851 jobs,
+all 27 checks passed.
+
+The **stall** is the longest wait for an acknowledgement or `busy` at a sound node in the fault's
+first 10 s, so it holds queueing as well as the election, and the clients' own lag of up to 0.97 s.
+**Ready** counts from the fault's end. **Missed** is the share of the next minute's jobs that did not
+come back right and on time, and **refused** counts those that were never accepted. That minute may
+run into the next fault.
+
+| fault | stall | ready | missed | refused |
+| --- | --- | --- | --- | --- |
+| None | | | 12.3% | 0 |
+| 5 nodes killed for a minute | 1.35 s | 2.1 s | 12.8% | 0 |
+| 5 paused for a minute | 1.01 s | 0.6 s | 13.2% | 0 |
+| Each node restarted in turn (the jobs of those 45 s) | 0.16 to 0.48 s | 1.0 to 1.7 s | 14.0% | 0 |
+| 5 cut off for a minute | 0.86 s | 1.3 s | 13.9% | 0 |
+| 5 without power for 30 s | 0.86 s | 2.3 s | 13.9% | 4 |
+| One node killed, and away for 327 s, through all the faults below | 0.56 s | 2.4 s | 13.4% | 1 |
+| 30 ms and 2% loss between three sites for 30 s | 0.57 s | | 13.6% | 0 |
+| 4 disks at 20 operations a second for 30 s | 0.46 s | 0.2 s | 14.0% | 0 |
+| A machine destroyed, and replaced by an empty one | 0.63 s | 1.2 s | 16.2% | 0 |
+| An even split for 10 s | until it heals | 1.9 s | 21.9% | 91 |
+| All lose power for 9 s | until they are back | 4.9 s | 15.8% | 106 |
+| The absent node returns | | | 14.7% | 0 |
+
+After the last power loss a few jobs a second got `busy`, for 85 s. The last row counts as late the
+jobs that the run's end cut off.
+
+**A step starts afresh whenever its shard moves**, so faults that follow each other closely can keep a
+long step from ending. Three jobs failed in that way: each had a step of over 100 s, which was started
+9 times or more, and reached its `timeout_s` of 900. No other job failed unless its client meant it to.
+
+**Machines that are too slow refuse jobs, and keep the promises.**
+`python benchmarks/saturation/slow_hosts.py --scenario slow-hosts --seed 1` slows 7 nodes on one machine
+about threefold, so that its 292 jobs a second are more than they can run. It kills 3, pauses 3, freezes
+servers and restarts each node. In one run on 12 cores, with 61,445 jobs, every check passed and no job
+failed. The kill stalled it for 2.2 s and the pause for 1.7 s. It refused 21 to 24% of jobs, and 56% in
+its worst minute.
+
+In release 0.2.0, twelve nodes sharing two cores answered every request within 10 s at 250 jobs a second, but not at 500.

@@ -222,3 +222,14 @@ Reading the code afresh found what those runs had not. Each is now a test.
 | Zeros across a sector boundary made damage pass for a torn write. | Only a whole sector of zeros counts. |
 | A backup looked whole though it lacked a worker, a log or an archive, or the archive was replaced during it. | It is refused. |
 | A backfilling worker could not stop if a page came just then: Python 3.11's `wait_for` swallows that cancellation. | It uses `asyncio.timeout`. |
+
+## Figures published with 0.3.0
+
+On a shared 32-core AMD EPYC virtual machine with ext4, and not measured again with disk format 2.
+
+| | | command |
+| --- | --- | --- |
+| A durable 10 KB append, with 12 logs on one disk | median 1.0 ms, 160 to 200 µs of CPU | `append_options.py FOLDER 12` |
+| The same every 10 ms, while each of 12 workers archives 500 jobs a second | p99 2.9 to 3.2 ms | `archives_beside_logs.py FOLDER 12 500 20` |
+| Refilling a node with 5 million jobs of 0.7 KB | ready in 2.4 s, whole in 50 s (one run) | `many_retained.py FOLDER fill 5000000`, then `refill` |
+| 100 power cuts and 33 full disks | nothing confirmed was lost or damaged | `real_disk_faults.py FOLDER 100`, as root |
