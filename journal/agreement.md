@@ -65,6 +65,36 @@ from learning each model's topics there (about two points) may be that.
 Not built: a classifier on an output's words. Length alone, learned from agreement, is worth about a
 point.
 
+## Where it ended
+
+At `00558aa`, against the release on five seeds of the tuning replays, with one warm-up:
+
+| Case | Misses, % | Ratio | Mean job time, ratio | Requests a step |
+| --- | --- | --- | --- | --- |
+| GSM8K, 30% load | 18.4 against 28.9 | 0.64 | 1.20 | 1.87 |
+| GSM8K, 70% load | 32.6 against 36.0 | 0.90 | 1.12 | 1.30 |
+| MMLU-Pro, 30% load | 39.1 against 39.8 | 0.98 | about 1.15 | 1.25 |
+| MMLU-Pro, 70% load | 47.9 against 48.7 | 0.98 | about 1.05 | 1.13 |
+
+The aim was 0.75 within 1.15 times the job time. Agreement spends idle slots, and at 70% load there
+are few.
+
+## Real models
+
+`benchmarks/routing/real_models.py` asks sums of SmolLM2 135M, 360M and 1.7B on llama.cpp, through a
+real node. They are right about 0%, 53% and 85% of the time. **It has not shown a gain.** The machine
+was shared, so the servers' speed varied between runs more than the routers did.
+
+| Run | Misses, % |
+| --- | --- |
+| The release | 46.8 |
+| Two drafts of this design, at other times. They compared almost no answers. | 43.6 and 59.0 |
+| The release and a late draft at once, both overloaded | 70.7 and 69.0 |
+
+It did show two faults. The small model agrees with nobody, which hid that the other two agree, so
+agreement is now measured for each model. And a new pool audited too slowly for six slots. A pool with
+no spare slot still learns nothing, and goes on sending its overflow to a model that is always wrong.
+
 ## Noticing a decline
 
 | Tried | Result |
@@ -72,6 +102,11 @@ point.
 | Name a model when its CUSUM passes a threshold, and mark it down by the whole fall | False alarms on steady GSM8K, and 2.7 points more misses when a scored model did get worse |
 | Reset its weight's precision to the prior, again and again | The weight ran to −7. |
 | **Mark it down a little, relearn at a precision of 80, and name it if it has lost to every other** | No false alarm in 20 steady runs on text |
+
+On GSM8K at 70% load the worsened model was named within a minute in five runs of five, and after
+small changes and a new warm-up in only two of five. The middle model is full there, so it is seldom
+compared. With scores it takes 5 to 20 s. In `library`, where jobs stay on one model for its cache, one
+of four steady runs of 500 s still named a sound model.
 
 With 11 steps a second, a middle model that falls from 80% to 30% is named within two minutes on seven
 seeds of eight, and in about 30 s at the median. When jobs get harder for all models,

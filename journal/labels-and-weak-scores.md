@@ -24,7 +24,7 @@ Their noise is about 0.3. None of the losing versions was committed.
 | Trusting a histogram for 500, 620 or 750 scores | At 500 a reversed order went uncorrected on 2 seeds of 40, and at 620 on none. At 750 `beta` lost 2 points. |
 
 Together these gave 0.95 times the release's misses over six worlds. The value on time, which came
-later, spends most of that on shorter jobs.
+later, spends all of that on shorter jobs.
 
 ## Labels
 
@@ -42,6 +42,10 @@ and 0.3.
 | A learned offset for each tenant's labels | 14.1 there, and `atrium` lost 1.6 with honest labels |
 | **Ignoring a run of labels of one kind** | Such a tenant teaches nothing. |
 
+After 20,000 labels, at `00558aa`, the ratios to the release's misses were 0.93 in `atrium` and
+`ladder`, 0.97 in `cellar`, 0.99 in `dockyard`, 1.0 in `bazaar` and 1.03 in `quillmark`, in about 0.9
+times its job time. The aim was 0.88.
+
 Labels do not teach correlations; the bounds above stand in for that. If successes are reported a
 fifth as often as failures, misses are about a point higher than with fair labels.
 
@@ -56,9 +60,12 @@ since noise is shared too. Two things can. The correlation with what other jobs 
 0.29 for eleven real scales and within 0.005 of 0 for noise. The coskewness of successive scores is
 weaker, and is added to it.
 
+After a warm-up, scores with an AUC of 0.5, 0.58 or 0.7 were at most 0.1 points worse than none, in four
+worlds.
+
 The test is slow on purpose. A first version decided after 16,000 scores, condemned `foundry`'s vague
 but useful score, and lost 4 points there. It now takes 28,000, which is seconds at full scale and
-minutes in one cell. Until then a useless score does its harm. It also discards some scores with an AUC
+minutes in one cell. Until then a useless score costs 1.5 to 4.5 points. It also discards some scores with an AUC
 of 0.7 that would have been worth a point or two.
 
 Forgetting what the score taught has to go on for a while. Done once, the jobs in flight retaught the
@@ -73,5 +80,5 @@ shared under 64-bit keys. When a table fills, the names with the least evidence 
 
 ## Cost
 
-With no answers to compare, these changes add about a tenth to the router's CPU for a step, most of it
-for the weights of words by model. With agreement, a step takes three to five times the release's.
+By a sampled profile, these changes add about a tenth to the router's CPU for a step where no answers
+are compared. With agreement, a step takes two to four times the release's.
