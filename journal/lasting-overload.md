@@ -24,7 +24,7 @@ did weighting by the chance of success.
 ## The options
 
 Three times capacity for ten minutes, one seed, misses in percent. Differences under 0.5 are noise.
-Only the last row of this table is in the code, and the others were not committed.
+The last row is in the code. Rows with no commit were not kept.
 
 | | quillmark | atrium | cellar |
 | --- | --- | --- | --- |
@@ -33,7 +33,8 @@ Only the last row of this table is in the code, and the others were not committe
 | The same with no floor on prices from the limit | 57.9 | 70.9 | 60.7 |
 | The same, inversely proportional to the queue's square | 57.5 | 71.6 | 61.3 |
 | The same with no share for long jobs, or for tenants over their part | 54.5 | 66.5 | 58.0 |
-| **An aim that falls gradually, from 35 s, with smaller assured shares** | 52.9 | 60.9 | 56.8 |
+| An aim that falls gradually, from 35 s, with smaller assured shares (`fa0bf0f`) | 52.9 | 60.9 | 56.8 |
+| **The same, drained more slowly** | 52.5 | 61.8 | 56.0 |
 
 Three things were wrong with the first design, and traces showed each.
 
@@ -52,30 +53,51 @@ The wait before acting trades a surge against an overload. Points added to 0.3.0
 surge were 0.1 with no shedding, 0.3 to 0.8 at 30 s, 1.8 at 22 s, and 2.5 to 10 at 10 s. In the lasting
 overload, 22 s gained only 0.4 points over 30 s.
 
+### Between a surge and ten minutes
+
+The two cases of the benchmark hid a third. Draining gives back the backlog's worth of work, and an
+overload that ends soon afterwards never earns that back. Three times capacity for 150 s, in points
+added to 0.3.0's misses over six worlds:
+
+| | Mean | Worst | Mean job time over ten minutes |
+| --- | --- | --- | --- |
+| 40% of the pool drains | 8.1 | 11.9 | 0.55 |
+| 25% | 6.0 | 9.3 | 0.61 |
+| 12% | 4.4 | 9.3 | 0.68 |
+| **25%, with two faults mended** | 3.4 | 5.7 | 0.64 |
+
+A worst case that ignored the rate gave the faults away. The aim followed every dip in the queue. And
+work with loose deadlines entered the count late, which then refused nearly everything. Misses come
+first, so the slower drain was chosen. **Overloads of a few minutes still miss more than in 0.3.0.**
+
+In `flood.py`, ten times capacity for 200 s, hits a second are 93 and 94 in `quillmark` (cold, and after
+a calm minute) against 103 and 91, and 61 and 65 in `harbor` against 83 and 86. A third to a half of `harbor`'s
+loss remains with shedding turned off (71 and 79), and that part was not explained.
+
 ## Result
 
 Against 0.3.0, with times on the jobs that both complete.
 
 | | quillmark | atrium | cellar | bazaar | dockyard | ladder | aim |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Misses | 0.91 | 0.80 | **1.04** | **1.08** | 0.91 | 0.89 | 0.85 |
-| Mean | 0.57 | 0.66 | 0.36 | 0.34 | 0.54 | 0.58 | 0.45 |
-| Admitted on time, % | 96.9 | 99.0 | 98.3 | 98.5 | 98.8 | 97.1 | 96 |
-| Longest tenth missed, % | 92 | 95 | 88 | 92 | 92 | 93 | |
+| Misses | 0.91 | 0.81 | **1.02** | **1.01** | 0.92 | 0.88 | 0.85 |
+| Mean | 0.63 | 0.76 | 0.45 | 0.48 | 0.68 | 0.66 | 0.45 |
+| Admitted on time, % | 96.8 | 98.9 | 98.2 | 98.6 | 98.2 | 96.8 | 96 |
+| Longest tenth missed, % | 93 | 95 | 89 | 93 | 93 | 93 | |
 | The same in 0.3.0 | 86 | 84 | 90 | 84 | 82 | 86 | |
-| Points added in the 50 s surge | 0.3 | 0.7 | 0.0 | 1.4 | 1.0 | −1.7 | 1.5 |
+| Points added in the 50 s surge | 0.2 | 0.4 | 0.0 | 1.4 | 1.0 | −1.4 | 1.5 |
 
 **The aims for misses, the mean and the longest tenth were missed.**
 
 - A backlog is work borrowed from after the overload. In `cellar` it is about 70 s, so over ten minutes
   0.3.0 has a tenth more capacity to spend, and `bazaar` takes longer still to refuse anything. Shedding
-  loses those two. It pays the loan back for a third of the job time, and gains more the longer an overload lasts.
+  gains no hits in those two. It pays the loan back for half the job time, and gains more the longer an overload lasts.
 - The longest tenth conflicts with misses. In `atrium` the longest eighth is 43% of the work offered, and
   the pool can do only 25%. Misses come first, so long jobs keep only a small share.
 - Where deadlines are tight, as in `atrium`, 0.3.0's queue was short already.
 
 On real processes (`benchmarks/routing/real_overload.py`: `quillmark`, 3 nodes, 40 servers, one calm minute
-first, one run each on a busy machine, shedding from 30 s):
+first, one run each on a busy machine, with the faster drain, from 30 s):
 
 | 0.3.0 / now | Missed | Admitted on time | Mean of all completed |
 | --- | --- | --- | --- |
