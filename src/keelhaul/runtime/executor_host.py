@@ -18,6 +18,7 @@ from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
 from keelhaul.runtime.bugs import log_job_bug, stop_process
+from keelhaul.runtime.output_batching import OutputBatching
 from keelhaul.telemetry.tally import Tally, add
 
 _log = logging.getLogger(__name__)
@@ -46,6 +47,7 @@ class ExecutorHost:
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.load = load
         self._client = ModelClient(self._finished, self._failed)
+        self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._tally = tally
         self._on_busy = on_busy
@@ -135,7 +137,9 @@ class ExecutorHost:
             except Exception as error:
                 self.core.raised(now, request.attempt, error)
         elif isinstance(request, Close):
-            count_usage(self._tally, request.attempt)
+            # One that has finished was counted then.
+            if not self._outputs.discard(request.attempt):
+                count_usage(self._tally, request.attempt)
             self._client.close(request.attempt)
         elif isinstance(request, Follow):
             self._client.watch(request.attempt, partial(self._drafted, request.attempt))
@@ -159,8 +163,10 @@ class ExecutorHost:
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
         count_usage(self._tally, attempt, completion)
+        self._outputs.add(attempt, completion)
+
+    def _deliver(self, attempt: Attempt, completion: Completion) -> None:
         self.core.finished(self._now(), attempt, completion)
-        self._pump()
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
         add(self._tally.attempts_failed, failure.fault.value)
