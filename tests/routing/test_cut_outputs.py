@@ -158,6 +158,22 @@ def naming(ids):
     return lambda a: Completion(ids[a.server], "stop", 9, 20, model_id=ids[a.server])
 
 
+@pytest.mark.parametrize(("reloads", "outputs"), [(False, {"same"}), (True, {"same", "other"})])
+def test_a_router_that_takes_over_knows_what_each_server_answered_as(reloads, outputs):
+    ids = {"only-0": "same", "only-1": "same"}
+    holder, heir = Pool(one_model(), naming(ids)), Pool(one_model(), naming(ids))
+    heir.router.hold(heir.now, heir.models, {})
+    assert {holder.result().output for _ in range(20)} == {"same"}
+    holder.router.share(holder.now)  # The first report is lost.
+    heir.router.absorb(heir.now, holder.router.share(holder.now + 5))
+    ids["only-0"] = "other"
+    if reloads:
+        holder.router.hold(holder.now, one_model(), dict.fromkeys(ids, 4))
+        heir.router.absorb(heir.now, holder.router.share(holder.now + 6))
+    heir.router.hold(heir.now, heir.models, dict.fromkeys(ids, 4))
+    assert {heir.result().output for _ in range(20)} == outputs
+
+
 def test_a_server_that_changes_its_model_is_not_believed_until_a_reload():
     ids = {"only-0": "alias-1", "only-1": "alias-2"}
     pool = Pool(one_model(), naming(ids))

@@ -3,6 +3,8 @@
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
+import msgspec
+
 from keelhaul.config.schema import Model
 from keelhaul.jobs import steps
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
@@ -25,12 +27,15 @@ from keelhaul.routing.mechanics.dispatch import Dispatcher
 from keelhaul.routing.mechanics.retries import Retries
 from keelhaul.routing.mechanics.watch import Watch
 from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool.model_ids import Ids, ModelIds
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Job, Run, Step
 
 # Where no cache has been found, this share of steps still looks for one.
 FOLLOWED_WITHOUT_CACHES = 0.03
+
+_decode_shared = msgspec.msgpack.Decoder(tuple[bytes | None, Ids]).decode
 
 
 class CellRouter:
@@ -41,6 +46,7 @@ class CellRouter:
         self.policy = make_policy(cell)
         self._dispatcher = Dispatcher(cell, self.policy)
         self._skips = Skips()
+        self._model_ids = ModelIds(cell.tiers)
         self._retries = Retries(cell, self._dispatcher)
         self._watch = Watch(cell, self._dispatcher, self._retries)
 
@@ -201,12 +207,16 @@ class CellRouter:
         ]
 
     def share(self, now: float) -> bytes | None:
-        return self.cell.predictor.share()
+        learned, ids = self.cell.predictor.share(), self._model_ids.share(now)
+        return msgspec.msgpack.encode((learned, ids)) if learned or ids else None
 
     def absorb(self, now: float, shared: bytes) -> None:
         # News that cannot be read can be done without.
         with contextlib.suppress(ValueError):
-            self.cell.predictor.absorb(shared)
+            learned, ids = _decode_shared(shared)
+            self._model_ids.absorb(ids)
+            if learned is not None:
+                self.cell.predictor.absorb(learned)
 
     def save(self) -> bytes:
         return self.cell.predictor.save()
