@@ -1,4 +1,4 @@
-# Prometheus alerts for one cluster. Scrape every node, with an operator's key:
+# Prometheus alerts for one cluster. Scrape every node and runner, with an operator's key:
 #
 #   rule_files: [alerts.yml]
 #   scrape_configs:

@@ -1,4 +1,4 @@
-"""This node's figures as Prometheus text. Labels come from the config or from fixed sets."""
+"""This node's figures as Prometheus text. Only the `tenant` label may come from a client."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -28,7 +28,7 @@ _COUNTERS = {
     "jobs_accepted": "Jobs saved on a majority.",
     "jobs_completed": "Jobs that ended with an output.",
     "jobs_on_time": "Jobs completed within their deadline.",
-    "elections_won": "Times that this node took a shard over.",
+    "elections_won": "Times that this node became the leader of a log.",
 }
 _LABELLED_COUNTERS = {
     "jobs_failed": ("code", "Jobs that ended with an error."),
@@ -134,7 +134,7 @@ def _models(models: list[ModelLoad]) -> Iterator[Metric]:
 
 
 def _node(load: NodeLoad) -> Iterator[Metric]:
-    yield _gauge("shards_owned", "Shards whose jobs this node runs.", load.shards_owned)
+    yield _gauge("shards_owned", "Replicated logs that this node leads.", load.shards_owned)
     yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
     yield _gauge(
         "backfill_jobs_left", "Ended jobs still to copy, roughly.", load.backfill_jobs_left
