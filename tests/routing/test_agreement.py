@@ -138,6 +138,17 @@ def test_a_side_request_reserves_tokens_and_stops_on_a_cancel():
     assert pool.is_idle()
 
 
+@pytest.mark.parametrize("is_open", [False, True])
+def test_side_requests_outlast_a_job_only_if_it_has_ended(is_open):
+    pool = ScriptedPool(models(2, 16))
+    pool.length = lambda attempt: 3000 if attempt.reason in SIDE else 100
+    pool.run(100, 1, open=is_open)
+    pool.run(40)
+    sides = [run for run in pool.sent if run.reason in SIDE]
+    assert sides
+    assert all(run in pool.closed for run in sides) == is_open
+
+
 def test_side_requests_yield_to_real_steps():
     pool = QuizPool()
     job_with_a_side_request(pool)

@@ -87,6 +87,9 @@ class CellRouter:
                 self._skips.observe(request, passed, task.results[passed])
         if index == len(request.steps):
             self.cell.predictor.note_end(job.forecast)
+            if request.open:
+                # A waiting job holds no server, and a cancel would no longer reach this router.
+                self._dispatcher.sides.cancel(now, task)
             self._dispatcher.forget(now, job)
             return
         if done := len(job.step_tokens) - (len(request.steps) - index):
