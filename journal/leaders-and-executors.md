@@ -80,3 +80,65 @@ servers, and 15 urgent jobs arriving a second. One run each:
 | leaders and executors | 0 of 440 | 0 of 796 |
 
 The node that ran the jobs took 19.5 s to stop, against 0.8 s, because it let its steps finish.
+
+## Measured
+
+The design met its aims for what survives and what can grow, and missed those for CPU.
+[The figures of 0.3.0](performance-of-0.3.0.md) are from faster machines, so it was run again beside each of these.
+
+### One machine
+
+`keelhaul bench cluster today`, in turn with 0.3.0, three times each, on a 32-core machine that ran nothing else.
+The first two groups had a warm-up of 22 s and measured 8 s; the rest had 32 s and 10 s.
+
+| | CPU a step, ms | acknowledgement p50; p99, ms | free-slot gap p50; p99, ms |
+| --- | --- | --- | --- |
+| 0.3.0 | 3.72, 3.35, 3.30 | 20, 17, 21; 41, 28, 40 | 17, 16, 19; 35, 27, 38 |
+| first version: 12 executors, each asked about every job | 3.32, 3.05, 3.05 | 28, 27, 22; 89, 65, 42 | 20, 20, 17; 44, 40, 28 |
+| that, with 6 executors | 3.20, 3.01, 2.82 | 21, 21, 20; 82, 43, 66 | 17, 17, 17; 27, 32, 51 |
+| that, with naps of 2.5 ms and not 1 | 3.01, 2.97, 2.95 | 29, 23, 24; 91, 43, 86 | 23, 18, 20; 71, 33, 75 |
+| 0.3.0 | 3.00, 3.32, 2.84 | 21, 21, 19; 53, 38, 47 | 19, 19, 17; 38, 33, 36 |
+| 8 executors, not asked while they have room; followers write at once | 2.96, 2.97, 3.05 | 14, 16, 15; 61, 54, 42 | 12, 15, 12; 52, 68, 26 |
+
+The target was 0.65 times the CPU. One leader does cut the messages, but a node that runs no jobs still takes
+0.29 cores at this load, and twelve of those are nearly half the total. Its profile is flat: HTTP 25%, receiving and
+applying entries 20%, the log's thread 15%. Meanwhile steps gained two messages, output checks and a larger router.
+
+Twelve idle nodes took 0.70, 0.79 and 0.78 cores against 0.74, 0.71 and 0.62, on a busy machine. Executors' connections
+to every node are the likely cause. A lone node with two workers and one partition took 1.2 times the CPU of 0.3.0,
+since its second worker passed everything on, so a lone node now gives each worker a partition.
+
+Restarting five nodes in turn refused and failed nothing in either version. Misses by the minute were 15.4% before and
+14.0, 14.1 and 15.4% during it, against 16.0% before and 15.7% during for 0.3.0. The machine was busy and this is one
+run each, so the target of half a point is neither shown nor refuted.
+
+### Ten times the load
+
+Twelve nodes of 8 cores, 6,000 servers, 5,000 offers a second; the test loop took 7.3 ms. One run each, from 40 s to 90 s.
+
+| | admitted a second | refused | machines busy, cores |
+| --- | --- | --- | --- |
+| 0.3.0 | 4,273 | 14.7% | 6.9 |
+| first version | 3,325 | 34% | 6.8 |
+| cycles lengthen when executors are late, not only the leader | 3,315 | 34% | 6.8 |
+| also outputs in batches, and no second drafts while the leader refuses | 3,530 | 28.8% | 6.7 |
+
+**Where CPU is the limit and there are no runners, the new design carries 0.83 of what the old one did.** Two of the
+causes were mine. I dropped 0.3.0's batching of outputs as needless, since it was tied to the commit cycle, and it was
+what kept the router's code in the processor's caches. And the limit on jobs can be set by the leader's lateness, while
+executors gave up second drafts only by their own. Longer cycles, my first guess, changed nothing that these runs can show. The rest
+of the gap is not explained, and these runs cannot separate the design's cost from that of the new router and output checks.
+
+With the first version and 8 runners of 4 cores, 3,640 jobs a second were admitted from 40 s to 60 s, against 3,596
+without. A machine's executors all get equal slots, but a runner's 4 workers had two each and a node's 8 had one, so the
+runners were strained and the nodes kept most of the jobs. Sharing by what a process can do is the next thing to try.
+Killing five nodes in that run for 40 s refused 73% in the first 10 s, 51% in the next 30 s, and 75% and 55% in the two
+spans of 20 s after they returned. The target was 2%, for a cluster that was not overloaded to begin with.
+
+With the nodes unable to reach the servers and 2,100 offers a second, 4 runners admitted 971 jobs a second and 8 admitted
+1,862, which is 1.92 times against a target of 1.8. The sizes in the target, 6, 12 and 24, were not run.
+
+### Why it was kept
+
+Running steps survive elections, reloads and planned stops; membership and workers can change; runners scale; and the median
+acknowledgement is a quarter quicker. Against that stands the loss at the CPU limit, where 0.3.0 had no remedy and this has runners.
