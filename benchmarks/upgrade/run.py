@@ -17,7 +17,7 @@ import uvloop
 
 from keelhaul.chaos import report
 from keelhaul.chaos.checks import targets
-from keelhaul.chaos.clients import replies
+from keelhaul.chaos.clients import process, replies
 from keelhaul.chaos.faults import kinds, schedule
 from keelhaul.chaos.faults.stage import Stage
 from keelhaul.chaos.record import Fault
@@ -46,6 +46,8 @@ def _in_both_releases(value: Any) -> Any:
 
 # At import, so that the client processes do it too.
 replies._checksum = lambda value, whole=replies._checksum: whole(_in_both_releases(value))
+# Release 0.3.0 has no open jobs.
+process._SPECIAL_ROLES["append"] = 0
 
 
 async def all_at_once(stop: schedule.NodeFault, stage: Stage) -> None:
