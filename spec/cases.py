@@ -21,7 +21,7 @@ TWO_LEADERS = "newest["
 
 HARM = "ONLY_VISIBLE_HARM"
 LEAN = "UNSYNCED=0 READS=0"
-THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 VICTIMS=6 ELECTED=1 OLD_DISKS=0 {LEAN}"
+THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 
 
@@ -56,7 +56,8 @@ MUST_HOLD = [
     large("4 nodes, reads", "N=4 TERMS=2 CRASHES=1 UNSYNCED=0"),
     large("4 nodes, 2 crashes", f"N=4 TERMS=1 CRASHES=2 {LEAN}"),
     large("3 nodes, 2 crashes, reads", "N=3 TERMS=2 CRASHES=2"),
-    large("4 nodes, 3 crashes", THREE_CRASHES),
+    large("4 nodes, 3 crashes of followers", f"{THREE_CRASHES} VICTIMS=6"),
+    large("4 nodes, 3 crashes with the leader", f"{THREE_CRASHES} VICTIMS=3"),
     large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
@@ -87,7 +88,7 @@ MUST_FAIL = [
     large("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_LEADERS),
     Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
-    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES}", THIN),
+    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES} VICTIMS=6", THIN),
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
