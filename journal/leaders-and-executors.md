@@ -105,8 +105,13 @@ The target was 0.65 times the CPU. One leader does cut the messages, but a node 
 applying entries 20%, the log's thread 15%. Meanwhile steps gained two messages, output checks and a larger router.
 
 Twelve idle nodes took 0.70, 0.79 and 0.78 cores against 0.74, 0.71 and 0.62, on a busy machine. Executors' connections
-to every node are the likely cause. A lone node with two workers and one partition took 1.2 times the CPU of 0.3.0,
-since its second worker passed everything on, so a lone node now gives each worker a partition.
+to every node are the likely cause. The figures above come before outputs were batched again.
+
+A lone node (`nodes-1`, 13 s of warm-up, a shared machine) took 4.20, 3.90 and 4.45 ms a step against 2.96, 3.09 and 3.15,
+and 254 MiB against 219. I blamed its single partition, since the second worker then passes everything on, and gave each
+worker of a lone node a partition. That was wrong: side by side, two partitions took 4.34, 4.57 and 3.90 ms, and one took
+4.22, 4.05 and 3.99. The rule stays only so that one process does not lead for all of a large node's workers, as in 0.3.0.
+The cause is not known.
 
 Restarting five nodes in turn refused and failed nothing in either version. Misses by the minute were 15.4% before and
 14.0, 14.1 and 15.4% during it, against 16.0% before and 15.7% during for 0.3.0. The machine was busy and this is one
