@@ -31,18 +31,33 @@ and times are medians of ratios. The first row is close to 0.3.0's own rate, so 
 Charging long jobs more buys the tail more cheaply than a higher rate does. They are few, so their
 lost quality costs few misses, and they hold much of the strong models' time.
 
-The default is 0.035 with a power of 0.5. After the changes to learning, in six worlds at 30, 70 and 95%
+The first default was 0.035 with a power of 0.5. After the changes to learning, in six worlds at 30, 70 and 95%
 load and in bursts:
 
 | Cost | Power | Points | Mean | p99 |
 | --- | --- | --- | --- | --- |
 | 0.012 | 0.5 | −0.36 | 1.01 | 0.96 |
-| **0.035** | **0.5** | −0.05 | 0.95 | 0.87 |
+| 0.035 | 0.5 | −0.05 | 0.95 | 0.87 |
 | 0.025 | 1 | +0.14 | 0.94 | 0.84 |
 
 The aims were 0.92 and 0.85. A higher rate would reach them, but misses come first, and they had no
 room to give. A bursting tenant's time is discounted as its success is, or it would buy speed with
 quality faster than others do.
+
+On the finished router, 0.035 cost more misses than that. The first run on the held-out worlds showed it
+(1.01 times 0.3.0's misses at the median, and six rows of 44 worse by over a point), as the tuning worlds
+already had. So the rate was swept once more, on the six tuning worlds alone, with 20,000 jobs a case. Each
+cell has two medians of 18 rows: 50% and 95% load and a model that gets worse, then 70% load, bursts and a cold start.
+
+| Cost | Misses | Rows of 36 worse by over a point | Mean | p99 |
+| --- | --- | --- | --- | --- |
+| 0.012 | 1.000, 0.995 | 1 | 1.00, 1.00 | 0.94, 0.95 |
+| 0.018 | 1.005, 0.998 | 3 | 0.98, 0.99 | 0.88, 0.90 |
+| **0.025** | 1.006, 1.001 | 1 | 0.96, 0.98 | 0.86, 0.90 |
+| 0.035 | 1.021, 1.006 | 4 | 0.92, 0.95 | 0.82, 0.85 |
+
+No rate reaches 0.95 of the misses. The default is the highest at which they stay level with the lowest
+rate's. This is the only change that the held-out worlds prompted, and they were run again after it.
 
 In `cellar`, which has no scores, the default moves the mean by 1% at most. The configured order is then
 all that the router knows, and it probably promises far more from a strong model than the time costs.

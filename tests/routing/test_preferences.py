@@ -28,5 +28,5 @@ def test_speed_keeps_a_stronger_model_that_is_hardly_slower():
 
 
 def test_quality_waits_for_a_model_that_is_too_slow_for_the_default():
-    assert large_share(5, 400, deadline_s=300) < 0.3
+    assert large_share(5, 400, deadline_s=300) < 0.5
     assert large_share(5, 400, deadline_s=300, prefer="quality") > 0.7

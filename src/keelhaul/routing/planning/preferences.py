@@ -5,7 +5,7 @@ import math
 from keelhaul.routing.pool.work import Job
 
 # What it costs a job to take as long again as the pool's mean job does.
-BALANCED_COST = 0.035
+BALANCED_COST = 0.025
 SPEED_COST = 0.68
 QUALITY_COST = 0.003
 # Where jobs are quicker than this, the time that a weaker model saves is too little to notice.
