@@ -4,7 +4,7 @@
 
 The router was a fifth or more of a node's Python time. The aims were half of its CPU for a step with
 no more misses, and no call longer than about 2 ms. **Neither was reached.** On the virtual clock it
-takes about 0.6 times as long, and in a real cluster about 0.83. The [benchmark](../docs/routing-benchmark.md#the-routers-own-cost)
+takes about 0.6 times as long, and in a real cluster about 0.83. The [benchmark](routing-of-0.3.0.md#the-routers-own-cost)
 has the times.
 
 They vary by a fifth on a shared machine, so changes were steered by counting bytecodes with
