@@ -107,3 +107,9 @@ async def test_the_example_alerts_use_only_metrics_that_exist(api):
     expressions = " ".join(rule["expr"] for group in groups for rule in group["rules"])
     used = set(re.findall(r"keelhaul_\w+", expressions))
     assert used and used <= {name for name, *_ in await scrape(api)}
+
+
+async def test_a_runner_has_no_disk_metrics(api):
+    assert ("keelhaul_disk_free_bytes",) in await scrape(api)
+    api.service.worker_reports[0] = report("a", is_runner=True)
+    assert not [name for name, *_ in await scrape(api) if "disk" in name]

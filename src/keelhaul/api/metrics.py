@@ -18,8 +18,9 @@ from prometheus_client.registry import Collector
 from keelhaul.api.call import Call
 from keelhaul.api.cluster import survey
 from keelhaul.api.service import WorkerReport
-from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
+from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.api.totals import model_totals, node_total
+from keelhaul.config.schema import Config
 from keelhaul.routing.interface import ModelLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.tally import BUCKETS_S, model_and_tenant
@@ -70,7 +71,7 @@ async def scrape(call: Call) -> web.Response:
         _alerts(status.alerts),
         _servers(status),
         *_models(model_totals(service.config, reports)),
-        *(_node(node_total(service.config, reports)) if reports else ()),
+        *(_node(service.config, reports) if reports else ()),
         *_counters(reports),
         *_histograms(reports),
     ]
@@ -133,9 +134,13 @@ def _models(models: list[ModelLoad]) -> Iterator[Metric]:
         yield family
 
 
-def _node(load: NodeLoad) -> Iterator[Metric]:
+def _node(config: Config, reports: list[WorkerReport]) -> Iterator[Metric]:
+    load = node_total(config, reports)
     yield _gauge("shards_owned", "Replicated logs that this node leads.", load.shards_owned)
     yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
+    # A runner has no disk, which must not read as a full one.
+    if reports[0].is_runner:
+        return
     yield _gauge(
         "backfill_jobs_left", "Ended jobs still to copy, roughly.", load.backfill_jobs_left
     )
