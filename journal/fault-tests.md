@@ -197,6 +197,51 @@ expire early or never, and in one try only the new one failed with expiry's hold
 restores the simulator's hunt exactly and adds a case. `test_strain.py` is as exact as before, but about a
 laxer rule: steps may now queue for a share of the deadline, where 0.8 s used to bring refusals.
 
+### An independent check of leaders, executors and changes of membership
+
+The promises were listed afresh, and judged by a separate client, mock servers and checks that share no
+code with `keelhaul chaos`. That program is not in the repository. It sent about 40 jobs a second in
+bursts, 70% from one tenant, with hot keys, rival appends, live chats, tags, feedback and two readers of
+the feed. Nodes and runners were killed, paused, wiped, given old disks, stopped and reconfigured, also in
+mid-change, between 1 and 12 nodes and with 1 and 2 partitions. It cut no links and tried no disk errors.
+The 32 cores were shared, at a load average of 10 to 82.
+
+It caught a planted stale read, leaked reservation and forgotten key, all in one run. It missed
+`false-refusal.patch` twice, having no stalled disks, and caught a cruder form of that bug.
+
+| commit | run | jobs | result |
+| --- | --- | --- | --- |
+| fa0bf0f | two runs that move 3 founders to 1 founder and 2 new nodes | 11,261 | **Failed**: the change never ended. In one, the last reads ran out of time at the stuck nodes, which left 899 jobs unjudged. |
+| fa0bf0f to 069bdb7 | 19 other runs, among them those two after the fix | 43,078 | passed |
+| aef3f8b; f3679ac | `mixed` on 3 and 12 nodes, seeds 4103 and 4112; runners and changes on 5, 4205 | 17,918; 19,811; 6,331 | passed |
+| 49506d3 | 11 runs | 27,099 | Passed. The slowest reply took 3.7 s. |
+| 49506d3 | a flood of 16 slots, with faults | 2,632 | **Failed** five checks, through the test's own mistake: see below. |
+| 49506d3 | that flood, with the same seed and the mistake mended | 2,628 | Passed, with 108,813 `busy` replies. The slowest stop took 22.4 s. |
+| 49506d3 | `mixed` on 3 and 12 nodes, 4303 and 4312; runners and changes on 5, 4305 | 17,480; 17,344; 5,671 | passed |
+
+**The bug.** The membership held no address for a founder, and the new nodes' file leaves out those that
+are going. So they reached one voter where recovery needs two. The tests had grown from one node, or kept
+enough founders. Since b73146d the first stage of a change records those addresses.
+
+**The flood.** The test took its last reads 70 s after the load, while the servers were still full, and
+so compared later events with unfinished jobs. Started again on that run's disks, the cluster had
+finished all but 51 open jobs that waited for their client, and every output and prompt agreed with the
+servers' record. The test now waits for an idle pool; nobody else has reviewed that change. The run does
+show that in a lasting overload an accepted job can wait over 140 s between two steps.
+
+Changed tests were compared with what they replaced.
+
+| test | verdict |
+| --- | --- |
+| The tests rewritten for one leader | As strict: the time limits are the same or shorter. Those that went were about spreading one partition's shards. |
+| `test_editing_the_file_changes_no_vote` | As strict, for the new rule that such a node waits and does not exit. |
+| The planted "backfill is taken for a lost archive", now a scripted test | As strict: it fails with that bug planted. |
+| The checks of `keelhaul chaos`, and the simulator | No limit was loosened. The exceptions are for appends and waiting jobs. The simulator has three more endings, so each older one gets a fifth fewer seeds. |
+| The upgrade's checksum | It covers every field of 0.3.0 but `server`, which tenants now see in another form. |
+| `test_slow_disks.py` | Looser than its first draft. With steady fsyncs of 1.4 s it bounds the first commit at 10 s, but with 0.4 to 2.4 s only the election. There the first commit took 7.0 to 11.5 s, and **over 10 s in 6 of 24 runs**. Not fixed. |
+| The search with three crashes | Looser, since the leader could no longer crash. It can again in [a second search](membership.md#what-was-searched). |
+| Three tests of naming a bad model or server | Looser: two pass on either of two seeds, and one allows a false alarm on one of three. They catch a broken detector, but not a somewhat worse one. |
+
 ## Runs on separate machines
 
 12 virtual machines of 3 cores, two of 6 for the 600 servers and one of 8 for the clients, at 30,000

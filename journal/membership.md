@@ -89,5 +89,6 @@ elections and recovery on two to five nodes:
 Wider bounds on the second and last rows were stopped unfinished at 20 to 30 GB, with no violation so far.
 So was four nodes with three crashes of any node, since a start may now pick any unused number. It holds
 when two followers may crash, and when the leader and one follower may (6,540,896 states).
+One run in which the leader and two followers may crash also held, in 93,314,512 states and 10 minutes.
 The simulator covers more: 19,300 schedules passed, 7,500 of them with changes, in which 8,237 changes were
 completed among 22,000 lost or old disks in all.
