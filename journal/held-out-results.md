@@ -32,6 +32,27 @@ warm-up would look the same. Running tuning worlds from several warm-ups is the 
 The gains are where 0.3.0 was blind: prefix caches, and answers that can be compared. Where it already had
 scores, the new estimators gained nothing that these runs can show.
 
+## On a real cluster
+
+The virtual clock says that a cold start is no worse than under 0.3.0. A real cluster disagrees. Each run had
+12 nodes and 600 servers of `quillmark` on one machine, started cold, and was offered 500 jobs a second. Jobs
+still running at the end count as missed. One run each; the first two ran side by side, and so did the last two.
+
+| | cores | offers; then waited | missed | right, of those completed | requests a job |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 15 | 90 s; 100 s | 12.8% | 90.3% | not counted |
+| now | 15 | 90 s; 100 s | 17.0% | 85.5% | not counted |
+| now | 32 | 60 s; 70 s | 17.1% | 86.7% | 5.70 |
+| now, 1,024 slots an executor, and the leader never stops second drafts | 16 | 60 s; 60 s | 17.5% | 86.9% | 5.64 |
+| now, second drafts never given up for lack of CPU | 16 | 60 s; 60 s | 17.7% | 86.9% | 5.62 |
+
+In the first pair the nodes used 1,193 and 1,112 s of CPU, and nothing was refused, failed or lost.
+
+Jobs have 3 to 8 steps, so there seem to be few second attempts. The first guess was that executors, at three
+quarters of a core, gave them up for lack of CPU. The last row refutes that. Still to try: the same story on
+the virtual clock with twelve routers (`benchmarks/routing/real_cluster.py`), a warm pool, and bisecting. Each
+release also ran its own simulated servers, which differ slightly, so run both against one pool.
+
 ## Every row of the final run
 
 Pairs are new and 0.3.0. Times are ratios on the jobs that both complete. Rivals were not tuned for the
