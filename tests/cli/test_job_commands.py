@@ -82,7 +82,7 @@ async def test_a_listing_pages_and_shows_text_as_text(api):
     "command", ["get job_0000", "get job_0000 --json", "explain job_0000", "jobs", "jobs --json"]
 )
 async def test_no_command_prints_a_control_character(api, command):
-    text = "a\x1b]0;x\x07\x9b2J\x7f\r\x00b"
+    text = "a\x1b]0;x\x07\x9b2J\x7f\r\x00\u202e\u2067b"
     job = {"input": text, "tenant": text, "steps": [{"kind": f"{text}\nStep 9"}]}
     submitted = await keelhaul(api, "submit", "-", input=json.dumps(job))
     shown = (await keelhaul(api, *command.split())).output

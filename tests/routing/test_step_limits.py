@@ -27,6 +27,29 @@ def test_a_job_that_nothing_can_run_fails_quickly_and_harms_no_server(fault, cod
     assert len(pool.sent) <= 10
 
 
+@pytest.mark.parametrize("servers", [1, 4])
+@pytest.mark.parametrize(("limit", "length"), [(4096, 100), (4000, 3000), (2048, 1500), (300, 100)])
+def test_a_limit_that_is_never_named_is_found_and_remembered(servers, limit, length):
+    pool = ScriptedPool(models(servers, names=("only",)))
+    pool.fault = lambda attempt: Fault.REJECTED if attempt.max_tokens > limit else None
+    pool.length = lambda attempt: length
+    for _ in range(2):
+        tasks = [pool.submit() for _ in range(6)]
+        pool.run(400)
+        assert [task.results[0].finish_reason for task in tasks] == ["stop"] * 6
+        assert {load.state for load in pool.router.server_loads(pool.now)} == {"up"}
+    assert [task.results[0].attempts for task in tasks] == [1] * 6
+
+
+def test_an_answer_too_long_for_a_limit_that_is_never_named_fails_its_job():
+    pool = ScriptedPool(models(2, names=("only",)))
+    pool.fault = lambda attempt: Fault.REJECTED if attempt.max_tokens > 1100 else None
+    pool.length = lambda attempt: 1500
+    task = pool.submit()
+    pool.run(400)
+    assert pool.failures == {task: "context_exceeded"}
+
+
 def test_many_bad_jobs_do_not_shut_out_a_good_one():
     pool = ScriptedPool()
     pool.fault = lambda attempt: Fault.BROKEN if attempt.task.request.input == "bad" else None

@@ -20,6 +20,8 @@ from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
 AT_ONCE = 64
 LISTING_TIMEOUT_S = 5.0
 TRIAL_TOKENS = 16
+# A server that is only busy gets these further chances. One that is out of quota fails them all.
+BUSY_PAUSES_S = (0.5, 1.0, 2.0)
 
 _TRIAL = Task("job_check", JobRequest("Hello.", (StepRequest("Reply with one word."),)), 0.0)
 _OPENING_TAG = re.compile(r"\s*<(think|thinking|reasoning)>")
@@ -107,22 +109,29 @@ class _Inspector:
 
     async def _check_trial(self, model: Model, finding: Finding) -> None:
         """A real request, because a wrong key can pass every health check."""
-        attempt = Attempt(_TRIAL, model.name, finding.url, TRIAL_TOKENS)
-        trial = self._trials[attempt] = asyncio.get_running_loop().create_future()
-        self._client.send(attempt, model)
-        await asyncio.wait([trial], timeout=self._timeout_s)
-        self._client.close(attempt)
-        if not trial.done():
+        outcome = await self._try(model, finding.url)
+        for pause_s in BUSY_PAUSES_S:
+            if isinstance(outcome, Failure) and outcome.fault is Fault.OVERLOADED:
+                await asyncio.sleep(pause_s)
+                outcome = await self._try(model, finding.url)
+        if outcome is None:
             finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
-        elif isinstance(outcome := trial.result(), Completion):
+        elif isinstance(outcome, Completion):
             _check_completion(model, outcome, finding)
-        elif outcome.fault is Fault.OVERLOADED:
-            finding.warnings.append(f"refused to be tried: {outcome.message}")
         else:
             hint = outcome.status == 404 and "/v1" not in finding.url
             finding.errors.append(
                 f"POST /chat/completions: {outcome.message}{'; most URLs end in /v1' * hint}"
             )
+
+    async def _try(self, model: Model, url: str) -> Completion | Failure | None:
+        """None if the request did not end in time."""
+        attempt = Attempt(_TRIAL, model.name, url, TRIAL_TOKENS)
+        trial = self._trials[attempt] = asyncio.get_running_loop().create_future()
+        self._client.send(attempt, model)
+        await asyncio.wait([trial], timeout=self._timeout_s)
+        self._client.close(attempt)
+        return trial.result() if trial.done() else None
 
     def _settle(self, attempt: Attempt, outcome: Completion | Failure) -> None:
         self._trials.pop(attempt).set_result(outcome)

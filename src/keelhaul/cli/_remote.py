@@ -18,7 +18,8 @@ from rich.text import Text
 
 from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError
 
-_CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+# The last ranges change the direction of the text after them, and so could disguise a line.
+_CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f\u202a-\u202e\u2066-\u2069]")
 
 
 def remote(

@@ -42,7 +42,9 @@ class Cell:
         for rank, model in enumerate(models):
             tier = old_tiers.get(model.name) or Tier(model, self.predictor.position(model.name))
             if tier.model is not model:
-                tier.profiles.clear()  # a reload is how the operator says that servers have changed
+                # A reload is how the operator says that servers have changed.
+                tier.profiles.clear()
+                tier.most_accepted_tokens = tier.most_accepted_chars = 0
             tier.model, tier.rank, tier.servers = model, rank, []
             tier.margin = ordered_margin(rank, len(models))
             self.tiers.append(tier)

@@ -28,6 +28,8 @@ LEAST_GROWTH = 1.1
 DEFAULT_GROWTH = 4
 MOST_DEFAULT_TOKENS = 1 << 18
 MAX_RESTARTS = 3
+# A request that is rejected for no stated limit is tried with less, down to this `max_tokens`.
+LEAST_GUESSED_TOKENS = 256
 # A cache that stays full for this long with nothing else of ours in it is too small for the step.
 FULL_CACHE_S = 10.0
 # A server whose cache was full may run this many more requests at once for each that it finishes.
@@ -108,6 +110,9 @@ def note_accepted(run: Run, completion: Completion) -> None:
     tier, prompt_tokens = run.choice.tier, completion.prompt_tokens
     profile, fit = tier.profiles[run.server], run.step.fits.get(tier)
     run.host.most_running += RUNNING_GROWTH
+    if not _is_within_accepted(run):
+        tier.most_accepted_tokens = max(tier.most_accepted_tokens, run.max_tokens)
+        tier.most_accepted_chars = max(tier.most_accepted_chars, run.step.prompt_chars)
     if run.max_tokens > profile.room(prompt_tokens or 0):
         profile.context_tokens = profile.most_output_tokens = math.inf
     if fit is None:
@@ -116,6 +121,46 @@ def note_accepted(run: Run, completion: Completion) -> None:
     if prompt_tokens + fit.refused_tokens < tier.model.context_tokens:
         for refuser in fit.unexplained:
             refuser.context_tokens = prompt_tokens + run.max_tokens
+    if fit.is_guessed:
+        # The rejections were our fault, and one model's servers are usually set up alike.
+        run.step.rejections.clear()
+        for url in tier.model.servers:
+            tier.profiles[url].most_output_tokens = run.max_tokens
+
+
+def _is_within_accepted(run: Run) -> bool:
+    tier = run.choice.tier
+    return (
+        run.max_tokens <= tier.most_accepted_tokens
+        and run.step.prompt_chars <= tier.most_accepted_chars
+    )
+
+
+def guess_at_limit(run: Run) -> bool:
+    """The request was rejected with no word of a limit. Returns whether to try it with less.
+
+    Our own `max_tokens` is suspect if no server of the model has taken so large a request, and
+    the first rejection was not just one server's. A step searches in this way only once.
+    """
+    step, tier = run.step, run.choice.tier
+    fit = step.fits.get(tier)
+    if fit is None or not fit.is_guessed:
+        if step.has_guessed_limit or tier not in step.tries or _is_within_accepted(run):
+            return False
+        fit = step.fits.setdefault(tier, Fit(run.max_tokens))
+        step.has_guessed_limit = fit.is_guessed = True
+    if run.max_tokens <= LEAST_GUESSED_TOKENS and not fit.cut_tokens:
+        del step.fits[tier]
+        return False
+    fit.refusals += 1
+    fit.refused_tokens = run.max_tokens
+    if fit.cut_tokens:
+        fit.room = (fit.cut_tokens + run.max_tokens) // 2
+    else:
+        fit.room = run.max_tokens // (2 if fit.refusals == 1 else 4)
+    if fit.room <= LEAST_GROWTH * fit.cut_tokens:
+        step.barred.add(tier)
+    return True
 
 
 def is_momentary(now: float, run: Run, failure: Failure) -> bool:

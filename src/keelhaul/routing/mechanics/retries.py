@@ -56,6 +56,9 @@ class Retries:
             step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
             self._dispatcher.route(now, step)
             return
+        if fault is Fault.REJECTED and fitting.guess_at_limit(run):
+            self._dispatcher.route(now, step)
+            return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._cell, now, run, failure)
         _note_setback(now, run, is_considered=fault in _CONSIDERED)

@@ -40,5 +40,7 @@ class Fit:
     refusals: int = 0
     # Servers that refused it without saying what their limit is.
     unexplained: list[Profile] = field(default_factory=list)
+    # Whether the refusals did not even say that the request was too large.
+    is_guessed: bool = False
     # How often the search began again because a server had less room than the settings say.
     restarts: int = 0

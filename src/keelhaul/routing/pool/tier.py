@@ -44,6 +44,8 @@ class Tier:
         self.servers: list[Server] = []
         # By URL, so that they outlast the slots here.
         self.profiles = defaultdict[str, Profile](Profile)
+        # The largest `max_tokens` and the longest prompt that its servers have taken.
+        self.most_accepted_tokens = self.most_accepted_chars = 0
         # Slots on healthy servers, and those servers that have one free.
         self.slots = 0
         self.open: list[Server] = []

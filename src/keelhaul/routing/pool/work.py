@@ -127,6 +127,7 @@ class Step(msgspec.Struct, eq=False):
     # The limit on its output if it has none of its own. It is raised after it has cut one.
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
+    has_guessed_limit: bool = False
     # The code and message to fail with if nothing else can be tried.
     problem: tuple[str, str] | None = None
     ended: list[Decision] = []
