@@ -62,7 +62,7 @@ class Predictor:
         self.agreement = Agreement(tiers, self._table, regression)
         self._calibration = Calibration(self._table, regression)
         self._declines = Declines(tiers, regression)
-        self._validity = Validity()
+        self._validity = Validity(tiers)
         self._stakes = Stakes(self._table, regression)
         self.judge = Judge(self.quality, self._declines, self._validity)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)

@@ -7,6 +7,7 @@ scores go together more than its high ones do: successive scores have a negative
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 
 import msgspec
 
@@ -24,6 +25,9 @@ LEARNING = 8000
 FEWEST = 20_000
 MOST = 80_000
 RETRIAL = 400_000
+# While a new pool fills, short and easy steps end first, which reverses the trace. That lasts for a
+# few steps in each slot, so a large pool needs more scores than `LEARNING` to get past it.
+LEARNING_PER_SLOT = 5
 MEAN_RATE = 0.002
 # Jobs in flight and other cells go on teaching what the scores said, for about this many reviews.
 FORGETTING_REVIEWS = 40
@@ -42,7 +46,8 @@ class Trial(msgspec.Struct, array_like=True):
 
 
 class Validity:
-    def __init__(self) -> None:
+    def __init__(self, tiers: Sequence[Tier]) -> None:
+        self._tiers = tiers
         self.trial = Trial()
         self._fresh, self._unshared = Traces(), Traces()
         # For each model, the running means of a score's rank and of its step's prediction.
@@ -69,7 +74,8 @@ class Validity:
     def absorb(self, news: Traces) -> None:
         trial = self.trial
         trial.scores += news.count
-        if trial.scores > LEARNING and not trial.is_lost:
+        slots = sum(tier.model.slots * len(tier.model.servers) for tier in self._tiers)
+        if trial.scores > max(LEARNING, LEARNING_PER_SLOT * slots) and not trial.is_lost:
             _add(trial.traces, news)
 
     def review(self, is_vouched_for: bool) -> bool:
