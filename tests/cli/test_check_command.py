@@ -58,6 +58,7 @@ async def test_a_good_pool_passes_without_remarks(check):
     ("listing", "trial", "settings", "exit_code", "words"),
     [
         (LISTING, reply(401, b"no hunter2"), 'api_key = "hunter2"', 1, "refused the api_key"),
+        (LISTING, reply(429, {"error": "insufficient_quota"}), "", 1, "insufficient_quota"),
         (reply(403), SCORED, "", 0, "1 of 1"),
         (reply(401), reply(401), "", 1, "HTTP 401"),
         (reply(503, b"Loading model"), SCORED, "", 1, "Loading model"),

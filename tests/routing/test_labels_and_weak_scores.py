@@ -65,6 +65,15 @@ def test_a_useless_score_is_found_out_with_no_labels(separation, is_read, monkey
     assert any(task.results[0].attempts > 1 for task in restarted.work(10)) == is_read
 
 
+@pytest.mark.parametrize(("servers", "is_lost"), [(10, True), (300, False)])
+def test_scores_are_not_judged_while_a_large_pool_fills(servers, is_lost):
+    test = validity.Validity(ScriptedPool(models(servers, 32)).router.cell.tiers)
+    for _ in range(50):
+        test.absorb(validity.Traces(count=1000, total=-30))
+        test.review(is_vouched_for=False)
+    assert test.trial.is_lost == is_lost
+
+
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])
 def test_labels_measure_a_scores_worth(separation):
     pool = scored_pool(separation)
