@@ -3,7 +3,7 @@
 import pytest
 from support.scripted_partition import ScriptedPartition
 
-from keelhaul.executor import executor as executor_module
+from keelhaul.executor import run as run_module
 from keelhaul.executor.run import Run
 from keelhaul.leader.handout import Handout
 from keelhaul.leader.job import LiveJob, Stage
@@ -75,7 +75,7 @@ def test_an_error_in_taking_a_job_over(monkeypatch, owner, name, is_poisoned):
 def test_an_error_in_packing_an_output(monkeypatch):
     partition = ScriptedPartition()
     executor = partition.add_executor()
-    plant(monkeypatch, executor_module, "pack_result", lambda result: result.output == "poison")
+    plant(monkeypatch, run_module, "pack_result", lambda result: result.output == "poison")
     poisoned = partition.submit()
     partition.answer(executor, "poison")
     assert_only_the_poisoned_job_fails(partition, [partition.submit()], poisoned)

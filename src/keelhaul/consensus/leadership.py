@@ -4,7 +4,7 @@ from keelhaul.consensus.messages import Append, DurableState
 from keelhaul.consensus.outbox import Gained, Outbox
 from keelhaul.consensus.read_index import ReadIndex
 from keelhaul.consensus.shard import Shard
-from keelhaul.jobs.records import Record
+from keelhaul.jobs.records import Record, Summary
 
 
 class Leadership:
@@ -26,10 +26,10 @@ class Leadership:
         """Until an entry of its own term commits, a leader does not know how far others got."""
         return self.shard.commit >= self._first
 
-    def propose(self, now: float, record: Record | None) -> None:
+    def propose(self, now: float, record: Record | None, summary: Summary | None = None) -> None:
         shard = self.shard
         time_s = max(shard.clock(now), shard.log.last.time_s)
-        shard.extend(shard.log.last_index, [shard.ledger.new_entry(shard.term, time_s, record)])
+        shard.append(shard.ledger.new_entry(shard.term, time_s, record, summary))
         self._outbox.tell_all = True
 
     def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:

@@ -37,7 +37,7 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.witnesses import Witness
 from keelhaul.consensus.writes import Write, Writes
 from keelhaul.jobs.coverage import Coverage, Run
-from keelhaul.jobs.records import Accepted, Record
+from keelhaul.jobs.records import Accepted, Record, Summary
 
 # On faster disks than this, neither elections nor requests are troubled by other writes.
 _SLOW_SYNC_S = 0.25
@@ -164,10 +164,12 @@ class Replica:
     def serves(self, shard: int) -> bool:
         return self.elections.serves(shard)
 
-    def propose(self, now: float, shard: int, record: Record | None) -> None:
+    def propose(
+        self, now: float, shard: int, record: Record | None, summary: Summary | None = None
+    ) -> None:
         if not self.serves(shard):
             raise RuntimeError(f"shard {shard} is not served here")
-        self.elections.led[shard].propose(now, record)
+        self.elections.led[shard].propose(now, record, summary)
         self.has_new_job |= isinstance(record, Accepted)
 
     def begin_read(self, shard: int) -> float:

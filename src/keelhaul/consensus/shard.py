@@ -70,7 +70,17 @@ class Shard:
         if index < self.commit:
             raise RuntimeError(f"shard {self.number} would lose committed entry {self.commit}")
         self._outbox.change_bytes += self.splice(index, entries)
-        self._outbox.changes.append(Extend(self.number, index, entries))
+        self._outbox.changes.append(Extend(self.number, index, list(entries)))
+
+    def append(self, entry: Entry) -> None:
+        """For a leader, whose entries come one by one and share a change until the next write."""
+        changes = self._outbox.changes
+        last = changes[-1] if changes else None
+        if type(last) is Extend and last.shard == self.number:
+            self._outbox.change_bytes += self.splice(self.log.last_index, [entry])
+            last.entries.append(entry)
+        else:
+            self.extend(self.log.last_index, [entry])
 
     def splice(self, index: int, entries: list[Entry]) -> int:
         """Cut the log after `index` and add `entries`, in memory only. Returns their size."""

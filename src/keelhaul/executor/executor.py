@@ -21,11 +21,10 @@ from keelhaul.executor.holding import Holding
 from keelhaul.executor.ready import Ready
 from keelhaul.executor.run import Run
 from keelhaul.jobs.ledger import acceptance
-from keelhaul.jobs.packing import pack_result
-from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent
 from keelhaul.jobs.steps import UnknownCallError, local_result
 from keelhaul.leader import protocol
-from keelhaul.leader.protocol import Notice, Order, Output, Profile, Release, Setback, Status
+from keelhaul.leader.protocol import Notice, Order, Profile, Release, Setback, Status
 from keelhaul.routing.interface import (
     Attempt,
     Close,
@@ -319,9 +318,7 @@ class Executor:
             # Another output won the step, and only the leader has its text.
             self._release(now, run)
         else:
-            result, output = run.pending
-            run.commit(result)
-            if output.record.last:
+            if run.commit(*run.pending).last:
                 self.router.advance(now, run)
                 # An open job may have more steps by now, which only the leader knows.
                 (self._release if run.request.open else self._forget)(now, run)
@@ -361,11 +358,7 @@ class Executor:
             run.failures += 1
             self.attachment.send(Setback(RetrySpent(run.slot, run.nonce, step, run.failures)))
         elif run.pending is None:
-            result, last = action.result, step + 1 == len(run.request.steps)
-            attempt = self._random.randrange(1, 1 << 63)
-            record = StepDone(run.slot, step, last, pack_result(result), run.nonce, attempt)
-            run.pending = result, Output(record, result.model, result.output_tokens)
-            self.attachment.send(run.pending[1])
+            self.attachment.send(run.output(action.result, self._random.getrandbits(63) or 1))
 
     def _tell_obstacle(self, run: Run) -> None:
         run.told_obstacle = run.obstacle

@@ -1,12 +1,15 @@
 """A job, as the executor that runs it knows it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState
-from keelhaul.jobs.records import Entry
+from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.packing import pack_result, repack_history
+from keelhaul.jobs.records import Entry, StepDone, Summary
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.jobs.result import StepResult
 from keelhaul.leader.protocol import Claim, Output
@@ -21,6 +24,8 @@ class Run(Task):
     slot: bytes = b""
     nonce: str = ""
     tenant: str = ""
+    # Its committed records, still packed.
+    history: list[Entry] = field(default_factory=list)
     # False until the job's acceptance is known to be committed.
     accepted: bool = False
     # The current step's result and the message that carries it, until the leader confirms it.
@@ -53,6 +58,7 @@ class Run(Task):
             slot=record.slot,
             nonce=record.nonce,
             tenant=record.tenant,
+            history=history,
             failures=job.retries_spent,
             sent=job.retries_spent,
         )
@@ -65,10 +71,25 @@ class Run(Task):
         attempt = 0 if self.pending is None else self.pending[1].record.attempt
         return Claim(self.slot, self.nonce, len(self.results), attempt)
 
-    def commit(self, result: StepResult) -> None:
+    def output(self, result: StepResult, attempt: int) -> Output:
+        """The message that carries the current step's result, which is pending from now on."""
+        step, summary = len(self.results), None
+        last = step + 1 == len(self.request.steps)
+        record = StepDone(self.slot, step, last, pack_result(result), self.nonce, attempt)
+        # An open job may have been appended to, which only its leader knows.
+        if last and not acceptance(self.history).open_steps:
+            repacked = repack_history([*self.history, Entry(0, 0.0, record)])
+            outputs = [(each.model, each.output_tokens) for each in (*self.results, result)]
+            summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
+        self.pending = result, Output(record, result.model, result.output_tokens, summary)
+        return self.pending[1]
+
+    def commit(self, result: StepResult, output: Output) -> StepDone:
         self.results.append(result)
+        self.history.append(Entry(0, 0.0, output.record))
         self.pending, self.drafted_at = None, -math.inf
         self.failures = self.inherited_failures = self.sent = 0
+        return output.record
 
     def may_move(self, now: float) -> bool:
         """Whether another executor could take it with no work lost."""

@@ -1,29 +1,42 @@
 """Works out what reports count of a job, once, as it ends."""
 
+from collections.abc import Iterable
+
 import msgspec
 import zstandard
+from msgspec.structs import replace
 
 from keelhaul.jobs.packing import model_and_tokens, unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Entry, Facts, Failed, StepDone
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
 
 
 def facts_of(accepted: Accepted, history: list[Entry]) -> Facts | None:
     """None for a job that is being failed because its records cannot be read."""
-    tokens: dict[str, int] = {}
-    due_from_s, ended_s = history[0].time_s, history[-1].time_s
+    steps = [entry.record for entry in history if isinstance(entry.record, StepDone)]
     try:
-        request = unpack_request(accepted.body)
-        for entry in history:
-            if isinstance(record := entry.record, StepDone):
-                model, count = model_and_tokens(record.body)
-                if model:
-                    tokens[model] = tokens.get(model, 0) + count
-            elif isinstance(record, Appended) and record.count:
-                due_from_s = entry.time_s
+        outputs = [model_and_tokens(step.body) for step in steps]
+        return timed(untimed_facts(unpack_request(accepted.body), outputs), accepted, history)
     except (zstandard.ZstdError, msgspec.DecodeError):
         return None
-    is_early = ended_s - due_from_s <= (request.deadline_s or DEFAULT_DEADLINE_S)
+
+
+def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:
+    """The part that an executor knows. Each output is a model's name and a count of tokens."""
+    tokens: dict[str, int] = {}
+    for model, count in outputs:
+        if model:
+            tokens[model] = tokens.get(model, 0) + count
+    return Facts(request.workflow or "", 0, False, tokens)
+
+
+def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
+    """Add the part that depends on the shard's clock."""
+    due_from_s, ended_s = history[0].time_s, history[-1].time_s
+    for entry in history if accepted.open_steps else ():
+        if isinstance(entry.record, Appended) and entry.record.count:
+            due_from_s = entry.time_s
+    deadline_s = accepted.deadline_s or unpack_request(accepted.body).deadline_s
+    is_early = ended_s - due_from_s <= (deadline_s or DEFAULT_DEADLINE_S)
     on_time = is_early and not isinstance(history[-1].record, Failed)
-    milliseconds = round(1000 * (ended_s - history[0].time_s))
-    return Facts(request.workflow or "", milliseconds, on_time, tokens)
+    return replace(facts, milliseconds=round(1000 * (ended_s - history[0].time_s)), on_time=on_time)

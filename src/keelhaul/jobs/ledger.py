@@ -5,8 +5,8 @@ from itertools import takewhile
 
 import msgspec
 
-from keelhaul.jobs.facts import facts_of
-from keelhaul.jobs.packing import pack_history, repack_history
+from keelhaul.jobs.facts import facts_of, timed
+from keelhaul.jobs.packing import pack_history, repack_history, with_times
 from keelhaul.jobs.records import (
     Accepted,
     Appended,
@@ -18,6 +18,7 @@ from keelhaul.jobs.records import (
     Record,
     RetrySpent,
     StepDone,
+    Summary,
     ends_job,
 )
 from keelhaul.jobs.row import Row
@@ -92,19 +93,25 @@ class Ledger:
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
 
-    def new_entry(self, term: int, time_s: float, record: Record | None) -> Entry:
+    def new_entry(
+        self, term: int, time_s: float, record: Record | None, summary: Summary | None = None
+    ) -> Entry:
         """For a leader. If the record will end a job, the entry carries that job's row."""
         entry = Entry(term, time_s, record)
-        if isinstance(record, (StepDone, Failed, Appended)) and ends_job(record):
-            history = self.live.get(record.slot)
-            # The nonce ties the entry to this job, whose history can only grow.
-            if history and record.nonce == history.nonce:
-                whole = [*history, entry]
-                facts = facts_of(acceptance(whole), whole)
-                return Entry(
-                    term, time_s, record, repack_history(whole) or b"", len(history), facts
-                )
-        return entry
+        if not isinstance(record, (StepDone, Failed, Appended)) or not ends_job(record):
+            return entry
+        history = self.live.get(record.slot)
+        # The nonce ties the entry to this job, whose history can only grow.
+        if not history or record.nonce != history.nonce:
+            return entry
+        whole, accepted = [*history, entry], acceptance(history)
+        # An executor does not know which of its failed attempts were recorded.
+        if summary is None or len(history) != history.steps + 1:
+            repacked, facts = repack_history(whole), facts_of(accepted, whole)
+        else:
+            repacked, facts = summary.repacked, timed(summary.facts, accepted, whole)
+        repacked = with_times(repacked, history[0].time_s, time_s) if repacked else b""
+        return Entry(term, time_s, record, repacked, len(history), facts)
 
     def rows_since(self, index: int) -> list[Row]:
         rows = list(takewhile(lambda row: row.index > index, reversed(self._rows)))

@@ -1,10 +1,11 @@
 """How a job's text is laid out in bytes, in the log and in the archive.
 
 A record's body is compressed once, by its author, and stays so on the wire, in memory and on disk.
-But a job's steps have much in common. So when it ends, its leader compresses all of it again as one
-text, which is about a third smaller, and every replica archives that.
+But a job's steps have much in common. So when it ends, all of it is compressed again as one text,
+which is about a third smaller, and every replica archives that.
 """
 
+import struct
 from importlib import resources
 from typing import Any
 
@@ -13,12 +14,14 @@ import zstandard
 from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
-from keelhaul.jobs.records import Accepted, Entry, StepDone
+from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
 
-# Larger jobs compress well enough record by record, and would hold up the leader for over 0.5 ms.
+# Larger jobs compress well enough record by record, and would hold up a process for over 0.5 ms.
 _MOST_REPACKED_BYTES = 64 << 10
+# These precede a repacked job: a mark, and when it was accepted and ended. Only its leader knows.
+_TIMES, _TIMES_MARK = struct.Struct("<cdd"), b"t"
 
 # Stored jobs cannot be read without it, so it never changes. A better one would get another id.
 _DICTIONARY = zstandard.ZstdCompressionDict(
@@ -114,7 +117,10 @@ def pack_history(history: list[Entry]) -> bytes:
 
 
 def repack_history(history: list[Entry]) -> bytes | None:
-    """As one compressed text, without what only running the job needed. None if it cannot be."""
+    """As one compressed text, without what only running the job needed. None if it cannot be.
+
+    Pass the result to `with_times`.
+    """
     entries, room = [], _MOST_REPACKED_BYTES
     try:
         for entry in history:
@@ -127,7 +133,7 @@ def repack_history(history: list[Entry]) -> bytes | None:
                     record = StepDone(b"", record.step, record.last, expand(body))
                 else:
                     record = replace(record, body=expand(body))
-            is_timed = entry is history[-1] or not isinstance(record, StepDone)
+            is_timed = isinstance(record, Appended)
             entries.append(Entry(0, entry.time_s if is_timed else 0.0, record))
     except zstandard.ZstdError:
         # The job is being failed for this very record, and that must still work.
@@ -135,5 +141,15 @@ def repack_history(history: list[Entry]) -> bytes | None:
     return _compress_harder(_encode_history(entries))
 
 
+def with_times(repacked: bytes, accepted_s: float, ended_s: float) -> bytes:
+    return _TIMES.pack(_TIMES_MARK, accepted_s, ended_s) + repacked
+
+
 def unpack_history(packed: bytes) -> list[Entry]:
-    return _decode_history(expand(packed))
+    if not packed.startswith(_TIMES_MARK):
+        return _decode_history(expand(packed))
+    _, accepted_s, ended_s = _TIMES.unpack_from(packed)
+    history = _decode_history(_decompress(packed[_TIMES.size :]))
+    history[0] = Entry(0, accepted_s, history[0].record)
+    history[-1] = Entry(0, ended_s, history[-1].record)
+    return history

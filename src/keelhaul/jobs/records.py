@@ -87,6 +87,14 @@ class Facts(_Record, frozen=True, tag=1):
     trial: str = ""
 
 
+class Summary(_Record, frozen=True):
+    """A job's row, as far as its executor can make it, which spares the one leader that work."""
+
+    # Empty if the job is too large to repack.
+    repacked: bytes
+    facts: Facts
+
+
 class Verdict(_Record, frozen=True, tag=2):
     """A job's first feedback."""
 

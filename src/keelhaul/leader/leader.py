@@ -271,7 +271,7 @@ class Leader:
                     # The executor may not have heard of the latest append.
                     is_last = not job.is_open and done.step + 1 == job.total_steps
                     done = replace(done, last=is_last)
-                self._replica.propose(now, job.shard, done)
+                self._replica.propose(now, job.shard, done, notice.summary)
                 job.output, job.ending, job.failures = notice, done.last, 0
             elif isinstance(record, RetrySpent) and record.failures > job.failures:
                 self._replica.propose(now, job.shard, record)

@@ -6,7 +6,7 @@ if it fits the job as the leader's log has it. A job is named by its slot and it
 
 import msgspec
 
-from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone, Summary
 from keelhaul.jobs.view import Draft
 from keelhaul.routing.interface import Refusal
 
@@ -155,6 +155,8 @@ class Output(_Message, frozen=True, tag=4):
     # For the metrics, so that the leader need not unpack the record.
     model: str
     tokens: int
+    # With the last step of a job that was never open.
+    summary: Summary | None = None
 
 
 class Setback(_Message, frozen=True, tag=5):
