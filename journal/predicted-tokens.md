@@ -46,7 +46,7 @@ No world here sends a batch of long steps to one model at once, which is the cas
 Tokens stay because they are right in those cases, and three alternating runs of `cost.py` showed no
 added CPU. Where they gain most is in admission: see [overload that lasts](lasting-overload.md).
 
-`tests/routing/test_token_load.py` sets up pairs of pools with equal counts of steps, and fails if
+`tests/routing/server_choice/test_token_load.py` sets up pairs of pools with equal counts of steps, and fails if
 counts come back.
 
 ## A bug in the count

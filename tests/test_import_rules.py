@@ -10,8 +10,8 @@ import keelhaul
 
 ROOT = Path(keelhaul.__file__).parent
 CORES = {"admission", "jobs", "routing", "consensus", "leader", "executor"}
-TOOLS = {"sim", "bench", "chaos"}
-TOOL_COMMANDS = {"bench", "chaos", "demo", "load", "sim"}
+TOOLS = {"sim"}
+TOOL_COMMANDS = {"demo", "load", "sim"}
 EFFECTS = {
     *("aiohttp", "asyncio", "datetime", "http", "httptools", "lmdb", "logging", "multiprocessing"),
     *("os", "pathlib", "secrets", "selectors", "shutil", "signal", "socket", "sqlite3", "ssl"),
@@ -57,9 +57,9 @@ def reached_from(module):
 
 
 def test_every_way_to_import_is_seen():
-    source = "import time\nfrom ..sim import world\ndef f():\n from keelhaul import bench\n open(f)"
+    source = "import time\nfrom ..sim import world\ndef f():\n from keelhaul import cli\n open(f)"
     found = set(imports_in(source, ("keelhaul", "routing")))
-    assert found == {"time", "keelhaul.sim.world", "keelhaul.bench", "os.open"}
+    assert found == {"time", "keelhaul.sim.world", "keelhaul.cli", "os.open"}
     assert ("sim", "world", "truth") in reached_from(("cli", "demo"))
 
 
@@ -70,6 +70,10 @@ def test_the_scheduler_never_reaches_the_simulated_truth():
         )
         if not is_tool:
             assert not {each for each in reached_from(module) if each[0] in TOOLS}, module
+
+
+def test_the_package_does_not_need_the_benchmarks():
+    assert not [n for names in IMPORTS.values() for n in names if n.startswith("keelhaul_")]
 
 
 @pytest.mark.parametrize("core", sorted(CORES))
@@ -91,7 +95,10 @@ def test_imports_run_one_way():
 @pytest.mark.parametrize(
     ("package", "layers"),
     [
-        ("routing", ["estimates", "pool", "learning", "cell", "mechanics", "router"]),
+        (
+            "routing",
+            ["statistics", "pool", "prediction", "quality_signals", "state", "attempts", "router"],
+        ),
         ("runtime", ["job_path", "partition", "worker", "service", "process"]),
     ],
 )

@@ -46,14 +46,14 @@ async def start_keelhaul(source, port):
     from keelhaul.config.schema import Config, Key, Node
     from keelhaul.jobs.problem import busy
     from keelhaul.jobs.view import Rendered
-    from keelhaul.telemetry.tally import Tally
+    from keelhaul.telemetry.counters import Counters
 
     canned = Rendered("job_1", 1, False, REPLY)
 
     class CannedService:
         name = "a"
         config = Config((Node("a", f"127.0.0.1:{port}", ""),), (), keys=(Key("token"),))
-        tally = Tally()
+        counters = Counters()
 
         async def submit(self, request, key):
             if key.startswith("busy"):

@@ -19,12 +19,12 @@ from statistics import mean
 from extra_worlds import GROUNDS
 
 from keelhaul import routing
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.arrivals import schedule
-from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.engine import Engine
-from keelhaul.bench.routing.replay import OutcomeReplay
-from keelhaul.bench.routing.summary import run_and_summarise
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.arrivals import schedule
+from keelhaul_bench.routing.cases import CASES
+from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.replay import OutcomeReplay
+from keelhaul_bench.routing.summary import run_and_summarise
 
 SCALE = 1 / 12
 MODULES = {
@@ -53,8 +53,10 @@ def apply(variant):
 def cold_cell(variant, ground, case, seed):
     apply(variant)
     arrivals = schedule(ground, case, jobs_per_s(ground.world), seed)
-    engine = Engine(ground, case, arrivals, [tier.servers_at(SCALE) for tier in ground.world.tiers])
-    engine.deal([routing.create_router(seed)])
+    engine = Engine(
+        ground, case, arrivals, [model.servers_at(SCALE) for model in ground.world.models]
+    )
+    engine.assign([routing.create_router(seed)])
     return engine
 
 

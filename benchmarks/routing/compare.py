@@ -20,10 +20,10 @@ import verdicts
 from measuring import RELEASED, measure_all
 from rich.console import Console
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.trial import BOUND, CELLS_AT_FULL_SCALE, OURS, Trial, ground_of
-from keelhaul.bench.routing.tuning import TUNING_SEED
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.cases import CASES
+from keelhaul_bench.routing.trial import BOUND, CELLS_AT_FULL_SCALE, OURS, Trial, ground_of
+from keelhaul_bench.routing.tuning import TUNING_SEED
 
 FULL_JOBS = 20_000
 # The first model is the fastest in every world of the suites.

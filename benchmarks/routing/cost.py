@@ -12,9 +12,9 @@ import time
 from collections import Counter
 from dataclasses import replace
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.trial import OURS, Trial, set_up
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.cases import CASES
+from keelhaul_bench.routing.trial import OURS, Trial, set_up
 
 
 class Timed:

@@ -12,16 +12,16 @@ from dataclasses import replace
 from itertools import product
 from statistics import fmean, stdev
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.arrivals import schedule
-from keelhaul.bench.routing.cases import CASES, Case
-from keelhaul.bench.routing.engine import Engine
-from keelhaul.bench.routing.ground import Ground
-from keelhaul.bench.routing.summary import run_and_summarise
-from keelhaul.bench.routing.trial import OURS, Trial, collector_paused, set_up
 from keelhaul.routing import create_router
-from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.sim.world import WORLDS
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.arrivals import schedule
+from keelhaul_bench.routing.cases import CASES, Case
+from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.summary import run_and_summarise
+from keelhaul_bench.routing.trial import OURS, Trial, collector_paused, set_up
 
 WORLD_NAMES, SEEDS = ("quillmark", "atrium", "cellar"), (1, 2, 3, 4)
 # A case on a cell of the usual size, or the slots of each model's one server.
@@ -29,34 +29,34 @@ POOLS = ("steady-70", "burst", "drift", "overload", 8, 2, 1)
 SMALL_POOL_JOBS, SMALL_POOL_LOAD = 2500, 0.6
 
 
-def _wait_s(tier, priority=math.inf):
-    if tier.open and not tier.waiting:
+def _wait_s(model, priority=math.inf):
+    if model.open and not model.waiting:
         return 0.0
-    return (tier.line.ahead_of(priority) + 1) * tier.speed.step_s / tier.slots
+    return (model.line.ahead_of(priority) + 1) * model.speed.step_s / model.slots
 
 
 def count_steps():
     """Changes every router in this process."""
-    Tier.load = property(lambda tier: tier.taken + len(tier.waiting))
-    Tier.wait_s = _wait_s
+    ModelState.load = property(lambda model: model.taken + len(model.waiting))
+    ModelState.wait_s = _wait_s
 
 
 def small_pool(world, slots, seed):
-    world = replace(world, tiers=tuple(replace(t, servers=1, slots=slots) for t in world.tiers))
+    world = replace(world, models=tuple(replace(t, servers=1, slots=slots) for t in world.models))
     ground = Ground(world)
     source = ground.jobs(0, training=True)
     jobs, jobs_per_s = [source.next_job() for _ in range(500)], 0.0
-    for index, tier in enumerate(world.tiers):
+    for index, model in enumerate(world.models):
         tokens = sum(
             ground.pairing(job, step, index).attempt(lives=1, nonce=0).tokens
             for job in jobs
             for step in range(len(job.request.steps))
         )
-        jobs_per_s += slots * len(jobs) / (tokens * tier.token_s(slots))
+        jobs_per_s += slots * len(jobs) / (tokens * model.token_s(slots))
     measured_s = SMALL_POOL_JOBS / (SMALL_POOL_LOAD * jobs_per_s)
     case = Case("small", "", SMALL_POOL_LOAD, lead_in_s=measured_s / 6, measured_s=measured_s)
-    engine = Engine(ground, case, schedule(ground, case, jobs_per_s, seed), [1] * len(world.tiers))
-    engine.deal([create_router(seed)])
+    engine = Engine(ground, case, schedule(ground, case, jobs_per_s, seed), [1] * len(world.models))
+    engine.assign([create_router(seed)])
     return engine
 
 

@@ -13,9 +13,9 @@ from itertools import product
 from statistics import fmean
 from typing import NamedTuple
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.runner import open_runner
-from keelhaul.bench.routing.trial import OURS, Trial
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.runner import open_runner
+from keelhaul_bench.routing.trial import OURS, Trial
 
 CASE, SEEDS, TOLERANCE = "steady-70", (1, 2, 3), 0.005
 CHIMERAS = ("chimera-job", "chimera-step")

@@ -1,4 +1,4 @@
-"""Worlds whose scores and luck work differently from the packaged ones, to test the router's
+"""Worlds whose scores and noise work differently from the packaged ones, to test the router's
 assumptions. They were written while tuning, so none of them is held out."""
 
 import math
@@ -6,10 +6,10 @@ import random
 from dataclasses import replace
 from statistics import NormalDist
 
-from keelhaul.bench.routing.ground import Ground
 from keelhaul.sim.world.quillmark import QUILLMARK
-from keelhaul.sim.world.spec import Tier
+from keelhaul.sim.world.spec import ModelSpec
 from keelhaul.sim.world.tuning import REGULAR
+from keelhaul_bench.routing.ground import Ground
 
 STRICT = tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds)
 
@@ -17,81 +17,81 @@ STRICT = tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds)
 class Rescored(Ground):
     def __init__(self, name, score, skills=None, **changes):
         if skills:
-            pairs = zip(QUILLMARK.tiers, skills, strict=True)
-            changes["tiers"] = tuple(replace(tier, skill=skill) for tier, skill in pairs)
+            pairs = zip(QUILLMARK.models, skills, strict=True)
+            changes["models"] = tuple(replace(model, skill=skill) for model, skill in pairs)
         super().__init__(replace(QUILLMARK, name=name, **changes))
         self._score = score
 
-    def pairing(self, job, step, tier, skill_drop=0.0):
-        pairing = super().pairing(job, step, tier, skill_drop)
+    def pairing(self, job, step, model, skill_drop=0.0):
+        pairing = super().pairing(job, step, model, skill_drop)
         attempt, chance = pairing.attempt, pairing.chance
 
         def rescored(lives, nonce, max_tokens):
             outcome = attempt(lives, nonce, max_tokens)
-            key = job.truth.seed, step, tier, nonce if self.world.fresh_luck else 0
-            score = self._score(random.Random(hash(key)), tier, outcome.right, chance)
+            key = job.truth.seed, step, model, nonce if self.world.fresh_noise else 0
+            score = self._score(random.Random(hash(key)), model, outcome.right, chance)
             return replace(outcome, score=round(min(1, max(0, score)), 3))
 
         pairing.attempt = rescored
         return pairing
 
 
-def clipped(rng, tier, right, chance):
-    return (0.5, 0.35, 0.25)[tier] + 0.35 * right + rng.gauss(0, 0.15)
+def clipped(rng, model, right, chance):
+    return (0.5, 0.35, 0.25)[model] + 0.35 * right + rng.gauss(0, 0.15)
 
 
-def only_the_chance(rng, tier, right, chance):
-    return (0.1, 0, -0.1)[tier] + 0.8 * chance + rng.gauss(0, 0.12)
+def only_the_chance(rng, model, right, chance):
+    return (0.1, 0, -0.1)[model] + 0.8 * chance + rng.gauss(0, 0.12)
 
 
-def beta(rng, tier, right, chance):
+def beta(rng, model, right, chance):
     shapes = ((7, 2), (6, 2.5), (8, 2)) if right else ((4, 3), (3, 4), (3, 3))
-    return rng.betavariate(*shapes[tier])
+    return rng.betavariate(*shapes[model])
 
 
-def clear(rng, tier, right, chance):
-    return (0.35, 0.3, 0.35)[tier] + 0.4 * right + rng.gauss(0, 0.13)
+def clear(rng, model, right, chance):
+    return (0.35, 0.3, 0.35)[model] + 0.4 * right + rng.gauss(0, 0.13)
 
 
-def graded(rng, tier, right, chance):
+def graded(rng, model, right, chance):
     """How far the output is above or below the line between right and wrong."""
     probit, chance = NormalDist().inv_cdf, min(max(chance, 1e-6), 1 - 1e-6)
     draw = rng.random() * 0.9998 + 0.0001
     merit = probit(chance) - probit(chance * draw if right else chance + (1 - chance) * draw)
-    return 1 / (1 + math.exp(-(0.8, 0, -0.6)[tier] - 0.7 * (merit + rng.gauss(0, 0.8))))
+    return 1 / (1 + math.exp(-(0.8, 0, -0.6)[model] - 0.7 * (merit + rng.gauss(0, 0.8))))
 
 
-def noisy(rng, tier, right, chance):
-    return (0.5, 0.38, 0.3)[tier] + 0.3 * right + rng.gauss(0, 0.2)
+def noisy(rng, model, right, chance):
+    return (0.5, 0.38, 0.3)[model] + 0.3 * right + rng.gauss(0, 0.2)
 
 
-def flip(rng, tier, right, chance):
+def flip(rng, model, right, chance):
     """A grader that is sure of itself, and wrong 12% of the time."""
-    return (0.85, 0.75, 0.7)[tier] - 0.5 * (right == (rng.random() < 0.12)) + rng.gauss(0, 0.04)
+    return (0.85, 0.75, 0.7)[model] - 0.5 * (right == (rng.random() < 0.12)) + rng.gauss(0, 0.04)
 
 
-def unif(rng, tier, right, chance):
-    return (rng.uniform(0.45, 1) if right else rng.uniform(0, 0.7)) * (1, 0.9, 0.8)[tier]
+def unif(rng, model, right, chance):
+    return (rng.uniform(0.45, 1) if right else rng.uniform(0, 0.7)) * (1, 0.9, 0.8)[model]
 
 
-def wide(rng, tier, right, chance):
-    return (0.1, 0, -0.08)[tier] + (rng.gauss(0.85, 0.12) if right else rng.gauss(0.55, 0.22))
+def wide(rng, model, right, chance):
+    return (0.1, 0, -0.08)[model] + (rng.gauss(0.85, 0.12) if right else rng.gauss(0.55, 0.22))
 
 
-def rubric(rng, tier, right, chance):
-    return round(4 * ((0.6, 0.45, 0.4)[tier] + 0.35 * right + rng.gauss(0, 0.18))) / 4
+def rubric(rng, model, right, chance):
+    return round(4 * ((0.6, 0.45, 0.4)[model] + 0.35 * right + rng.gauss(0, 0.18))) / 4
 
 
-def warp(rng, tier, right, chance):
-    return min(1, max(0, 0.35 + 0.3 * right + rng.gauss(0, 0.16))) ** (0.4, 1, 2)[tier]
+def warp(rng, model, right, chance):
+    return min(1, max(0, 0.35 + 0.3 * right + rng.gauss(0, 0.16))) ** (0.4, 1, 2)[model]
 
 
-def vague(rng, tier, right, chance):
-    return (0.55, 0.45, 0.4)[tier] + 0.2 * right + rng.gauss(0, 0.17)
+def vague(rng, model, right, chance):
+    return (0.55, 0.45, 0.4)[model] + 0.2 * right + rng.gauss(0, 0.17)
 
 
-def blend(rng, tier, right, chance):
-    return (0.2, 0.1, 0.05)[tier] + 0.35 * chance + 0.3 * right + rng.gauss(0, 0.14)
+def blend(rng, model, right, chance):
+    return (0.2, 0.1, 0.05)[model] + 0.35 * chance + 0.3 * right + rng.gauss(0, 0.14)
 
 
 _SHAPES = tuple(
@@ -100,8 +100,8 @@ _SHAPES = tuple(
         score,
         ((1.4, 2.0, 2.6), (1.0, 1.8, 2.6))[index % 2],
         kinds=STRICT,
-        shared_luck=0.3,
-        fresh_luck=(0, 0.4, 0.7)[index % 3],
+        shared_noise=0.3,
+        fresh_noise=(0, 0.4, 0.7)[index % 3],
         wrong_stretch=1,
         size_follows_difficulty=0.1,
     )
@@ -114,8 +114,8 @@ _EXTRA = (
         noisy,
         (1.3, 2.0, 2.8),
         kinds=STRICT,
-        shared_luck=0.5,
-        fresh_luck=0,
+        shared_noise=0.5,
+        fresh_noise=0,
         wrong_stretch=1,
         size_follows_difficulty=0.1,
     ),
@@ -125,8 +125,8 @@ _EXTRA = (
         clipped,
         (0.6, 1.3, 2.0),
         kinds=tuple(replace(kind, harm=1.0, repair=0.7) for kind in QUILLMARK.kinds),
-        shared_luck=0.3,
-        fresh_luck=0.3,
+        shared_noise=0.3,
+        fresh_noise=0.3,
         wrong_stretch=1,
     ),
     Rescored(
@@ -134,8 +134,8 @@ _EXTRA = (
         clipped,
         (1.3, 2.0, 2.7),
         kinds=STRICT,
-        shared_luck=0,
-        fresh_luck=1.0,
+        shared_noise=0,
+        fresh_noise=1.0,
         wrong_stretch=1,
         size_follows_difficulty=0,
     ),
@@ -144,31 +144,31 @@ _EXTRA = (
         only_the_chance,
         (1.3, 2.1, 2.9),
         kinds=STRICT,
-        shared_luck=0.5,
-        fresh_luck=0.0,
+        shared_noise=0.5,
+        fresh_noise=0.0,
         step_spread=0.7,
         wrong_stretch=1,
     ),
     Rescored(
         "beta",
         beta,
-        shared_luck=0.2,
-        fresh_luck=0.8,
+        shared_noise=0.2,
+        fresh_noise=0.8,
         workflows=tuple(replace(w, deadline_s=1.2 * w.deadline_s) for w in QUILLMARK.workflows),
-        tiers=(
-            Tier("s", 96, 64, 3, 0.35, 30_000, skill=0.7),
-            Tier("m", 48, 64, 6, 0.7, 15_000, skill=1.6),
-            Tier("l", 24, 64, 10, 1.2, 8_000, skill=2.4),
+        models=(
+            ModelSpec("s", 96, 64, 3, 0.35, 30_000, skill=0.7),
+            ModelSpec("m", 48, 64, 6, 0.7, 15_000, skill=1.6),
+            ModelSpec("l", 24, 64, 10, 1.2, 8_000, skill=2.4),
         ),
     ),
-    Rescored("swap", clear, (1.5, 2.7, 1.7), kinds=STRICT, shared_luck=0.3, fresh_luck=0.4),
+    Rescored("swap", clear, (1.5, 2.7, 1.7), kinds=STRICT, shared_noise=0.3, fresh_noise=0.4),
     Rescored(
         "latent",
         graded,
         (1.0, 1.8, 2.5),
         kinds=STRICT,
-        shared_luck=0.2,
-        fresh_luck=0.8,
+        shared_noise=0.2,
+        fresh_noise=0.8,
         wrong_stretch=1,
     ),
 )

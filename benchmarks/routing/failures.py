@@ -12,11 +12,11 @@ from pathlib import Path
 from matplotlib.figure import Figure
 from naive import Board, Design, Replica
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.cases import CASES, Case
-from keelhaul.bench.routing.summary import run_and_summarise
-from keelhaul.bench.routing.trial import OURS, Trial, learn, set_up
 from keelhaul.routing.interface import Fault
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.cases import CASES, Case
+from keelhaul_bench.routing.summary import run_and_summarise
+from keelhaul_bench.routing.trial import OURS, Trial, learn, set_up
 
 WORLD, SEED = "quillmark", 1
 CRASHED_SHARE = 0.02
@@ -33,7 +33,7 @@ class Experiment:
 
 
 def busiest_server(engine, board):
-    return max((len(s.running) + len(s.waiting)) / s.tier.slots for s in engine.servers.values())
+    return max((len(s.running) + len(s.waiting)) / s.model.slots for s in engine.servers.values())
 
 
 def reserved_over_live(engine, board):
@@ -46,10 +46,10 @@ def reserved_over_live(engine, board):
 
 
 def large_backlog(engine, board):
-    steps = sum(len(s.running) + len(s.waiting) for s in engine.tiers[-1])
+    steps = sum(len(s.running) + len(s.waiting) for s in engine.models[-1])
     if not board:
         steps += sum(router.model_loads(engine.now)[-1].waiting for router in engine.routers)
-    return steps / sum(server.tier.slots for server in engine.tiers[-1])
+    return steps / sum(server.model.slots for server in engine.models[-1])
 
 
 GAUGES = {
@@ -95,7 +95,7 @@ def measure(name, label):
     engine = set_up(trial, None if design else learn(trial.warm_up()))
     board = design and Board(design, engine.ground.world)
     if board:
-        engine.deal([Replica(board, cell) for cell in range(cells)], shared=True)
+        engine.assign([Replica(board, state) for state in range(cells)], shared=True)
     samples, rng, ticks, owed = {}, random.Random(SEED), 0, 0.0
 
     def watch():

@@ -14,8 +14,8 @@ import numpy as np
 from ablate import cold_cell
 from extra_worlds import GROUNDS
 
-from keelhaul.bench.routing.arrivals import Fate
-from keelhaul.bench.routing.cases import Case, Surge
+from keelhaul_bench.routing.arrivals import Fate
+from keelhaul_bench.routing.cases import Case, Surge
 
 FLOOD_S = 200
 

@@ -11,9 +11,9 @@ from statistics import fmean
 
 import msgspec
 
-from keelhaul.bench.routing.cases import CASES, TROUBLE_AT_S
-from keelhaul.bench.routing.summary import BUCKET_S, Summary, run_and_summarise
-from keelhaul.bench.routing.trial import Trial, collector_paused, ground_of, learn, run, set_up
+from keelhaul_bench.routing.cases import CASES, TROUBLE_AT_S
+from keelhaul_bench.routing.summary import BUCKET_S, Summary, run_and_summarise
+from keelhaul_bench.routing.trial import Trial, collector_paused, ground_of, learn, run, set_up
 
 RELEASED = "released:Released"
 
@@ -59,7 +59,7 @@ def measure(trial, learned):
         loads = (*router.model_loads(engine.now), *router.server_loads(engine.now))
         if any(getattr(load, "degraded", False) for load in loads):
             named.append(engine.now - case.lead_in_s - TROUBLE_AT_S)
-        requests.append([server.requests for server in engine.tiers[-1]])
+        requests.append([server.requests for server in engine.models[-1]])
 
     for at_s in range(0, int(case.measured_s) + 1, BUCKET_S):
         engine.at(case.lead_in_s + at_s, look)

@@ -11,10 +11,10 @@ import threading
 from compare import chosen, open_pool, parser_for, seeds_for, stored_for
 from measuring import measure_all
 
-from keelhaul.bench.routing import stored, tuning
-from keelhaul.bench.routing.rivals import RIVALS
-from keelhaul.bench.routing.runner import Runner
-from keelhaul.bench.routing.trial import Trial, ground_of
+from keelhaul_bench.routing import stored, tuning
+from keelhaul_bench.routing.rivals import RIVALS
+from keelhaul_bench.routing.runner import Runner
+from keelhaul_bench.routing.trial import Trial, ground_of
 
 # Only rivals this close to the best are tuned. A new case goes by their misses at the usual load.
 CLOSE = 0.04

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import numpy as np
 
-from keelhaul.bench.routing import stored
 from keelhaul.sim.load.report import summarize
 from keelhaul.sim.load.run import LoadRun
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
+from keelhaul_bench.routing import stored
 
 MEASURED_FROM_S, END_S, DRAIN_S = 100, 240, 200
 

@@ -13,15 +13,15 @@ from pathlib import Path
 
 import numpy as np
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.arrivals import Fate
-from keelhaul.bench.routing.cases import TROUBLE_AT_S, Case, Surge
-from keelhaul.bench.routing.trial import CELLS_AT_FULL_SCALE, OURS, Trial, set_up
 from keelhaul.sim.load.report import summarize
 from keelhaul.sim.load.run import LoadRun
 from keelhaul.sim.servers.condition import Condition
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.arrivals import Fate
+from keelhaul_bench.routing.cases import TROUBLE_AT_S, Case, Surge
+from keelhaul_bench.routing.trial import CELLS_AT_FULL_SCALE, OURS, Trial, set_up
 
 LOST_AT_S, END_S, DRAIN_S = 250, 330, 130
 # From, until, and the share of capacity.

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import numpy as np
 
-from keelhaul.bench.routing import stored
 from keelhaul.sim.load.report import summarize
 from keelhaul.sim.load.run import LoadRun
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
+from keelhaul_bench.routing import stored
 
 CALM_S, MEASURED_S, LEAD_OUT_S, DRAIN_S = 60, 600, 45, 150
 NODES = 3

@@ -12,8 +12,8 @@ from zlib import crc32
 import numpy as np
 import suites
 
-from keelhaul.bench.routing.recordings import read_answers
-from keelhaul.routing.estimates.final_answer import final_answer
+from keelhaul.routing.quality_signals.final_answer import final_answer
+from keelhaul_bench.routing.recordings import read_answers
 
 
 def auc(values, rights):
@@ -31,11 +31,11 @@ def report(path, groups):
         for names in product(*groups)
     ]
     answers = [[final_answer(output.text) for output in triple] for triple in triples]
-    for tier, other in (0, 1), (1, 0):
-        rights = [triple[tier].right for triple in triples]
-        by_length = auc([-len(triple[tier].text) for triple in triples], rights)
-        by_agreement = auc([a[tier] is not None and a[tier] == a[other] for a in answers], rights)
-        print(f"{path.name}, model {tier + 1}: AUC {by_length:.2f} by length, ", end="")
+    for model, other in (0, 1), (1, 0):
+        rights = [triple[model].right for triple in triples]
+        by_length = auc([-len(triple[model].text) for triple in triples], rights)
+        by_agreement = auc([a[model] is not None and a[model] == a[other] for a in answers], rights)
+        print(f"{path.name}, model {model + 1}: AUC {by_length:.2f} by length, ", end="")
         print(f"{by_agreement:.2f} by agreeing with model {other + 1}")
     patterns = defaultdict(list)
     for triple, three in zip(triples, answers, strict=True):

@@ -11,11 +11,11 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from keelhaul.bench.routing import stored
-from keelhaul.bench.routing.engine import Engine
-from keelhaul.bench.routing.trial import OURS, Trial, learn, run
 from keelhaul.jobs.request import SkipIf
 from keelhaul.jobs.result import SKIPPED, StepResult
+from keelhaul_bench.routing import stored
+from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.trial import OURS, Trial, learn, run
 
 SEEDS = 1, 2, 3
 CASE = "steady-70"
@@ -55,7 +55,7 @@ class SkippingEngine(Engine):
 def measure(world, seed):
     trial = Trial.tuned(stored.load(stored.PACKAGED, world), world, CASE, OURS, seed)
     learned = learn(trial.warm_up())
-    with patch("keelhaul.bench.routing.trial.Engine", SkippingEngine):
+    with patch("keelhaul_bench.routing.trial.Engine", SkippingEngine):
         skipping = run(trial, learned)
     return run(trial, learned), skipping
 

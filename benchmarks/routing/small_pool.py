@@ -7,23 +7,23 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from statistics import fmean
 
-from keelhaul.bench.routing.arrivals import schedule
-from keelhaul.bench.routing.cases import Case
-from keelhaul.bench.routing.engine import Engine
-from keelhaul.bench.routing.ground import Ground
-from keelhaul.bench.routing.summary import run_and_summarise
 from keelhaul.config.schema import Model
 from keelhaul.leader.sizing import executors_wanted
 from keelhaul.leader.slots import partition_slots
 from keelhaul.routing import create_router
 from keelhaul.sim.world import QUILLMARK
+from keelhaul_bench.routing.arrivals import schedule
+from keelhaul_bench.routing.cases import Case
+from keelhaul_bench.routing.engine import Engine
+from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.summary import run_and_summarise
 
 NODES, SEEDS = 3, (1, 2, 3)
-WORLD = replace(QUILLMARK, tiers=tuple(replace(t, servers=1, slots=1) for t in QUILLMARK.tiers))
+WORLD = replace(QUILLMARK, models=tuple(replace(t, servers=1, slots=1) for t in QUILLMARK.models))
 # With every slot busy, the three servers would finish about this many jobs a second.
 THROUGHPUT = 0.17
 CASE = Case("small-pool", "", load=0.5, cold=True, lead_in_s=2000, measured_s=12_000)
-MODELS = [Model(tier.name, (tier.name,), slots=1) for tier in WORLD.tiers]
+MODELS = [Model(model.name, (model.name,), slots=1) for model in WORLD.models]
 # The routers, and whether each believes that it holds every slot.
 LAYOUTS = {
     "one shared queue": (1, False),
@@ -38,7 +38,7 @@ LAYOUTS = {
 def measure(cells, shared, seed):
     ground = Ground(WORLD)
     engine = Engine(ground, CASE, schedule(ground, CASE, THROUGHPUT, seed), [1] * len(MODELS))
-    engine.deal([create_router(seed + cell) for cell in range(cells)], shared=shared)
+    engine.assign([create_router(seed + state) for state in range(cells)], shared=shared)
     return run_and_summarise(engine)
 
 

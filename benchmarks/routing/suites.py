@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from keelhaul.bench.routing.answers import AnswerReplay
+from keelhaul_bench.routing.answers import AnswerReplay
 
 USUAL = (
     *("steady-30", "steady-50", "steady-70", "steady-85", "steady-95"),

@@ -7,7 +7,7 @@ from statistics import fmean, median
 import numpy as np
 from measuring import Result
 
-from keelhaul.bench.routing.tables import table
+from keelhaul_bench.routing.tables import table
 
 
 @dataclass

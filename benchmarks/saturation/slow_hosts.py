@@ -7,12 +7,12 @@ python benchmarks/saturation/slow_hosts.py --scenario slow-hosts --seed 1 --out 
 
 import asyncio
 
-from keelhaul.chaos.checks import targets
-from keelhaul.chaos.faults import kinds
-from keelhaul.chaos.scenarios import SCENARIOS, Scenario, scripts
 from keelhaul.local import cluster
 from keelhaul.local.processes import Child
 from keelhaul.sim.servers.condition import Condition
+from keelhaul_chaos.checks import targets
+from keelhaul_chaos.faults import kinds
+from keelhaul_chaos.scenarios import SCENARIOS, Scenario, scripts
 
 
 async def faults(stage):
@@ -34,6 +34,6 @@ if __name__ == "__main__":
         warm_s=40,
     )
     cluster.Child = lambda argv, **options: Child(["env", "PYTHONTRACEMALLOC=1", *argv], **options)
-    from keelhaul.cli.chaos import command
+    from keelhaul_chaos.command import command
 
     command()

@@ -6,9 +6,9 @@ python benchmarks/saturation/starve.py 2,3 --scenario soak --nodes 12 --workers 
 import os
 import sys
 
-from keelhaul.cli.chaos import command
 from keelhaul.local import cluster
 from keelhaul.local.processes import Child
+from keelhaul_chaos.command import command
 
 if __name__ == "__main__":
     cores = sys.argv.pop(1)

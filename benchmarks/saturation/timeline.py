@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from keelhaul.chaos.record import Attempt, Call, Run, read_folders
+from keelhaul_chaos.record import Attempt, Call, Run, read_folders
 
 
 def kind_of(call: Call) -> str:

@@ -27,7 +27,7 @@ def is_sampled(job):
     return job % 64 == 0
 
 
-def tally(rows, intervals):
+def counters(rows, intervals):
     interval = np.minimum(rows["due_s"] // INTERVAL_S, intervals - 1).astype(int)
     picked = {event.name.lower(): rows["event"] == event for event in Event}
     completed = picked["completed"]
@@ -60,10 +60,10 @@ def main(config_path, rate, duration_s, seed, start_at, out):
     with LoadRun(plan) as run:
         began = time.time() - run.elapsed_s
         for _ in run.ticks(INTERVAL_S):
-            np.savez_compressed(f"{out}.draft.npz", began=began, **tally(run.rows(), intervals))
+            np.savez_compressed(f"{out}.draft.npz", began=began, **counters(run.rows(), intervals))
             Path(f"{out}.draft.npz").replace(out)
         report = run.report()
-        np.savez_compressed(out, began=began, **tally(run.rows(), intervals))
+        np.savez_compressed(out, began=began, **counters(run.rows(), intervals))
     print(json.dumps({"causes": report.causes, "examples": report.examples}))
 
 

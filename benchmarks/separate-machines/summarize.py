@@ -16,8 +16,8 @@ import msgspec
 import numpy as np
 from offer import EDGES_S, INTERVAL_S
 
-from keelhaul.bench.cluster.steps import with_free_slot
 from keelhaul.sim.servers.record import Exchange
+from keelhaul_bench.cluster.steps import with_free_slot
 
 COUNTS = "offered acknowledged busy rejected unanswered completed failed unfinished lost broken"
 

@@ -39,11 +39,18 @@ class Replica:
 
     def end_job(self):
         self.ended += 1
-        slot, index = os.urandom(16), self.ended
+        key_hash, index = os.urandom(16), self.ended
         row = Row(
-            index, slot, index, TEXT, f"job_{slot.hex()}", f"t{slot[1] % 8}", False, index / 500
+            index,
+            key_hash,
+            index,
+            TEXT,
+            f"job_{key_hash.hex()}",
+            f"t{key_hash[1] % 8}",
+            False,
+            index / 500,
         )
-        self.rows[slot[2] % SHARDS].append(row)
+        self.rows[key_hash[2] % SHARDS].append(row)
 
     def unarchived(self):
         return [Run(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]

@@ -33,13 +33,13 @@ ROWS_A_SHARD = 42
 MEASURED_BATCHES = 256
 
 
-def slot(shard, index):
+def key_hash(shard, index):
     return hashlib.blake2b(b"%d %d" % (shard, index), digest_size=16).digest()
 
 
 def make_batches(after, count, records):
     def row(shard, index):
-        key, ended_s = slot(shard, index), index / ROWS_A_SHARD
+        key, ended_s = key_hash(shard, index), index / ROWS_A_SHARD
         tenant, created_at = f"tenant-{40 // (key[1] % 40 + 1)}", 1.8e9 + ended_s - key[2] / 8
         return Row(index, key, ended_s, records, f"job_{key.hex()}", tenant, key[3] < 5, created_at)
 
@@ -75,7 +75,7 @@ def find_us(store, slots, *, present):
         started = time.perf_counter()
         found = store.find(key)
         times.append((time.perf_counter() - started) * 1e6)
-        assert (found.slot == key) if present else found is None
+        assert (found.key_hash == key) if present else found is None
     return f"{statistics.median(times):.0f}/{statistics.quantiles(times, n=100)[98]:.0f}"
 
 
@@ -98,12 +98,12 @@ def measure(design, folder, rows):
         longest_stall_ms(store.store, make_batches(index + n * ROWS_A_SHARD, ROWS_A_SHARD, records))
         for n in range(21)
     ]
-    held = [slot(random.randrange(SHARDS), random.randrange(index) + 1) for _ in range(3000)]
+    held = [key_hash(random.randrange(SHARDS), random.randrange(index) + 1) for _ in range(3000)]
     print(
         f"{design:14} {cpu_s / count * 1e6:4.0f} us and {written / count / 1e3:4.1f} KB a row,"
         f" GIL {statistics.median(stalls):4.1f} ms, {own_figure('status', 'RssAnon') >> 10} MiB,"
         f" find p50/p99 {find_us(store, held, present=True)} us,"
-        f" absent {find_us(store, [slot(SHARDS, n) for n in range(3000)], present=False)} us,",
+        f" absent {find_us(store, [key_hash(SHARDS, n) for n in range(3000)], present=False)} us,",
         end=" ",
         flush=True,
     )
@@ -112,7 +112,7 @@ def measure(design, folder, rows):
 
 def reopen(design, folder):
     started = time.perf_counter()
-    assert DESIGNS[design](folder).find(slot(0, 1))
+    assert DESIGNS[design](folder).find(key_hash(0, 1))
     print(f"opens in {time.perf_counter() - started:.2f} s", flush=True)
 
 

@@ -78,13 +78,15 @@ def timed(name):
 
 
 def records_of(request, results):
-    slot, nonce = os.urandom(16), os.urandom(4).hex()
-    job_id, body = f"job_{slot.hex()}{nonce}", packing.pack_request(request)
+    key_hash, nonce = os.urandom(16), os.urandom(4).hex()
+    job_id, body = f"job_{key_hash.hex()}{nonce}", packing.pack_request(request)
     limits = () if IS_FORMAT_1 else (900.0, request.deadline_s or 60.0)
-    yield Accepted(slot, job_id, request.tenant, time.time(), body, *limits)
+    yield Accepted(key_hash, job_id, request.tenant, time.time(), body, *limits)
     for step, result in enumerate(results):
         names = () if IS_FORMAT_1 else (nonce, random.getrandbits(48))
-        yield StepDone(slot, step, step + 1 == len(results), packing.pack_result(result), *names)
+        yield StepDone(
+            key_hash, step, step + 1 == len(results), packing.pack_result(result), *names
+        )
 
 
 def measure(path, answers=None):

@@ -21,10 +21,8 @@ from pathlib import Path
 
 import apsw
 
-from keelhaul.bench.cluster import meter
-from keelhaul.chaos.faults.ageing import add_ended_jobs
 from keelhaul.config.schema import Cluster
-from keelhaul.gateway.naming import partition_of, slot_of_id
+from keelhaul.gateway.naming import key_hash_of_id, partition_of
 from keelhaul.jobs.history import history_of
 from keelhaul.local.fetch import fetch
 from keelhaul.membership.identity import worker_folder
@@ -33,6 +31,8 @@ from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.database import connect
+from keelhaul_bench.cluster import meter
+from keelhaul_chaos.faults.ageing import add_ended_jobs
 
 NODES, LANES = 3, 2
 SAMPLES_A_FILL = 200
@@ -53,11 +53,11 @@ def fill(folder, count, input_chars=100):
         time.sleep(8)
         stage.cluster.stop()
     nodes = [stage.cluster.folder(name) for name in stage.cluster.names]
-    slot = slot_of_id(job["id"])
+    key_hash = key_hash_of_id(job["id"])
     with closing(
-        Archive(worker_folder(nodes[0], partition_of(slot, LANES)) / "archive")
+        Archive(worker_folder(nodes[0], partition_of(key_hash, LANES)) / "archive")
     ) as archive:
-        original = archive.find(slot)
+        original = archive.find(key_hash)
     started = time.process_time()
     ids = add_ended_jobs(nodes, [entry.record for entry in history_of(original)], count)
     with (folder / "samples").open("a") as samples:

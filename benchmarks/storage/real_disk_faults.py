@@ -56,7 +56,7 @@ class Node:
         assert (
             self.archive.page(0, self.archived - len(recent), 1 << 30)[0][: len(recent)] == recent
         )
-        assert all(self.archive.find(each.slot) == each for each in recent)
+        assert all(self.archive.find(each.key_hash) == each for each in recent)
 
     def step(self):
         if self.logged % 8 == 7:

@@ -49,11 +49,20 @@ def feed(folder):
 
 
 def row(index):
-    slot, ended_s, group = os.urandom(16), index * 86_400 / JOBS, random.randrange(GROUPS)
+    key_hash, ended_s, group = os.urandom(16), index * 86_400 / JOBS, random.randrange(GROUPS)
     facts = Facts(f"w{group % 8}", int(random.lognormvariate(9, 1)), True, {"a": 9, "b": 9})
     tags = (f"student {index // 10 % 1000}",) if index % 10 == 0 else ()
     return Row(
-        index, slot, ended_s, b"x", slot.hex(), f"t{group // 8}", False, ended_s, facts, tags
+        index,
+        key_hash,
+        ended_s,
+        b"x",
+        key_hash.hex(),
+        f"t{group // 8}",
+        False,
+        ended_s,
+        facts,
+        tags,
     )
 
 

@@ -52,7 +52,7 @@ class PlainSqlite:
             for r in rows
             for value in (
                 shard << 48 | r.index,
-                r.slot,
+                r.key_hash,
                 r.failed,
                 r.tenant,
                 r.created_at,
@@ -66,8 +66,8 @@ class PlainSqlite:
             self.db.execute(f"INSERT INTO rows VALUES {marks}", chunk)
         self.db.execute("COMMIT")
 
-    def find(self, slot):
-        found = self.db.execute("SELECT row FROM rows WHERE slot = ?", (slot,)).fetchall()
+    def find(self, key_hash):
+        found = self.db.execute("SELECT row FROM rows WHERE slot = ?", (key_hash,)).fetchall()
         return decode(found[-1][0]) if found else None
 
 
@@ -87,7 +87,7 @@ def entries(batches):
             key = struct.pack(">BQ", shard, row.index)
             listed = struct.pack(">?d", row.failed, row.created_at) + row.job_id.encode()
             yield b"r" + key, encode(row)
-            yield b"s" + row.slot, key
+            yield b"s" + row.key_hash, key
             yield b"t" + listed, key
             yield b"u" + row.tenant.encode() + listed, key
 
@@ -113,8 +113,8 @@ class Rocks:
             batch.put(key, value)
         self.db.write(batch, self.durable)
 
-    def find(self, slot):
-        key = self.db.get(b"s" + slot)
+    def find(self, key_hash):
+        key = self.db.get(b"s" + key_hash)
         return key and decode(self.db[b"r" + key])
 
 
@@ -128,7 +128,7 @@ class Lmdb:
         with self.db.begin(write=True) as transaction:
             transaction.cursor().putmulti(entries(batches))
 
-    def find(self, slot):
+    def find(self, key_hash):
         with self.db.begin() as transaction:
-            key = transaction.get(b"s" + slot)
+            key = transaction.get(b"s" + key_hash)
             return key and decode(transaction.get(b"r" + key))

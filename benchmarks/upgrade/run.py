@@ -15,15 +15,15 @@ from typing import Any
 
 import uvloop
 
-from keelhaul.chaos import report
-from keelhaul.chaos.checks import targets
-from keelhaul.chaos.clients import process, replies
-from keelhaul.chaos.faults import kinds, schedule
-from keelhaul.chaos.faults.stage import Stage
-from keelhaul.chaos.record import Fault
-from keelhaul.chaos.run import run
-from keelhaul.chaos.scenarios import Scenario
 from keelhaul.local.processes import KEELHAUL
+from keelhaul_chaos import report
+from keelhaul_chaos.checks import targets
+from keelhaul_chaos.clients import process, replies
+from keelhaul_chaos.faults import kinds, schedule
+from keelhaul_chaos.faults.stage import Stage
+from keelhaul_chaos.record import Fault
+from keelhaul_chaos.run import run
+from keelhaul_chaos.scenarios import Scenario
 
 # Every field of a job in release 0.3.0, but for `server`, which tenants now see only as a hash.
 _FIELDS = """

@@ -4,7 +4,7 @@ from support.scripted_api import SERVERS, report
 from keelhaul.config.schema import Config, Key, Model
 from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.alerts import Alert
-from keelhaul.telemetry.tally import Histogram, Tally
+from keelhaul.telemetry.counters import Counters, Histogram
 from keelhaul.telemetry.vitals import SettingsVersion, Vitals, VitalsRecorder
 
 HEALTHY = [
@@ -44,7 +44,7 @@ def syncs(slow):
     ],
 )
 async def test_what_the_last_minute_cost(api, counted, expected):
-    recent = Tally(
+    recent = Counters(
         **{"jobs_accepted": 1000, "jobs_completed": 1000, "jobs_on_time": 1000} | counted
     )
     assert await alerts(api, vitals=Vitals(recent, 60.0)) == expected
@@ -67,12 +67,12 @@ async def test_settings_may_differ_for_ten_seconds(api, age_s, differs):
 
 
 def test_vitals_cover_a_minute_and_age_each_section_from_its_own_change():
-    tally, models, keys = Tally(), (Model("m", ("http://m",)),), (Key("a"), Key("b"))
-    recorder = VitalsRecorder(tally)
+    counters, models, keys = Counters(), (Model("m", ("http://m",)),), (Key("a"), Key("b"))
+    recorder = VitalsRecorder(counters)
     for second in range(200):
         now_keys = keys if second < 100 else keys[::-1] if second < 150 else keys[:1]
         recorder.observe(second, Config(nodes=(), models=models, keys=now_keys))
-        tally.jobs_accepted += 1
+        counters.jobs_accepted += 1
     vitals = recorder.report(200)
     assert 60 <= vitals.recent_s == vitals.recent.jobs_accepted <= 66
     assert (vitals.settings["keys"].age_s, vitals.settings["models"].age_s) == (50, 200)

@@ -6,7 +6,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from support.scripted_api import JOB, SERVERS, assert_problem, report
 
 from keelhaul.routing.interface import ModelLoad, ServerLoad
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 
 def small(index, state, running=0, reserved=0):
@@ -44,9 +44,9 @@ async def test_a_minority_refuses_the_pool_but_gives_its_own_status(api):
 
 
 async def test_status_warns_of_a_missing_signal_and_a_filling_disk(api):
-    tally = Tally(steps_committed={"small": 3})
+    counters = Counters(steps_committed={"small": 3})
     api.service.worker_reports = [
-        report("a", models=[load(30, 1.0, False)], tally=tally, disk_full_in_s=5 * 3600),
+        report("a", models=[load(30, 1.0, False)], counters=counters, disk_full_in_s=5 * 3600),
         report("b", models=[load(10, 5.0, False)], disk_full_in_s=2 * 86_400),
     ]
     status = (await api.ask("GET", "/v1/status")).data
@@ -63,12 +63,12 @@ async def scrape(api):
 
 
 async def test_metrics_cover_the_workers_of_this_node_only(api):
-    tally = Tally(jobs_accepted=2, jobs_failed={"timed_out": 3})
-    tally.job_duration.observe(0.3)
-    tally.job_duration.observe(5000)
+    counters = Counters(jobs_accepted=2, jobs_failed={"timed_out": 3})
+    counters.job_duration.observe(0.3)
+    counters.job_duration.observe(5000)
     api.service.worker_reports = [
         report("a", [small(0, "up")], jobs_in_flight=1),
-        report("a", [small(0, "up")], jobs_in_flight=2, tally=tally, worker=1),
+        report("a", [small(0, "up")], jobs_in_flight=2, counters=counters, worker=1),
         report("b", [small(1, "up")], jobs_in_flight=40),
     ]
     values = await scrape(api)
@@ -90,7 +90,7 @@ async def test_the_servers_metric_sums_over_nodes_to_the_pool(api):
 
 
 async def test_no_label_comes_from_a_client(api):
-    api.service.worker_reports = [report("a", tally=api.service.tally)]
+    api.service.worker_reports = [report("a", counters=api.service.counters)]
     series = []
     for word in ("one", "two"):
         await api.ask("POST", "/v1/jobs", json=JOB | {"tenant": word, "workflow": word})
@@ -100,7 +100,7 @@ async def test_no_label_comes_from_a_client(api):
 
 
 async def test_the_example_alerts_use_only_metrics_that_exist(api):
-    api.service.worker_reports[0].tally = Tally(
+    api.service.worker_reports[0].counters = Counters(
         jobs_failed={"x": 1}, attempts_failed={"x": 1}, steps_committed={"small": 1}
     )
     groups = yaml.safe_load((Path(__file__).parents[2] / "deploy/alerts.yml").read_text())["groups"]

@@ -6,7 +6,7 @@ from support.scripted_api import JOB, SERVERS, report, scripted_api
 
 from keelhaul.config.schema import Key
 from keelhaul.routing.interface import ServerLoad
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
 
 CHROMIUM = shutil.which("chromium")
@@ -29,7 +29,7 @@ async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
         job = JOB | {"input": MARKUP, "workflow": MARKUP, "tenant": MARKUP}
         await api.ask("POST", "/v1/jobs", json=job, headers={"Authorization": "Bearer operator"})
         servers = [ServerLoad(SERVERS[0], "small", "down", 0, 0)]
-        api.service.worker_reports[0] = report("a", servers, tally=Tally(jobs_completed=500))
+        api.service.worker_reports[0] = report("a", servers, counters=Counters(jobs_completed=500))
 
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
         page = await browser.new_page()
@@ -46,7 +46,7 @@ async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
         await expect(page.locator("#jobs")).to_contain_text(MARKUP)
         assert await page.locator("main img").count() == 0
         assert [await page.locator(kind).count() for kind in (".cell", ".cell.lost")] == [3, 1]
-        api.service.worker_reports[0].tally = Tally(jobs_completed=540, jobs_on_time=30)
+        api.service.worker_reports[0].counters = Counters(jobs_completed=540, jobs_on_time=30)
         await expect(page.locator("#tiles b").nth(1)).to_have_text("75.0%")
 
         await page.click("#forget")
@@ -60,7 +60,7 @@ async def test_the_page_asks_for_a_key_shows_rates_and_keeps_text_as_text():
 
 async def test_a_fresh_page_shows_the_last_minute_with_true_times_and_refusals():
     async with scripted_api() as api, async_playwright() as playwright:
-        recent = Tally(jobs_accepted=1, jobs_completed=1, requests_refused={"unavailable": 3})
+        recent = Counters(jobs_accepted=1, jobs_completed=1, requests_refused={"unavailable": 3})
         recent.job_duration.observe(125.0)
         api.service.worker_reports[0] = report("a", vitals=Vitals(recent, 60.0))
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)

@@ -112,7 +112,7 @@ async def test_a_client_that_leaves_in_mid_body_frees_what_it_sent(api):
     await until(lambda: uploads.used)
     writer.close()
     await until(lambda: not uploads.used)
-    assert not api.service.jobs and not api.service.tally.requests_refused
+    assert not api.service.jobs and not api.service.counters.requests_refused
 
 
 async def test_head_gets_a_length_and_no_body(api):

@@ -109,7 +109,7 @@ async def test_retry_after_is_whole_seconds_spread_and_never_early(api):
     assert_problem(replies[0], 503, "busy")
     waits = {int(reply.headers["Retry-After"]) for reply in replies}
     assert len(waits) > 1 and waits <= {4, 5, 6, 7}
-    assert api.service.tally.requests_refused == {"busy": 60}
+    assert api.service.counters.requests_refused == {"busy": 60}
 
 
 async def test_pages_list_every_job_once(api):

@@ -70,7 +70,7 @@ async def test_one_tenant_s_waiters_leave_room_for_its_submissions_and_for_other
     keyed.capacity.waiters.limit = 10
     path = f"/v1/jobs/{await keyed.submit(headers=HOG)}?wait=300"
     with silent_clients(("127.0.0.1", keyed.port), 12, head(f"GET {path}")):
-        await until(lambda: keyed.service.tally.requests_refused == {"unavailable": 4})
+        await until(lambda: keyed.service.counters.requests_refused == {"unavailable": 4})
         assert_problem(await keyed.ask("GET", path, headers=HOG), 503, "unavailable", "waiters")
         await keyed.submit(headers=HOG)
         own = f"/v1/jobs/{await keyed.submit(headers=OTHER)}?wait=0.01"
@@ -80,7 +80,7 @@ async def test_one_tenant_s_waiters_leave_room_for_its_submissions_and_for_other
 async def test_one_tenant_s_connections_leave_room_for_others(keyed):
     keyed.capacity.connections.limit = 20
     raw = head(f"GET /v1/jobs/{await keyed.submit(headers=HOG)}?wait=300")
-    refused, writers = keyed.service.tally.requests_refused, []
+    refused, writers = keyed.service.counters.requests_refused, []
     for count in range(1, 31):
         writers.append((await keyed.connect(raw))[1])
         await until(lambda: keyed.service.waiters + refused.get("unavailable", 0) == count)  # noqa: B023
@@ -95,7 +95,7 @@ async def test_stalled_uploads_keep_nobody_out(keyed, monkeypatch):
     monkeypatch.setattr(limits, "STALLED_S", 1000)
     raw = head("POST /v1/jobs", f"Content-Length: {4 * MIB}\r\n") + b" " * (3 * MIB)
     clients = [await keyed.connect(raw) for _ in range(16)]
-    await until(lambda: keyed.service.tally.requests_refused.get("unavailable", 0) >= 11)
+    await until(lambda: keyed.service.counters.requests_refused.get("unavailable", 0) >= 11)
     assert (await keyed.ask("POST", "/v1/jobs", json=LARGE_JOB, headers=OTHER)).status == 202
     await keyed.submit(headers=HOG)
     # In time they also give way to their own tenant's live ones.

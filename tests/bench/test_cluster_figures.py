@@ -2,9 +2,9 @@ import math
 
 import pytest
 
-from keelhaul.bench.cluster.clients import admitted, notices
-from keelhaul.bench.cluster.limit import next_rate
 from keelhaul.sim.load.ledger import Event, Ledger, read_rows
+from keelhaul_bench.cluster.clients import admitted, notices
+from keelhaul_bench.cluster.limit import next_rate
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
-from keelhaul.bench.cluster.steps import SeenSteps, with_free_slot
 from keelhaul.sim.load.verdict import SeenAttempt, SeenJob, SeenStep
 from keelhaul.sim.servers.record import Exchange
+from keelhaul_bench.cluster.steps import SeenSteps, with_free_slot
 
 
 def seen(step, started, ended, outcome="stop"):

@@ -7,15 +7,15 @@ from random import Random
 import pytest
 from click.testing import CliRunner
 
-from keelhaul.bench.routing import stored, trial
-from keelhaul.bench.routing.arrivals import Fate, schedule
-from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.command import routing, tune
-from keelhaul.bench.routing.recordings import read_gaps, read_lengths, read_questions
-from keelhaul.bench.routing.replay import LengthReplay, OutcomeReplay
-from keelhaul.bench.routing.rivals.base import Knob
-from keelhaul.bench.routing.trial import TUNABLE, Trial, ground_of
-from keelhaul.bench.routing.tuning import Search
+from keelhaul_bench.routing import stored, trial
+from keelhaul_bench.routing.arrivals import Fate, schedule
+from keelhaul_bench.routing.cases import CASES
+from keelhaul_bench.routing.command import routing, tune
+from keelhaul_bench.routing.recordings import read_gaps, read_lengths, read_questions
+from keelhaul_bench.routing.replay import LengthReplay, OutcomeReplay
+from keelhaul_bench.routing.rivals.base import Knob
+from keelhaul_bench.routing.trial import TUNABLE, Trial, ground_of
+from keelhaul_bench.routing.tuning import Search
 
 
 def short(router, case="steady-70", world="quillmark", capacity=40_000, **more):
@@ -59,7 +59,7 @@ def test_a_lone_job_takes_the_time_that_the_world_says():
     arrival = next(iter(engine.arrivals.values()))
     engine.arrivals = {arrival.task.id: arrival}
     engine.run(until=400)
-    small = engine.ground.world.tiers[0]
+    small = engine.ground.world.models[0]
     decode_s = sum(result.output_tokens for result in arrival.task.results) * small.token_s(1)
     assert decode_s < arrival.took_s < decode_s + 0.15 * len(arrival.task.results)
 
@@ -72,7 +72,7 @@ def test_cells_that_split_a_server_never_pass_its_slots():
 
 def test_jobs_on_a_server_that_dies_finish_elsewhere():
     engine = trial.set_up(short("shortest-queue"), None)
-    engine.at(10, engine.kill, engine.tiers[0][0])
+    engine.at(10, engine.kill, engine.models[0][0])
     engine.run()
     arrivals = engine.arrivals.values()
     assert any(result.attempts > 1 for a in arrivals for result in a.task.results)
@@ -118,7 +118,7 @@ def test_a_replay_gives_the_recorded_outcomes_on_prompts_not_warmed_up_on(tmp_pa
     seen, unseen = (replay.jobs(1, training=training) for training in (True, False))
     jobs = [unseen.next_job() for _ in range(50)]
     assert not {j.request.input for j in jobs} & {seen.next_job().request.input for _ in range(50)}
-    outcomes = [replay.pairing(jobs[0], 0, tier).attempt(lives=1, nonce=0) for tier in range(3)]
+    outcomes = [replay.pairing(jobs[0], 0, model).attempt(lives=1, nonce=0) for model in range(3)]
     assert [(o.lives, o.tokens) for o in outcomes] == [(0, 50), (1, 20), (1, 20)]
 
 

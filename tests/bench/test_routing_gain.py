@@ -4,9 +4,9 @@ from dataclasses import replace
 
 import pytest
 
-from keelhaul.bench.routing import stored, trial
-from keelhaul.bench.routing.trial import OURS, Trial
-from keelhaul.bench.routing.tuning import leaders
+from keelhaul_bench.routing import stored, trial
+from keelhaul_bench.routing.trial import OURS, Trial
+from keelhaul_bench.routing.tuning import leaders
 
 
 def miss(kept, world, router):

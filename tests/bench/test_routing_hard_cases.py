@@ -4,11 +4,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 import pytest
 
-from keelhaul.bench.routing import trial
-from keelhaul.bench.routing.answers import AnswerReplay
-from keelhaul.bench.routing.cases import CASES
-from keelhaul.bench.routing.trial import Trial, ground_of
 from keelhaul.routing.interface import Attempt, Send
+from keelhaul_bench.routing import trial
+from keelhaul_bench.routing.answers import AnswerReplay
+from keelhaul_bench.routing.cases import CASES
+from keelhaul_bench.routing.trial import Trial, ground_of
 
 
 def short(router, case="steady-70", world="quillmark", capacity=30_000, settings=None, **changes):
@@ -44,8 +44,8 @@ def test_attempts_take_a_models_recordings_in_turn(replays):
     ground = ground_of(replays[0])
     job = ground.jobs(1, training=False).next_job()
 
-    def says(tier, nth, drop=0):
-        return ground.attempt(job, 1, tier, drop, 1, nth, 100).text[0]
+    def says(model, nth, drop=0):
+        return ground.attempt(job, 1, model, drop, 1, nth, 100).text[0]
 
     assert {says(0, 0), says(0, 1)} == {"a", "b"}
     assert (says(1, 0), says(1, 1), says(1, 0, drop=1)) == ("c", "c", "a")
@@ -105,7 +105,7 @@ class Auditor:
 def test_requests_for_committed_steps_are_counted_and_change_no_outcome():
     first_only = short("fixed-split", capacity=4000, settings={"fill_middle": 0, "fill_top": 0})
     plain, audited = (trial.set_up(first_only, None) for _ in range(2))
-    audited.routers = [Auditor(audited.routers[0], audited.tiers[-1][0].url)]
+    audited.routers = [Auditor(audited.routers[0], audited.models[-1][0].url)]
     plain.run()
     audited.run()
     histories = [[job.history for job in engine.arrivals.values()] for engine in (plain, audited)]

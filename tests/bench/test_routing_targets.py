@@ -1,7 +1,7 @@
-from keelhaul.bench.routing.report import Report, Run
-from keelhaul.bench.routing.stored import Stored
-from keelhaul.bench.routing.summary import Bucket, Summary
-from keelhaul.bench.routing.targets import targets
+from keelhaul_bench.routing.report import Report, Run
+from keelhaul_bench.routing.stored import Stored
+from keelhaul_bench.routing.summary import Bucket, Summary
+from keelhaul_bench.routing.targets import targets
 
 
 def run(case, router, miss):

@@ -1,7 +1,7 @@
 from support.local_cluster import running_cluster
 
-from keelhaul.chaos.faults import ageing
 from keelhaul.client import Client, Step
+from keelhaul_chaos.faults import ageing
 
 
 def test_an_aged_cluster_serves_its_old_jobs_and_takes_new_ones(tmp_path):

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from keelhaul.chaos import report
-from keelhaul.chaos.checks import PROMISES, balance, check, targets
-from keelhaul.chaos.checks.history import History
-from keelhaul.chaos.record import (
+from keelhaul_chaos import report
+from keelhaul_chaos.checks import PROMISES, balance, check, targets
+from keelhaul_chaos.checks.history import History
+from keelhaul_chaos.record import (
     FORMAT,
     UNANSWERED,
     UNSENT,

@@ -12,15 +12,15 @@ from contextlib import closing
 import aiohttp
 import pytest
 
-from keelhaul.chaos.faults.machine import Machine
-from keelhaul.chaos.faults.network import SERVERS, Network
-from keelhaul.chaos.record import read_folders
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Model, split_address
 from keelhaul.local.layout import lay_out
 from keelhaul.local.ports import free_ports
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
+from keelhaul_chaos.faults.machine import Machine
+from keelhaul_chaos.faults.network import SERVERS, Network
+from keelhaul_chaos.record import read_folders
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ from support.scripted_api import JOB, report, scripted_api
 from keelhaul.cli import main
 from keelhaul.cli._job_files import read_jobs
 from keelhaul.config.schema import Key
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 LINE = json.dumps(JOB)
 
@@ -57,7 +57,7 @@ async def test_a_wrong_key_ends_a_batch_early():
     async with scripted_api(keys=(Key("right"),)) as api:
         result = await keelhaul(api, "submit", "-", "--concurrency", "1", input=LINE * 3)
     assert result.stdout.count("Not submitted") == 2
-    assert api.service.tally.requests_refused == {"unauthorized": 1}
+    assert api.service.counters.requests_refused == {"unauthorized": 1}
 
 
 async def test_cancel_then_wait_exits_1(api):
@@ -93,8 +93,8 @@ async def test_no_command_prints_a_control_character(api, command):
 
 
 async def test_status_forecasts_the_disk_and_names_a_missing_signal(api):
-    tally = Tally(steps_committed={"small": 1})
-    api.service.worker_reports[0] = report("a", tally=tally, disk_full_in_s=3 * 3600)
+    counters = Counters(steps_committed={"small": 1})
+    api.service.worker_reports[0] = report("a", counters=counters, disk_full_in_s=3 * 3600)
     shown = (await keelhaul(api, "status")).stdout
     assert "3 hours" in shown and "small has no quality signal" in shown and "b is down" in shown
 

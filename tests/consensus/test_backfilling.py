@@ -22,9 +22,9 @@ FOR_EVER_S = 1000.0
 def end_jobs(cluster, count):
     for _ in range(count):
         (leader,) = cluster.leaders(0)
-        slot = b"%d" % leader.replica.shards[0].log.last_index
-        leader.replica.propose(leader.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(1000)))
-        leader.replica.propose(leader.now, 0, Failed(slot, "cancelled", ""))
+        key_hash = b"%d" % leader.replica.shards[0].log.last_index
+        leader.replica.propose(leader.now, 0, Accepted(key_hash, "job", "tenant", 0.0, bytes(1000)))
+        leader.replica.propose(leader.now, 0, Failed(key_hash, "cancelled", ""))
         cluster.commit(0)
 
 

@@ -73,11 +73,13 @@ def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_rep
 def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():
     cluster = Script(3, limits=Limits(tail_bytes=10_000, backlog_bytes=100_000))
     leader, slots = cluster.nodes[0].process, [b"%d" % number for number in range(8)]
-    for slot in slots:
-        leader.replica.propose(leader.now, 0, Accepted(slot, "job", "tenant", 0.0, bytes(30_000)))
+    for key_hash in slots:
+        leader.replica.propose(
+            leader.now, 0, Accepted(key_hash, "job", "tenant", 0.0, bytes(30_000))
+        )
         cluster.commit(0)
-    for slot in slots:
-        leader.replica.propose(leader.now, 0, Failed(slot, "cancelled", ""))
+    for key_hash in slots:
+        leader.replica.propose(leader.now, 0, Failed(key_hash, "cancelled", ""))
     cluster.commit(0)
     cluster.wait(0.3)
     assert not any(process.replica.congested for process in cluster.running())

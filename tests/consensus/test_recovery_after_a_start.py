@@ -15,7 +15,7 @@ def test_an_emptied_node_copies_pages_and_a_checkpoint_after_the_logs_are_trimme
     cluster.wait(1)
     cluster.wipe(2)
     assert cluster.within(2, lambda: cluster.nodes[2].up)
-    assert cluster.tally["archive pages"] > 1
+    assert cluster.counters["archive pages"] > 1
     assert cluster.replica(2).shards[0].commit == 41
     cluster.checks.check_copy(cluster.nodes[2].process, cluster.replica(2).shards[0])
 

@@ -8,8 +8,8 @@ from keelhaul.executor.run import Run
 from keelhaul.leader.handout import Handout
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.leader import Leader
-from keelhaul.routing.mechanics import attempts
-from keelhaul.routing.router import CellRouter
+from keelhaul.routing.attempts import requests
+from keelhaul.routing.router import PolicyRouter
 
 
 def plant(monkeypatch, owner, name, is_poisoned):
@@ -39,9 +39,9 @@ def assert_only_the_poisoned_job_fails(partition, bystanders, poisoned):
 @pytest.mark.parametrize(
     ("owner", "name", "is_poisoned"),
     [
-        (attempts, "send", lambda _, now, step, *rest: step.job.task.tenant == "poisoner"),
-        (CellRouter, "advance", lambda _, now, task: task.tenant == "poisoner"),
-        (CellRouter, "finished", lambda _, now, attempt, text: attempt.task.tenant == "poisoner"),
+        (requests, "send", lambda _, now, step, *rest: step.job.task.tenant == "poisoner"),
+        (PolicyRouter, "advance", lambda _, now, task: task.tenant == "poisoner"),
+        (PolicyRouter, "finished", lambda _, now, attempt, text: attempt.task.tenant == "poisoner"),
         (Leader, "_propose", lambda _, now, job, notice: job.record.tenant == "poisoner"),
         (Handout, "tell_committed", lambda _, job, attempt: job.record.tenant == "poisoner"),
     ],
@@ -84,7 +84,7 @@ def test_an_error_in_packing_an_output(monkeypatch):
 @pytest.mark.parametrize(
     ("owner", "name", "is_poisoned"),
     [
-        (CellRouter, "admit", lambda _, now, task: task.tenant == "poisoner"),
+        (PolicyRouter, "admit", lambda _, now, task: task.tenant == "poisoner"),
         (Handout, "offer", lambda _, job: job.record.tenant == "poisoner"),
     ],
 )

@@ -11,5 +11,5 @@ def test_a_server_that_stops_working_is_noted_once_with_its_cause():
         for attempt in [a for a in executor.attempts if a.server.endswith("0")]:
             executor.failed(partition.now, attempt, Failure(Fault.DENIED, "No quota.", 429))
         partition.run(0.1, answering=True)
-    (change,) = executor.holding.changes
+    (change,) = executor.assignment.changes
     assert change.url.endswith("0") and change.state != "up" and "No quota." in change.cause

@@ -8,12 +8,12 @@ import asyncio
 import pytest
 import uvloop
 
-from keelhaul.chaos import report
-from keelhaul.chaos.checks import targets
-from keelhaul.chaos.faults import kinds
-from keelhaul.chaos.run import run
-from keelhaul.chaos.scenarios import Scenario, scripts
 from keelhaul.sim.servers.condition import Condition
+from keelhaul_chaos import report
+from keelhaul_chaos.checks import targets
+from keelhaul_chaos.faults import kinds
+from keelhaul_chaos.run import run
+from keelhaul_chaos.scenarios import Scenario, scripts
 
 
 async def servers_fail_while_clocks_step(stage):
@@ -32,7 +32,7 @@ async def servers_fail_while_clocks_step(stage):
 async def owners_are_deposed(stage):
     """A node that is cut off, paused or stalled wakes to find its jobs taken over."""
     await scripts.cut_and_restart(stage)
-    await scripts.deposed_owner(stage, away_s=2.5)
+    await scripts.deposed_leader(stage, away_s=2.5)
 
 
 async def disks_fail(stage):

@@ -3,7 +3,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from keelhaul.gateway.naming import new_job_id, slot_of_id, slot_of_key
+from keelhaul.gateway.naming import hash_key, key_hash_of_id, new_job_id
 from keelhaul.jobs.history import JobState, history_of, same_request
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.packing import pack_request, pack_result
@@ -102,8 +102,8 @@ def test_bodies_are_the_same_whatever_the_order_of_keys_but_not_across_types():
 
 
 def test_a_key_is_scoped_to_its_tenant_and_a_reused_key_gets_a_new_id():
-    slot = slot_of_key(b"cluster", "ab", "c")
-    assert slot != slot_of_key(b"cluster", "a", "bc")
-    assert slot_of_id(new_job_id(slot)) == slot
-    assert new_job_id(slot) != new_job_id(slot)
-    assert slot_of_id(new_job_id(slot) + "\n") is None
+    key_hash = hash_key(b"cluster", "ab", "c")
+    assert key_hash != hash_key(b"cluster", "a", "bc")
+    assert key_hash_of_id(new_job_id(key_hash)) == key_hash
+    assert new_job_id(key_hash) != new_job_id(key_hash)
+    assert key_hash_of_id(new_job_id(key_hash) + "\n") is None

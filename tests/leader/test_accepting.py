@@ -40,7 +40,7 @@ class Alone(ScriptedPartition):
 
     async def accept(self, text, tenant="tenant", may_exist=False, **options):
         record = self.record(text, 1, tenant, **options)
-        return 0, record.slot, await self.owner.serve(Accept(0, record, may_exist))
+        return 0, record.key_hash, await self.owner.serve(Accept(0, record, may_exist))
 
 
 @pytest.fixture
@@ -90,8 +90,8 @@ async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
 
 
 async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
-    shard, slot, _ = await alone.accept("a" * 1_000_000)
-    history = alone.jobs.live(shard, slot)
+    shard, key_hash, _ = await alone.accept("a" * 1_000_000)
+    history = alone.jobs.live(shard, key_hash)
     readers = [asyncio.create_task(alone.jobs.unpack(history)) for _ in range(10)]
     done = [0]
     while done[-1] < len(readers):
@@ -112,6 +112,6 @@ async def test_a_job_whose_caller_gave_up_before_the_verdict_is_never_saved(alon
 
 
 async def test_an_impossible_deadline_does_not_pass_for_a_process_that_is_behind(alone):
-    _, slot, _ = await alone.accept("Why?", deadline_s=0.01)
-    alone.executor.ready.add(0.0, alone.executor.runs[slot])
+    _, key_hash, _ = await alone.accept("Why?", deadline_s=0.01)
+    alone.executor.ready.add(0.0, alone.executor.runs[key_hash])
     assert alone.executor.ready.lag(0.05) == pytest.approx(0.01)

@@ -73,7 +73,7 @@ def test_an_open_job_returns_to_its_executor_though_another_is_emptier():
         for _ in range(3 * turn + 1):
             partition.submit()
         body = pack_steps((StepRequest(),))
-        record = Appended(job.record.slot, job.nonce, turn, 1, False, body)
+        record = Appended(job.record.key_hash, job.nonce, turn, 1, False, body)
         assert partition.leader.append(partition.now, job, record)
         partition.pump()
         assert job.executor == first

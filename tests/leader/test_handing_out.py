@@ -48,7 +48,7 @@ def test_an_output_committed_just_before_an_election_is_known_for_its_makers(par
     executor.take_requests(partition.now)
     partition.leader.receive(partition.now, job.executor, executor.take_notices())
     partition.resign()
-    assert outputs(partition, job) == ["first"] and executor.runs[job.record.slot].pending
+    assert outputs(partition, job) == ["first"] and executor.runs[job.record.key_hash].pending
     partition.elect()
     assert [result.output for result in partition.sent[-1].task.results] == ["first"]
     assert partition.sent[-1].task is partition.sent[0].task
@@ -76,7 +76,7 @@ def test_a_dead_executors_jobs_and_slots_go_to_another_and_the_rest_run_on(parti
     running = list(second.attempts)
     partition.kill(first)
     assert list(second.attempts)[:4] == running and len(second.attempts) == 8
-    assert sum(second.holding.hold.slots.values()) == 16
+    assert sum(second.assignment.hold.slots.values()) == 16
     partition.answer(second)
     assert {partition.state(job).status for job in jobs} == {"completed"}
 
@@ -133,16 +133,16 @@ def test_the_only_executor_keeps_its_jobs_while_it_drains(partition):
 
 def test_nodes_run_no_jobs_once_there_are_enough_runners(partition):
     node = partition.add_executor(is_runner=False)
-    assert node.holding.hold.slots
+    assert node.assignment.hold.slots
     runner = partition.add_executor()
     for _ in range(5):
         partition.submit()
-    assert (node.holding.hold.slots, len(node.runs), len(runner.runs)) == ({}, 0, 5)
+    assert (node.assignment.hold.slots, len(node.runs), len(runner.runs)) == ({}, 0, 5)
 
 
 def test_a_small_pool_has_one_router(partition):
     nodes = [partition.add_executor(is_runner=False) for _ in range(3)]
-    assert [sum(node.holding.hold.slots.values()) for node in nodes] == [16, 0, 0]
+    assert [sum(node.assignment.hold.slots.values()) for node in nodes] == [16, 0, 0]
 
 
 def test_a_reload_restarts_no_step(partition):
@@ -155,9 +155,9 @@ def test_a_reload_restarts_no_step(partition):
         executor.configure(partition.now, partition.models)
     partition.run(1)
     assert [attempt for e in executors for attempt in e.attempts] == [
-        attempt for e in executors for attempt in partition.sent if attempt.task.slot in e.runs
+        attempt for e in executors for attempt in partition.sent if attempt.task.key_hash in e.runs
     ]
-    assert [sum(e.holding.hold.slots.values()) for e in executors] == [10, 10]
+    assert [sum(e.assignment.hold.slots.values()) for e in executors] == [10, 10]
 
 
 def test_a_cancelled_jobs_request_is_closed(partition):
@@ -171,7 +171,7 @@ def test_a_cancelled_jobs_request_is_closed(partition):
 def test_a_time_out_says_what_held_the_job_up(partition):
     executor = partition.add_executor()
     job = partition.submit(timeout_s=2)
-    executor.runs[job.record.slot].obstacle = "The quota is spent."
+    executor.runs[job.record.key_hash].obstacle = "The quota is spent."
     partition.run(3)
     assert partition.state(job).error.message.endswith("2 s. The quota is spent.")
 
@@ -189,7 +189,7 @@ def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(parti
     assert second.ready.lag(partition.now + 60) == 0
     urgent = partition.record(deadline_s=20)
     second.receive(partition.now, "node", [Offer(urgent, is_binding=True)])
-    assert second.ready.pop().slot == urgent.slot
+    assert second.ready.pop().key_hash == urgent.key_hash
 
 
 def test_waiting_jobs_spread_to_a_new_executor_and_new_ones_go_to_both(partition):

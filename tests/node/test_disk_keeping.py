@@ -60,14 +60,14 @@ def test_a_refill_is_not_taken_for_growth(monkeypatch, is_own, ends_at):
 async def test_expired_rows_are_purged_without_a_pause(monkeypatch):
     monkeypatch.setattr(archiver, "_ROUND_S", 1000)
     archive = Mock(renew_filter=bool, **{"purge.side_effect": [True] * 50 + [False]})
-    keeper = archiver.Archiver(
+    disk_monitor = archiver.Archiver(
         archive, Mock(electing=False, shards=[], unarchived=list), list, None
     )
-    keeper.store_page(Page(0, 0, 1, []))
-    running = asyncio.create_task(keeper.run())
+    disk_monitor.store_page(Page(0, 0, 1, []))
+    running = asyncio.create_task(disk_monitor.run())
     await until(lambda: archive.purge.call_count == 51)
     running.cancel()
-    await keeper.close()
+    await disk_monitor.close()
 
 
 async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monkeypatch):
@@ -85,13 +85,13 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     archive = SimpleNamespace(
         expire=expire, give_way_with=id, store=id, purge=bool, renew_filter=bool, close=list
     )
-    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=None)
-    running = asyncio.create_task(keeper.run())
-    await until(lambda: "No space left" in keeper.failure)
+    disk_monitor = archiver.Archiver(archive, replica, pump=None, ask_peers=None)
+    running = asyncio.create_task(disk_monitor.run())
+    await until(lambda: "No space left" in disk_monitor.failure)
     disk.full = False
-    await until(lambda: not keeper.failure)
+    await until(lambda: not disk_monitor.failure)
     running.cancel()
-    await keeper.close()
+    await disk_monitor.close()
 
 
 async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monkeypatch):
@@ -100,31 +100,31 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
     rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool, purge=bool), Mock(shards=[])
     replica.electing = False
     replica.unarchived.side_effect = lambda: [Run(0, list(rows), len(rows))]
-    keeper = archiver.Archiver(archive, replica, pump=list, ask_peers=None)
-    running = asyncio.create_task(keeper.run())
+    disk_monitor = archiver.Archiver(archive, replica, pump=list, ask_peers=None)
+    running = asyncio.create_task(disk_monitor.run())
     await until(lambda: replica.unarchived.call_count > 5)
     assert archive.store.call_count == 1
     rows.append(deletion_row(2, "0-1"))
     await until(lambda: archive.store.call_count > 1)
     running.cancel()
-    await keeper.close()
+    await disk_monitor.close()
 
 
 @pytest.mark.parametrize("turns", range(4))
 async def test_it_stops_when_told_to_though_a_page_has_just_come(turns):
     replica = Mock(electing=False, shards=[], unarchived=list)
-    keeper = archiver.Archiver(
+    disk_monitor = archiver.Archiver(
         Mock(renew_filter=bool, purge=bool), replica, pump=list, ask_peers=None
     )
-    running = asyncio.create_task(keeper.run())
+    running = asyncio.create_task(disk_monitor.run())
     await asyncio.sleep(0.01)
-    keeper.store_page(Page(0, 0, 1, [job_row(0, 1)]))
+    disk_monitor.store_page(Page(0, 0, 1, [job_row(0, 1)]))
     for _ in range(turns):
         await asyncio.sleep(0)
     running.cancel()
     await asyncio.wait([running], timeout=2)
     assert running.cancelled()
-    await keeper.close()
+    await disk_monitor.close()
 
 
 async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, monkeypatch):
@@ -137,29 +137,29 @@ async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, mon
         replica.electing = len(writes) == 1
 
     monkeypatch.setattr(row_files, "_write_all", write_and_lose_the_leader)
-    keeper = archiver.Archiver(Archive(tmp_path), replica, pump=list, ask_peers=None)
-    running = asyncio.create_task(keeper.run())
-    keeper.store_page(Page(0, 0, 3, [job_row(0, index) for index in (1, 2, 3)]))
+    disk_monitor = archiver.Archiver(Archive(tmp_path), replica, pump=list, ask_peers=None)
+    running = asyncio.create_task(disk_monitor.run())
+    disk_monitor.store_page(Page(0, 0, 3, [job_row(0, index) for index in (1, 2, 3)]))
     await until(lambda: writes)
     await asyncio.sleep(0.05)
     assert (len(writes), replica.archived.called) == (1, False)
     replica.electing = False
     await until(lambda: replica.archived.called)
     running.cancel()
-    await keeper.close()
+    await disk_monitor.close()
 
 
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive, rows = Archive(tmp_path), [job_row(0, 1), job_row(0, 2)]
     archive.store([Run(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
-    keeper = archiver.Archiver(
+    disk_monitor = archiver.Archiver(
         archive, Mock(electing=False), pump=None, ask_peers=AsyncMock(return_value=[])
     )
-    finds = map(keeper.find, [rows[0].slot, rows[1].slot, b"n" * 16])
+    finds = map(disk_monitor.find, [rows[0].key_hash, rows[1].key_hash, b"n" * 16])
     damaged, *others = await asyncio.gather(*finds, return_exceptions=True)
     assert (damaged.code, others) == ("unavailable", [rows[1], None])
-    await keeper.close()
+    await disk_monitor.close()
 
 
 async def test_a_slow_disk_does_no_work_for_requests_that_have_given_up():

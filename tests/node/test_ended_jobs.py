@@ -36,17 +36,17 @@ async def test_it_asks_only_peers_that_have_every_row_and_passes_over_a_paused_o
         return msgspec.msgpack.encode(ROW if node == "whole" else None)
 
     node = backfilling_node({"short": 8, "paused": 9, "whole": 9}, call)
-    assert [await node.find(0, ROW.slot) for _ in range(3)] == [ROW] * 3
+    assert [await node.find(0, ROW.key_hash) for _ in range(3)] == [ROW] * 3
 
 
 async def test_it_does_not_answer_a_peer_that_overrates_its_archive():
     with pytest.raises(Problem):
-        await backfilling_node({}, None).serve(ReadArchive({0: 4}, ROW.slot))
+        await backfilling_node({}, None).serve(ReadArchive({0: 4}, ROW.key_hash))
 
 
 async def test_only_a_row_that_is_newer_than_the_gap_needs_no_peer(monkeypatch):
     monkeypatch.setattr(ended_jobs, "_LAST_TRY_S", 0.01)
     newer, older = job_row(0, 10), job_row(0, 2)
-    assert await backfilling_node({}, None, own=newer).find(0, newer.slot) == newer
+    assert await backfilling_node({}, None, own=newer).find(0, newer.key_hash) == newer
     with pytest.raises(Problem, match="still copying"):
-        await backfilling_node({}, None, own=older).find(0, older.slot)
+        await backfilling_node({}, None, own=older).find(0, older.key_hash)

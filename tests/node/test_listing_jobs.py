@@ -23,10 +23,10 @@ async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(
     shards = [SimpleNamespace(number=number, ledger=Ledger()) for number in range(3)]
     jobs = []
     for n in range(200):
-        slot, at = n.to_bytes(16), float(n * 7 % 10)
-        job = Accepted(slot, f"job_{n:03}", f"t{n % 5}", at, b"")
-        then = [None, StepDone(slot, 0, False, b""), StepDone(slot, 0, True, b"")]
-        for record in job, [*then, Failed(slot, "cancelled", "")][n % 4]:
+        key_hash, at = n.to_bytes(16), float(n * 7 % 10)
+        job = Accepted(key_hash, f"job_{n:03}", f"t{n % 5}", at, b"")
+        then = [None, StepDone(key_hash, 0, False, b""), StepDone(key_hash, 0, True, b"")]
+        for record in job, [*then, Failed(key_hash, "cancelled", "")][n % 4]:
             shards[n % 3].ledger.apply(n, Entry(1, 0.0, record))
         if tenant in (None, job.tenant) and status in (None, STATUSES[n % 4]):
             jobs.append((at, job.job_id))
@@ -45,12 +45,16 @@ async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(
 async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(limit):
     ledger, archived, expected = Ledger(), [], []
     for n in range(60):
-        slot = n.to_bytes(16)
-        job = JobSummary(new_job_id(slot), "failed", "t", float(n))
+        key_hash = n.to_bytes(16)
+        job = JobSummary(new_job_id(key_hash), "failed", "t", float(n))
         # Memory has every second older job and a run of new ones, of which the archive's are stale.
         if in_memory := n % 2 or n > 40:
-            ledger.apply(2 * n + 1, Entry(1, 1.0, Accepted(slot, job.id, "t", job.created_at, b"")))
-            ending = StepDone(slot, 0, True, b"") if n > 40 else Failed(slot, "cancelled", "")
+            ledger.apply(
+                2 * n + 1, Entry(1, 1.0, Accepted(key_hash, job.id, "t", job.created_at, b""))
+            )
+            ending = (
+                StepDone(key_hash, 0, True, b"") if n > 40 else Failed(key_hash, "cancelled", "")
+            )
             ledger.apply(2 * n + 2, Entry(1, 1.0, ending))
         if not in_memory or n > 40:
             archived.append(job)

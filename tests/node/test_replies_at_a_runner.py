@@ -63,7 +63,7 @@ def test_no_false_refusal_no_second_job_and_no_read_backward(tmp_path):
         try:
             clients.make_progress()
             nodes = json.loads(ask(f"{clients.url}/v1/status")[1])["nodes"]
-            ranked = sorted(nodes, key=lambda node: -node["load"]["shards_owned"])
+            ranked = sorted(nodes, key=lambda node: -node["load"]["shards_led"])
             leader, paused, third = (node["name"] for node in ranked[:3])
             cluster.kill(leader)
             cluster.pause(paused)

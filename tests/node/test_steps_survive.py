@@ -40,11 +40,11 @@ def node_with(cluster, figure):
 def test_through_the_death_of_the_leader_and_a_reload(tmp_path):
     # Two routers' worth of slots, which a leader gives to other processes than its own.
     with held_cluster(tmp_path, 3, slots=4000) as (cluster, server):
-        leader = eventually(lambda: node_with(cluster, "shards_owned"))
+        leader = eventually(lambda: node_with(cluster, "shards_led"))
         time.sleep(1)
         ids = start_jobs(cluster, server)
         cluster.kill(leader)
-        eventually(lambda: node_with(cluster, "shards_owned"))
+        eventually(lambda: node_with(cluster, "shards_led"))
         (model,) = cluster.config.models
         grown = replace(model, servers=(*model.servers, f"{server.url}/another/v1"), slots=500)
         write_config(cluster.config_path, replace(cluster.config, models=(grown,)))

@@ -8,8 +8,8 @@ from unittest.mock import patch
 
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.routing.estimates import sampler, scores
-from keelhaul.routing.mechanics.dispatch import REROUTED_PER_EVENT
+from keelhaul.routing.attempts.dispatch import REROUTED_PER_EVENT
+from keelhaul.routing.statistics import sampler, score_scale
 
 
 def test_a_quiet_model_learns_from_every_output():
@@ -29,11 +29,11 @@ def test_a_busy_models_few_lessons_stand_for_all_its_outputs():
 
 
 def test_scales_that_are_due_together_are_weighed_in_turn():
-    rng, scales = random.Random(1), [scores.Scale() for _ in range(3)]
+    rng, scales = random.Random(1), [score_scale.Scale() for _ in range(3)]
     for scale in scales * 100:
         scale.add(rng.random(), 0.8)
     for fitted in range(1, 4):
-        scores.calibrate(scales)
+        score_scale.calibrate(scales)
         assert sum(scale.separation > 0 for scale in scales) == fitted
 
 
@@ -64,7 +64,7 @@ before = set(sys.modules)
 pool.run(20, 10)
 pool.router.absorb(pool.now, pool.router.share(pool.now))
 pool.router.restore(pool.router.save())
-assert pool.router.cell.tiers[-1].scale.separation
+assert pool.router.state.models[-1].scale.separation
 assert set(sys.modules) == before, set(sys.modules) - before
 """
     subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parents[1], check=True)

@@ -156,6 +156,6 @@ def test_every_job_ends_and_nothing_is_left(seed):
             assert all(math.isfinite(load.price) for load in storm.router.model_loads(storm.now))
     storm.settle()
     assert not storm.tasks
-    assert not storm.router.cell.backlog.jobs
+    assert not storm.router.state.backlog.jobs
     assert not any(load.running or load.waiting for load in storm.router.model_loads(storm.now))
     assert Storm(seed).router.restore(storm.router.save())

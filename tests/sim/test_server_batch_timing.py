@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from keelhaul.sim.servers.batch import Batch
-from keelhaul.sim.world import Tier
+from keelhaul.sim.world import ModelSpec
 from keelhaul.sim.world.spec import FIRST_TOKEN_S
 
 
@@ -38,7 +38,7 @@ class Generation:
 
 def times(slots, *requests, speed=1.0, **cache):
     async def run():
-        batch = Batch(Tier("model", 1, slots, 0, 10, 1000, 0, **cache), chunk=40)
+        batch = Batch(ModelSpec("model", 1, slots, 0, 10, 1000, 0, **cache), chunk=40)
         batch.set_speed(speed)
         generations = [Generation(batch, *request) for request in requests]
         await asyncio.sleep(100)

@@ -18,11 +18,11 @@ def run(request, model="small", nonce=1, world=QUILLMARK):
     return outputs
 
 
-def outcomes(world, job, tier, nonce=1):
+def outcomes(world, job, model, nonce=1):
     lives, found = world.lives, []
     for index, step in enumerate(job.request.steps):
         kind = world.kind_of(step.instruction)
-        found.append(Pairing(world, job.truth, index, kind, tier).attempt(lives, nonce))
+        found.append(Pairing(world, job.truth, index, kind, model).attempt(lives, nonce))
         lives = found[-1].lives
     return found
 
@@ -36,7 +36,7 @@ def jobs(count, world=QUILLMARK):
     "world", [QUILLMARK, *IRREGULAR, *LONG_PROMPTS], ids=lambda world: world.name
 )
 def test_text_alone_carries_the_same_truth_as_the_virtual_clock(world):
-    grades, model = [], world.tiers[0].name
+    grades, model = [], world.models[0].name
     for job in jobs(200, world):
         outputs, direct = run(job.request, model, world=world), outcomes(world, job, 0)
         found = grade(world, job.request, outputs, [model] * len(outputs))

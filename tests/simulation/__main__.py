@@ -49,7 +49,7 @@ def _parse_batch(text):
 
 def _run_chunk(chunk):
     workload, size, seeds = chunk
-    tally, failures, slowest = Counter(), [], (0.0, "")
+    counters, failures, slowest = Counter(), [], (0.0, "")
     for seed in seeds:
         command = f"replay {size} {seed} --workload {workload}"
         try:
@@ -58,11 +58,11 @@ def _run_chunk(chunk):
             kind = getattr(error, "rule", repr(error)[:60])
             failures.append((kind, command))
         else:
-            tally.update(cluster.tally)
-            tally[f"passed: {workload} on {size} nodes"] += 1
-            tally["simulated seconds"] += cluster.timeline.now
+            counters.update(cluster.counters)
+            counters[f"passed: {workload} on {size} nodes"] += 1
+            counters["simulated seconds"] += cluster.timeline.now
             slowest = max(slowest, (max(cluster.waits_s, default=0.0), command))
-    return tally, failures, slowest
+    return counters, failures, slowest
 
 
 @main.command()
@@ -78,8 +78,8 @@ def run(batches, first_seed, jobs):
     ]
     total, failed, slowest, began = Counter(), Counter(), (0.0, ""), time.monotonic()
     with ProcessPoolExecutor(jobs) as pool:
-        for tally, failures, wait in pool.map(_run_chunk, chunks):
-            total.update(tally)
+        for counters, failures, wait in pool.map(_run_chunk, chunks):
+            total.update(counters)
             slowest = max(slowest, wait)
             for kind, command in failures:
                 failed[kind] += 1

@@ -37,7 +37,7 @@ class AgentPromises(Promises):
 
     def _changed(self, entry, stamped_at):
         record = entry.record
-        job = self.holder(record.slot)
+        job = self.holder(record.key_hash)
         if isinstance(record, Appended):
             require(job is not None and not job.ended, "an ended job never changes", record)
             fits = self.is_open(job) and record.after == len(self.steps(job))
@@ -46,7 +46,7 @@ class AgentPromises(Promises):
             self.appends.setdefault(job.id, []).append(append)
             job.appends += 1
             require(record.last == self.is_whole(job), "jobs run whole", job.id)
-            self._cluster.tally["appends committed"] += 1
+            self._cluster.counters["appends committed"] += 1
             if record.last:
                 job.ended_at, job.ended_s = self._cluster.timeline.now, entry.time_s
             return
@@ -58,7 +58,7 @@ class AgentPromises(Promises):
         step, result = self.steps(job)[record.step], unpack_result(record.body)
         if step.skip_if is not None and "1" in job.outputs[0]:
             require(result.output == job.outputs[0], "a step whose test holds is skipped", job.id)
-            self._cluster.tally["steps skipped"] += 1
+            self._cluster.counters["steps skipped"] += 1
         elif step.output is not None:
             require(result.output == step.output, "a client's text is committed as it is", job.id)
         else:
@@ -112,8 +112,8 @@ class AgentWorkload(JobWorkload):
         if (draft := await front.read_draft(ReadDraft(_read_of(job), 0, 0))) is not None:
             job_id, earlier = self._promises.shown[draft.text]
             require((job_id, len(earlier)) == (job.id, draft.step), "a draft is of its own step")
-            self._cluster.tally["drafts read"] += 1
+            self._cluster.counters["drafts read"] += 1
 
 
 def _read_of(job):
-    return Read(naming.slot_of_id(job.id), job.id, job.request.tenant)
+    return Read(naming.key_hash_of_id(job.id), job.id, job.request.tenant)

@@ -72,7 +72,7 @@ class Checks:
                 require(holds, "a replica knows how stale it is", process.me, shard.number)
             is_voter = process.me in self._cluster.membership.voters
             if shard.lacks_rows and process.node.loss is None and is_voter:
-                self._cluster.tally["ticks spent backfilling"] += 1
+                self._cluster.counters["ticks spent backfilling"] += 1
                 self._check_kept(shard)
 
     def synced(self, process, durable):
@@ -105,7 +105,7 @@ class Checks:
         return entry.time_s - self._leads_s[shard][entry.term]
 
     def check_read(self, shard, committed_at_start):
-        self._cluster.tally["confirmed reads"] += 1
+        self._cluster.counters["confirmed reads"] += 1
         require(shard.commit >= committed_at_start, "no stale read", "shard", shard.number)
 
     def check_copy(self, process, shard):
@@ -120,7 +120,7 @@ class Checks:
         archive = process.node.disk.archive
         rows = archive.rows[shard.number] | {row.index: row for row in shard.ledger.rows_since(0)}
         held = {
-            index: (row.slot, _kept_of(history_of(row)) if row.records else None)
+            index: (row.key_hash, _kept_of(history_of(row)) if row.records else None)
             for index, row in rows.items()
             if index <= shard.commit
         }
@@ -149,7 +149,7 @@ class Checks:
                 )
             else:
                 self._cluster.workload.committed(shard, entry)
-        self._cluster.tally["commits"] += len(entries) - len(known)
+        self._cluster.counters["commits"] += len(entries) - len(known)
         self._check_durable(shard)
 
     def _check_durable(self, shard):
@@ -227,7 +227,7 @@ class Checks:
 def _kept_of(history):
     """All that a row must keep of a job, however it is compressed."""
     records = [
-        replace(r, slot=b"", nonce="", attempt=0) if type(r) is StepDone else r
+        replace(r, key_hash=b"", nonce="", attempt=0) if type(r) is StepDone else r
         for r in (entry.record for entry in history)
     ]
     records = [replace(r, body=expand(r.body)) if hasattr(r, "body") else r for r in records]
@@ -246,16 +246,16 @@ def _outcome(entries):
     for index, entry in enumerate(entries, start=1):
         record = entry.record
         if type(record) is Deleted:
-            ended[index] = record.slot, None
+            ended[index] = record.key_hash, None
         elif type(record) is Accepted:
-            live.setdefault(record.slot, [entry])
-        elif type(record) in (StepDone, RetrySpent, Failed, Appended) and record.slot in live:
-            history = live[record.slot]
+            live.setdefault(record.key_hash, [entry])
+        elif type(record) in (StepDone, RetrySpent, Failed, Appended) and record.key_hash in live:
+            history = live[record.key_hash]
             if type(record) is StepDone and record.step != sum(
                 type(earlier.record) is StepDone for earlier in history
             ):
                 continue
             history.append(entry)
             if type(record) is Failed or (type(record) in (StepDone, Appended) and record.last):
-                ended[index] = record.slot, _kept_of(live.pop(record.slot))
+                ended[index] = record.key_hash, _kept_of(live.pop(record.key_hash))
     return live, ended

@@ -104,24 +104,24 @@ class JobWorkload:
 
     async def _submit(self, front, wait_s):
         random, promises, roll = self._random, self._promises, self._random.random()
-        slot, request, keyed = naming.random_slot(), self._new_request(), roll < 0.7
+        key_hash, request, keyed = naming.random_key_hash(), self._new_request(), roll < 0.7
         if roll < 0.4 and self._keyed:
-            slot, repeat = random.choice(self._keyed[-4:] if roll < 0.3 else self._keyed)
+            key_hash, repeat = random.choice(self._keyed[-4:] if roll < 0.3 else self._keyed)
             request = repeat if roll > 0.05 else request
         elif keyed:
-            self._keyed.append((slot, request))
+            self._keyed.append((key_hash, request))
         body = zstandard.compress(msgspec.json.encode(request) + b" " * next(self._numbers))
         sent = msgspec.structs.replace(request)
         self._bodies[id(sent)] = body
-        held, began_at = promises.holder(slot), self._cluster.timeline.now
+        held, began_at = promises.holder(key_hash), self._cluster.timeline.now
         least_version = held.version if held else 0
         try:
             # As a door does in a flood.
-            if keyed and random.random() < 0.05 and not await front.is_taken(slot):
+            if keyed and random.random() < 0.05 and not await front.is_taken(key_hash):
                 raise busy("Too busy.", 1.0)
-            rendered, _ = await front.submit(slot, sent, keyed=keyed)
+            rendered, _ = await front.submit(key_hash, sent, keyed=keyed)
         except Problem as problem:
-            held_throughout = held is not None and promises.holder(slot) is held
+            held_throughout = held is not None and promises.holder(key_hash) is held
             if problem.code in ("busy", "unavailable", "key_reused"):
                 promises.refused(body)
             if held_throughout:
@@ -143,18 +143,22 @@ class JobWorkload:
 
     async def _delete(self, front, wait_s):
         job = await self._on_a_job(front.delete, 0)
-        require(self._promises.holder(naming.slot_of_id(job.id)) is not job, "a deletion erases")
+        require(
+            self._promises.holder(naming.key_hash_of_id(job.id)) is not job, "a deletion erases"
+        )
 
     async def _on_a_job(self, call, wait_s):
         recent = self._random.random() < 0.7
         job_id = self._random.choice(self._acknowledged[-4:] if recent else self._acknowledged)
-        job, slot = self._promises.jobs[job_id], naming.slot_of_id(job_id)
+        job, key_hash = self._promises.jobs[job_id], naming.key_hash_of_id(job_id)
         least_version, began_at = job.version, self._cluster.timeline.now
         try:
-            rendered = await call(Read(slot, job_id, _TENANT, wait_s))
+            rendered = await call(Read(key_hash, job_id, _TENANT, wait_s))
         except Problem as problem:
             if problem.code == "not_found":
-                require(self._promises.holder(slot) is not job, "404 only for a job that is gone")
+                require(
+                    self._promises.holder(key_hash) is not job, "404 only for a job that is gone"
+                )
             raise
         if rendered is not None:
             self._promises.check_shown(rendered, least_version, began_at)

@@ -50,7 +50,7 @@ class Cluster:
         self.history = [self.founding]
         self.random = random or Random(0)
         self.timeline = Timeline()
-        self.tally = Counter()
+        self.counters = Counter()
         # How long each wait for progress took.
         self.waits_s = []
         # Added to each page of a backfill, which would otherwise be over before a fault came.
@@ -77,7 +77,7 @@ class Cluster:
     def admit(self, membership):
         """Take note of a newly committed membership, and set up a machine for each new member."""
         self.note("membership", membership.stage.name, *map(sorted, membership.voter_sets))
-        self.tally[f"stages: {membership.stage.name.lower()}"] += 1
+        self.counters[f"stages: {membership.stage.name.lower()}"] += 1
         self.membership = membership
         self.history.append(membership)
         for number in range(len(self.machines), membership.next_id):
@@ -96,7 +96,7 @@ class Cluster:
         self.nodes.remove(node)
 
     def note(self, what, *details):
-        self.tally[what] += 1
+        self.counters[what] += 1
         if self._trace is not None:
             self._trace(f"{self.timeline.now:8.4f} {what} {' '.join(map(str, details))}")
 
@@ -170,7 +170,7 @@ class Cluster:
             node.disk.append(process.writing)
             self.checks.synced(process, process.writing.durable)
         elif process.writing is not None:
-            self.tally["unsynced writes lost"] += 1
+            self.counters["unsynced writes lost"] += 1
         return True
 
     def _reboot(self, node):

@@ -28,8 +28,8 @@ class Archive:
         self.rows[run.shard].update((row.index, row) for row in run.rows)
         self.coverage[run.shard] = self.coverage[run.shard].plus(run.after, run.through)
 
-    def find(self, slot):
-        rows = [row for rows in self.rows for row in rows.values() if row.slot == slot]
+    def find(self, key_hash):
+        rows = [row for rows in self.rows for row in rows.values() if row.key_hash == key_hash]
         return max(rows, key=lambda row: row.index, default=None)
 
     def __copy__(self):

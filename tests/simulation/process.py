@@ -113,7 +113,7 @@ class Process:
             self._timeline.after(self.disk_delay_s(), self._read_page, event)
         elif kind is StorePage:
             page = event.page
-            self.cluster.tally["archive pages"] += 1
+            self.cluster.counters["archive pages"] += 1
             is_backfill = page.after < self.replica.shards[page.shard].missing_through
             batches = [Run(page.shard, page.rows, page.through, page.after)]
             self._timeline.after(self.cluster.backfill_s * is_backfill, self._store, batches, True)
@@ -162,7 +162,7 @@ class Process:
         self._disk.append(write)
         if write.frees_older:
             self._disk.drop_older()
-            self.cluster.tally["compactions"] += 1
+            self.cluster.counters["compactions"] += 1
         self.cluster.checks.synced(self, write.durable)
         self.replica.synced(self.now, write)
         if len(self._disk.segments[-1]) > self._setup.segment_records:

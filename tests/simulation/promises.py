@@ -51,8 +51,8 @@ class Promises:
         self.shown = {}
         self._numbers = count()
 
-    def holder(self, slot):
-        job = self._by_slot.get(slot)
+    def holder(self, key_hash):
+        job = self._by_slot.get(key_hash)
         return job if job is not None and job.gone_at == math.inf else None
 
     def step_requested(self, task):
@@ -73,7 +73,7 @@ class Promises:
         elif isinstance(record, Accepted):
             self._accepted(shard, record, stamped_at)
         elif isinstance(record, Deleted):
-            if (job := self.holder(record.slot)) is not None:
+            if (job := self.holder(record.key_hash)) is not None:
                 require(job.ended, "only ended jobs are erased", job.id)
                 job.gone_at = self._cluster.timeline.now
         else:
@@ -103,29 +103,29 @@ class Promises:
         require(holds, "a step sees only committed outputs", job.id)
 
     def _accepted(self, shard, record, stamped_at):
-        require(self.holder(record.slot) is None, "one job a key", record.job_id)
+        require(self.holder(record.key_hash) is None, "one job a key", record.job_id)
         require(record.body not in self._refused_bodies, "a refused request creates nothing")
         require(record.job_id not in self.jobs, "a job never starts over", record.job_id)
         self._accepted_bodies.add(record.body)
         job = CommittedJob(record.job_id, shard, unpack_request(record.body), stamped_at)
-        self.jobs[job.id] = self._by_slot[record.slot] = job
-        self._cluster.tally["jobs accepted"] += 1
+        self.jobs[job.id] = self._by_slot[record.key_hash] = job
+        self._cluster.counters["jobs accepted"] += 1
 
     def _changed(self, entry, stamped_at):
         record = entry.record
-        job = self.holder(record.slot)
+        job = self.holder(record.key_hash)
         require(job is not None and not job.ended, "an ended job never changes", record)
         if isinstance(record, StepDone):
             require(record.step == len(job.outputs), "each step is committed once", job.id)
             self.check_output(job, record)
             job.outputs.append(unpack_result(record.body).output)
             require(record.last == self.is_whole(job), "jobs run whole")
-            self._cluster.tally["steps committed"] += 1
+            self._cluster.counters["steps committed"] += 1
         elif isinstance(record, Failed):
             job.failed = True
             early = stamped_at - job.stamped_at < job.request.timeout_s - _ROUNDING_S
             require(not (record.code == "timed_out" and early), "time-outs are never early", job.id)
-            self._cluster.tally[f"jobs failed: {record.code}"] += 1
+            self._cluster.counters[f"jobs failed: {record.code}"] += 1
         if not isinstance(record, RetrySpent) and (job.failed or record.last):
             job.ended_at, job.ended_s = self._cluster.timeline.now, entry.time_s
 
@@ -135,4 +135,4 @@ class Promises:
                 kept_s = stamped_at - job.ended_at
                 require(kept_s > self._retention_s - _ROUNDING_S, "expiry is never early", job.id)
                 job.gone_at = self._cluster.timeline.now
-                self._cluster.tally["jobs expired"] += 1
+                self._cluster.counters["jobs expired"] += 1

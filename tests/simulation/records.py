@@ -59,12 +59,12 @@ class RecordWorkload:
         unique, roll = b"%d" % next(self._numbers), self._random.random()
         if not live or roll < 0.25:
             return Accepted(unique, unique.decode(), "tenant", 0.0, unique)
-        slot = self._random.choice(list(live))
+        key_hash = self._random.choice(list(live))
         if roll < 0.8:
-            return StepDone(slot, steps_done(live[slot]), roll < 0.6, unique)
+            return StepDone(key_hash, steps_done(live[key_hash]), roll < 0.6, unique)
         if roll < 0.9:
-            return Failed(slot, "cancelled", unique.decode())
-        return RetrySpent(slot) if roll < 0.95 else Deleted(unique)
+            return Failed(key_hash, "cancelled", unique.decode())
+        return RetrySpent(key_hash) if roll < 0.95 else Deleted(unique)
 
 
 class _Reads:

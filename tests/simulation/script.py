@@ -39,7 +39,7 @@ class Script(Cluster):
     @property
     def moves(self):
         """How often the partition has got a leader."""
-        return self.tally["election"] / self.shards
+        return self.counters["election"] / self.shards
 
     def leader(self):
         """The one running node that serves every shard, or None."""

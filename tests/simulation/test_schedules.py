@@ -33,7 +33,7 @@ def test_seeded_schedules_keep_every_property(workload, size, count):
     commits = 0
     for seed in range(count):
         print(f"python -m simulation replay {size} {seed} --workload {workload}")
-        commits += run_schedule(size, seed, workload).tally["commits"]
+        commits += run_schedule(size, seed, workload).counters["commits"]
     assert commits > 10 * count
 
 

@@ -25,7 +25,7 @@ from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
 from keelhaul.runtime.job_path import JobPath
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 from simulation.event_loop import EventLoop
 
 MODELS = [
@@ -63,7 +63,7 @@ class Worker:
             on_bug=_raise,
         )
         self.executor.configure(process.now, MODELS)
-        self.leader = Leader(replica, 0, 1, Tally(), on_bug=_raise, learned=bytes)
+        self.leader = Leader(replica, 0, 1, Counters(), on_bug=_raise, learned=bytes)
         self.leader.executors.configure(MODELS)
         self.leader.executors.connected(LOCAL)
         with self.loop.running():
@@ -150,7 +150,7 @@ class Worker:
 
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
-            self._cluster.tally["reads of a peer's archive"] += 1
+            self._cluster.counters["reads of a peer's archive"] += 1
         return self._path.serve(request)
 
     def _disk_trouble(self):
@@ -255,8 +255,8 @@ class _Archiver:
         self._process = process
         self._archive = process.node.disk.archive
 
-    async def find(self, slot):
+    async def find(self, key_hash):
         await asyncio.sleep(self._process.disk_delay_s() / 2)
-        found = self._archive.find(slot)
+        found = self._archive.find(key_hash)
         await asyncio.sleep(self._process.disk_delay_s() / 2)
         return found

@@ -14,7 +14,7 @@ from support.archive_rows import (
 )
 
 from keelhaul.jobs.coverage import Coverage, Run
-from keelhaul.storage.archive import Archive, recent_slots, row_files, slot_filter, writer
+from keelhaul.storage.archive import Archive, bloom_filter, recent_slots, row_files, writer
 from keelhaul.storage.archive.archive import MAX_PAGE_ROWS
 
 
@@ -39,7 +39,7 @@ def small_limits(monkeypatch):
 @pytest.fixture
 def small_filter(monkeypatch):
     """Makes a filter fill up within a few stores, and take several calls to renew."""
-    monkeypatch.setattr(slot_filter, "_LEAST_WORDS", 20)
+    monkeypatch.setattr(bloom_filter, "_LEAST_WORDS", 20)
     monkeypatch.setattr("keelhaul.storage.archive.archive._CATALOG_BYTES_A_ROW", 2000)
     monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 2)
 
@@ -84,7 +84,7 @@ def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, small_filter, se
             archive.close()
             archive = Archive(tmp_path)
         archive.renew_filter()
-        assert all(archive.may_hold(row.slot) for _, row in model.rows)
+        assert all(archive.may_hold(row.key_hash) for _, row in model.rows)
         assert archive.archived() == model.archived
         assert all_rows(archive, shard, rng.choice([1, 2000, 10**6])) == model.of_shard(shard)
         for key in rng.sample(range(300), 60):
@@ -250,7 +250,7 @@ def test_many_slots_are_found_at_once(archive, small_limits):
     rows = [job_row(0, index) for index in range(1, 601)]
     for start in range(0, 600, 50):
         archive.store([Run(0, rows[start : start + 50], start + 50)])
-    stored = {row.slot: row for row in rows}
+    stored = {row.key_hash: row for row in rows}
     assert archive.find_all([*stored, b"a" * 16, b"\0" * 16]) == stored
 
 
@@ -263,14 +263,16 @@ def test_a_slot_is_not_mistaken_for_the_bytes_between_two_others():
 
 def test_the_filter_stays_sharp_and_misses_no_row_as_rows_come_and_go(archive, monkeypatch):
     monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 4)
-    monkeypatch.setattr(slot_filter, "_LEAST_WORDS", 100)
+    monkeypatch.setattr(bloom_filter, "_LEAST_WORDS", 100)
     monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 32)
     rows = [job_row(0, index + 1) for index in range(20_000)]
     for start in range(0, len(rows), 250):
         archive.store([Run(0, rows[start : start + 250], start + 250)])
         archive.expire(0, (start - 3000) / 10)
         archive.renew_filter()
-        assert all(archive.may_hold(row.slot) for row in rows[max(0, start - 3000) : start + 250])
+        assert all(
+            archive.may_hold(row.key_hash) for row in rows[max(0, start - 3000) : start + 250]
+        )
     assert sum(archive.may_hold(slot_of(("new", n))) for n in range(1000)) < 50
 
 

@@ -34,7 +34,7 @@ def answers_are_right(archive, rows):
     return (
         archive.archived() == {0: Coverage(rows[-1].index)}
         and all_rows(archive, 0) == rows
-        and all(archive.find(row.slot) == row for row in rows)
+        and all(archive.find(row.key_hash) == row for row in rows)
         and len(archive.summaries(None, None, None, 1000, {}).jobs) == len(rows)
         and len(archive.summaries("tenant-0", None, None, 1000, {}).jobs) == len(rows) // 3
     )
@@ -116,7 +116,7 @@ def test_a_damaged_row_is_named_and_mended_only_by_its_exact_copy(tmp_path):
     flip_bit(path, path.read_bytes().index(b"<text 0-7>"))
     assert not archive.mend(0, job_row(0, 7, size=99))
     assert not archive.mend(1, ROWS[6])
-    for read in (lambda: archive.find(ROWS[6].slot), lambda: archive.page(0, 0, 1 << 20)):
+    for read in (lambda: archive.find(ROWS[6].key_hash), lambda: archive.page(0, 0, 1 << 20)):
         with pytest.raises(DamagedRow) as damage:
             read()
         assert (damage.value.shard, damage.value.index) == (0, 7)

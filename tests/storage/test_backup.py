@@ -10,7 +10,7 @@ from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.cli import main
 from keelhaul.jobs.coverage import Run
-from keelhaul.membership.identity import DISK_FORMAT, Charter, Identity, read_identity
+from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.row_files import removal_paused
@@ -18,7 +18,7 @@ from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog, copy_log
 
 ROWS = [job_row(0, index + 1) for index in range(50)]
-IDENTITY = Identity(DISK_FORMAT, "a", ("a",), b"disk", Charter(b"cluster", 2, ()))
+IDENTITY = Identity(DISK_FORMAT, "a", ("a",), b"disk", ClusterLayout(b"cluster", 2, ()))
 FILES = [
     "identity",
     "worker-0/log/manifest",

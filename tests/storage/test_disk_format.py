@@ -35,7 +35,7 @@ ROWS = [
     )
     for n in range(1, 601)
 ]
-DELETION = Row(601, ROWS[9].slot, 301.0)
+DELETION = Row(601, ROWS[9].key_hash, 301.0)
 KEPT = [*ROWS[4:9], *ROWS[10:], DELETION]
 
 
@@ -75,7 +75,7 @@ def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
     with closing(Archive(node / "worker-0" / "archive")) as archive:
         archive.store([Run(3, [], 611)])
         assert all_rows(archive, 3) == KEPT
-        assert [archive.find(row.slot) for row in KEPT] == KEPT
+        assert [archive.find(row.key_hash) for row in KEPT] == KEPT
         listed = archive.summaries("é", True, (7, ""), 10, {}).jobs
         assert [(job.id, job.status) for job in listed] == [("job_6", "failed")]
 

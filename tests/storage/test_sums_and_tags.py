@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from support.archive_rows import deletion_row, job_row
 
 from keelhaul.cli.report import interval
-from keelhaul.jobs import tallies
+from keelhaul.jobs import aggregates
 from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.records import Facts
 from keelhaul.storage.archive import Archive
@@ -40,7 +40,7 @@ def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archiv
         assert stored.through == 1200
         for name in "", 'w"é':
             facts = [row.facts for row in wanted if row.facts.workflow == name]
-            shown = tallies.report_row(name, stored.by_name[name])
+            shown = aggregates.report_row(name, stored.by_name[name])
             times = sorted(fact.milliseconds / 1000 for fact in facts)
             assert (shown.ended, shown.on_time) == (len(facts), sum(f.on_time for f in facts))
             assert shown.tokens == {"a 'b'": sum(f.tokens["a 'b'"] for f in facts)}

@@ -15,7 +15,7 @@ def job_row(shard, index, *, key=None, size=100):
     name = f"{shard}-{index}"
     return Row(
         index=index,
-        slot=slot_of(name if key is None else key),
+        key_hash=slot_of(name if key is None else key),
         ended_s=index / 10,
         records=f"<text {name}>".encode().ljust(size, b"."),
         job_id=f"job_{name}",
@@ -26,7 +26,7 @@ def job_row(shard, index, *, key=None, size=100):
 
 
 def deletion_row(index, key):
-    return Row(index=index, slot=slot_of(key), ended_s=index / 10)
+    return Row(index=index, key_hash=slot_of(key), ended_s=index / 10)
 
 
 def all_rows(archive, shard, max_bytes=1 << 20):
@@ -59,11 +59,11 @@ class ArchiveModel:
             self.rows += [(shard, row) for row in rows if not held.holds(row.index)]
             self.archived[shard] = held.plus(after, through)
         self.rows.sort(key=lambda pair: pair[1].index)
-        deleted = {row.slot: row.index for _, row in self.rows if not row.records}
+        deleted = {row.key_hash: row.index for _, row in self.rows if not row.records}
         self.rows = [
             (shard, row)
             for shard, row in self.rows
-            if row.index >= deleted.get(row.slot, 0) and row.index > self._expired.get(shard, 0)
+            if row.index >= deleted.get(row.key_hash, 0) and row.index > self._expired.get(shard, 0)
         ]
 
     def expire(self, shard, through_s):
@@ -71,8 +71,8 @@ class ArchiveModel:
         self._expired[shard] = max(gone, default=self._expired.get(shard, 0))
         self.rows = [(s, r) for s, r in self.rows if s != shard or r.ended_s > through_s]
 
-    def find(self, slot):
-        return next((row for _, row in reversed(self.rows) if row.slot == slot), None)
+    def find(self, key_hash):
+        return next((row for _, row in reversed(self.rows) if row.key_hash == key_hash), None)
 
     def of_shard(self, shard):
         return [row for s, row in self.rows if s == shard]

@@ -6,7 +6,7 @@ from collections import Counter
 from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.routing.estimates.odds import probit
+from keelhaul.routing.statistics.probability import probit
 
 CHANCES = {"small": 0.7, "medium": 0.8, "large": 0.96}
 

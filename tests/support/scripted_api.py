@@ -14,7 +14,7 @@ from keelhaul.config.schema import Config, Model, Node, Workflow
 from keelhaul.jobs.problem import Problem, not_found
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.view import CompletedStep, Job, JobError, JobSummary, PendingStep, Rendered
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 JOB = {"input": "Why?", "steps": [{"kind": "plan"}, {"kind": "solve"}]}
 SERVERS = [f"http://127.0.0.1:{port}/v1" for port in (1, 2, 3)]
@@ -23,9 +23,9 @@ SERVERS = [f"http://127.0.0.1:{port}/v1" for port in (1, 2, 3)]
 def report(node, servers=(), models=(), **fields):
     defaults = {
         "worker": 0,
-        "shards_owned": 1,
+        "shards_led": 1,
         "jobs_in_flight": 0,
-        "tally": Tally(),
+        "counters": Counters(),
         "cpu_s": 1.0,
         "disk_free_bytes": 2**30,
         "disk_full_in_s": None,
@@ -38,7 +38,7 @@ class ScriptedService:
 
     def __init__(self, port, **settings):
         self.name = "a"
-        self.tally = Tally()
+        self.counters = Counters()
         self.config = Config(
             nodes=tuple(Node(name, f"127.0.0.1:{port}", "127.0.0.1:1") for name in "abc"),
             models=(Model("small", tuple(SERVERS[:2])), Model("large", (SERVERS[2],))),

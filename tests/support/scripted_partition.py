@@ -18,7 +18,7 @@ from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Completion, Probe, Send
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 
 def pool(*sizes):
@@ -84,9 +84,9 @@ class ScriptedPartition:
         self.pump()
 
     def record(self, text="Why?", steps=1, tenant="tenant", **options):
-        slot = self._random.randbytes(16)
+        key_hash = self._random.randbytes(16)
         body = pack_request(JobRequest(text, (StepRequest(),) * steps, tenant=tenant, **options))
-        return Accepted(slot, new_job_id(slot), tenant, 0.0, body)
+        return Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, body)
 
     def submit(self, *arguments, **options):
         record = self.record(*arguments, **options)
@@ -95,8 +95,10 @@ class ScriptedPartition:
         return job
 
     def state(self, job):
-        ledger, slot = self.replica.shards[0].ledger, job.record.slot
-        return JobState.from_history(ledger.live.get(slot) or history_of(ledger.newest_row[slot]))
+        ledger, key_hash = self.replica.shards[0].ledger, job.record.key_hash
+        return JobState.from_history(
+            ledger.live.get(key_hash) or history_of(ledger.newest_row[key_hash])
+        )
 
     def answer(self, executor, text="Because.", *, pump=True):
         """Finish every request that the executor has open."""
@@ -156,5 +158,5 @@ class ScriptedPartition:
         return next(c for c, other in self.executors.items() if other is executor)
 
     def _new_leader(self):
-        self.leader = Leader(self.replica, 0, 1, Tally(), on_bug=self.bugs.append, learned=bytes)
+        self.leader = Leader(self.replica, 0, 1, Counters(), on_bug=self.bugs.append, learned=bytes)
         self.leader.executors.configure(self.models)

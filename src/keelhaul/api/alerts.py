@@ -12,7 +12,7 @@ from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.config.schema import Config, Model
 from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.alerts import Alert, Severity
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 # The error codes with which the cluster turns away a request that is itself sound.
 TURNED_AWAY = ("busy", "unavailable", "outcome_unknown")
@@ -72,7 +72,7 @@ def _about_majority(status: ClusterStatus) -> Iterator[Alert]:
         if len(voters) % 2:
             message += " A node that crashes now cannot rejoin without an operator."
         yield Alert("bare_majority", "page", message)
-    shards = sum(node.load.shards_owned for node in status.nodes if node.load)
+    shards = sum(node.load.shards_led for node in status.nodes if node.load)
     if status.recent.elections_won > _ELECTIONS_A_SHARD * max(shards, 1) and status.majority:
         message = (
             f"Leaders changed {status.recent.elections_won} times in the last minute. "
@@ -140,7 +140,7 @@ def _about_disks(nodes: list[NodeStatus], reports: Sequence[WorkerReport]) -> It
         yield Alert("disk_slow", "ticket", message, tuple(slow))
 
 
-def _about_refusals(recent: Tally) -> Iterator[Alert]:
+def _about_refusals(recent: Counters) -> Iterator[Alert]:
     for code in TURNED_AWAY:
         count = recent.requests_refused.get(code, 0)
         if count > _REFUSED_SHARE * recent.jobs_accepted:
@@ -154,7 +154,7 @@ def _about_refusals(recent: Tally) -> Iterator[Alert]:
         yield Alert("internal_errors", "ticket", message)
 
 
-def _about_jobs(recent: Tally) -> Iterator[Alert]:
+def _about_jobs(recent: Counters) -> Iterator[Alert]:
     ended = recent.jobs_completed + sum(recent.jobs_failed.values())
     for code, count in recent.jobs_failed.items():
         if code != "cancelled" and count > _FAILED_SHARE * ended:
@@ -212,7 +212,9 @@ def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
     scored = {load.name for load in status.models if load.scored}
     compared = {load.name for load in status.models if load.compared}
     for model in config.models:
-        has_run = any(n.load.tally.steps_committed.get(model.name) for n in status.nodes if n.load)
+        has_run = any(
+            n.load.counters.steps_committed.get(model.name) for n in status.nodes if n.load
+        )
         is_unscored = model.quality == "none" or (has_run and model.name not in scored)
         if is_unscored and model.name not in compared:
             message = (

@@ -11,7 +11,7 @@ from keelhaul.api.service import NodeState, Service, WorkerReport
 from keelhaul.api.shapes import ClusterStatus, Health, Members, NodeStatus, Pool, Runner
 from keelhaul.api.totals import model_totals, node_total, server_totals
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.telemetry.tally import BUCKETS_S, Tally, combine
+from keelhaul.telemetry.counters import BUCKETS_S, Counters, combine
 
 
 async def alive(call: Call) -> web.Response:
@@ -65,7 +65,7 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
         models=model_totals(service.config, reports),
         servers=server_totals(service.config, reports),
         buckets_s=BUCKETS_S,
-        recent=combine([Tally(), *(report.vitals.recent for report in reports)]),
+        recent=combine([Counters(), *(report.vitals.recent for report in reports)]),
         recent_s=max((report.vitals.recent_s for report in reports), default=0.0),
     )
     summary.alerts = find_alerts(service.config, summary, reports)

@@ -11,7 +11,7 @@ from keelhaul.api.connection import Connection
 from keelhaul.api.route import Route
 from keelhaul.api.routes import ROUTES
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.telemetry.tally import add
+from keelhaul.telemetry.counters import add
 
 
 class Dispatcher:
@@ -61,7 +61,7 @@ class Dispatcher:
         return response
 
     def refuse(self, problem: Problem) -> web.Response:
-        add(self._service.tally.requests_refused, problem.code)
+        add(self._service.counters.requests_refused, problem.code)
         return replies.refusal(problem)
 
     def _no_route(self, error: web.HTTPException | None) -> web.Response:

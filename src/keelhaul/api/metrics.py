@@ -23,7 +23,7 @@ from keelhaul.api.totals import model_totals, node_total
 from keelhaul.config.schema import Config
 from keelhaul.routing.interface import ModelLoad
 from keelhaul.telemetry.alerts import Alert
-from keelhaul.telemetry.tally import BUCKETS_S, model_and_tenant
+from keelhaul.telemetry.counters import BUCKETS_S, model_and_tenant
 
 _COUNTERS = {
     "jobs_accepted": "Jobs saved on a majority.",
@@ -136,7 +136,7 @@ def _models(models: list[ModelLoad]) -> Iterator[Metric]:
 
 def _node(config: Config, reports: list[WorkerReport]) -> Iterator[Metric]:
     load = node_total(config, reports)
-    yield _gauge("shards_owned", "Replicated logs that this node leads.", load.shards_owned)
+    yield _gauge("shards_owned", "Replicated logs that this node leads.", load.shards_led)
     yield _gauge("jobs_in_flight", "Unfinished jobs that this node runs.", load.jobs_in_flight)
     # A runner has no disk, which must not read as a full one.
     if reports[0].is_runner:
@@ -164,12 +164,12 @@ def _counters(reports: list[WorkerReport]) -> Iterator[Metric]:
     for name, meaning in _COUNTERS.items():
         family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=["worker"])
         for report in reports:
-            family.add_metric([str(report.worker)], getattr(report.tally, name))
+            family.add_metric([str(report.worker)], getattr(report.counters, name))
         yield family
     for name, (label, meaning) in _LABELLED_COUNTERS.items():
         family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=[label, "worker"])
         for report in reports:
-            counts = dict.fromkeys(_FROM_ZERO.get(name, ()), 0) | getattr(report.tally, name)
+            counts = dict.fromkeys(_FROM_ZERO.get(name, ()), 0) | getattr(report.counters, name)
             for key, count in counts.items():
                 family.add_metric([key, str(report.worker)], count)
         yield family
@@ -177,7 +177,7 @@ def _counters(reports: list[WorkerReport]) -> Iterator[Metric]:
         labels = ["model", "tenant", "worker"]
         family = CounterMetricFamily(f"keelhaul_{name}", meaning, labels=labels)
         for report in reports:
-            for key, count in getattr(report.tally, name).items():
+            for key, count in getattr(report.counters, name).items():
                 family.add_metric([*model_and_tenant(key), str(report.worker)], count)
         yield family
 
@@ -187,7 +187,7 @@ def _histograms(reports: list[WorkerReport]) -> Iterator[Metric]:
     for name, meaning in _HISTOGRAMS.items():
         family = HistogramMetricFamily(f"keelhaul_{name}_seconds", meaning, labels=["worker"])
         for report in reports:
-            histogram = getattr(report.tally, name)
+            histogram = getattr(report.counters, name)
             buckets = list(zip(bounds, accumulate(histogram.counts), strict=True))
             family.add_metric([str(report.worker)], buckets, sum(histogram.sums_s))
         yield family

@@ -9,12 +9,12 @@ from typing import Annotated, Literal, Protocol
 import msgspec
 
 from keelhaul.config.schema import Config, Node
+from keelhaul.jobs.aggregates import Dimension, ReportRow
 from keelhaul.jobs.request import Append, JobRequest
-from keelhaul.jobs.tallies import Dimension, ReportRow
 from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
 
 
@@ -45,11 +45,11 @@ class MembershipChange(msgspec.Struct):
 class WorkerReport(msgspec.Struct):
     node: str
     worker: int
-    shards_owned: int
+    shards_led: int
     jobs_in_flight: int
     servers: list[ServerLoad]
     models: list[ModelLoad]
-    tally: Tally
+    counters: Counters
     cpu_s: float
     disk_free_bytes: int
     # None while the disk is not filling.
@@ -72,7 +72,7 @@ class Service(Protocol):
     def name(self) -> str: ...
 
     @property
-    def tally(self) -> Tally:
+    def counters(self) -> Counters:
         """This worker's counters, for the API to add to."""
 
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:

@@ -7,12 +7,12 @@ from msgspec import UNSET, Meta, UnsetType
 
 from keelhaul.api import limits
 from keelhaul.api.service import NodeState
+from keelhaul.jobs.aggregates import Dimension, ReportRow
 from keelhaul.jobs.request import Label, Tag
-from keelhaul.jobs.tallies import Dimension, ReportRow
 from keelhaul.jobs.view import Job, JobError, JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 _CURSOR = Meta(
     pattern=r"^[0-9]{1,12}\.[0-9]{1,20}~[0-9A-Za-z_-]{1,128}$",
@@ -127,13 +127,13 @@ class NodeLoad(msgspec.Struct):
     """One node's workers, summed. The counters start again when the node does."""
 
     workers: int
-    shards_owned: int
+    shards_led: int
     jobs_in_flight: int
     cpu_s: float
     disk_free_bytes: int
     disk_full_in_s: float | None
     backfill_jobs_left: int
-    tally: Tally
+    counters: Counters
 
 
 class NodeStatus(NodeState):
@@ -151,7 +151,7 @@ class ClusterStatus(msgspec.Struct):
     # The upper bounds of every histogram's counts.
     buckets_s: tuple[float, ...]
     # What the nodes that answered have counted in about the last minute, and over how long.
-    recent: Tally
+    recent: Counters
     recent_s: float
     # Named by their API addresses.
     runners: list[NodeStatus] = []

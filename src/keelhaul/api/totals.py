@@ -7,7 +7,7 @@ from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import NodeLoad
 from keelhaul.config.schema import Config
 from keelhaul.routing.interface import ModelLoad, ServerLoad
-from keelhaul.telemetry.tally import combine
+from keelhaul.telemetry.counters import combine
 
 
 def server_totals(config: Config, reports: Sequence[WorkerReport]) -> list[ServerLoad]:
@@ -73,7 +73,7 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
     forecasts = [w.disk_full_in_s for w in workers if w.disk_full_in_s is not None]
     return NodeLoad(
         workers=len(workers),
-        shards_owned=sum(worker.shards_owned for worker in workers),
+        shards_led=sum(worker.shards_led for worker in workers),
         jobs_in_flight=sum(worker.jobs_in_flight for worker in workers),
         cpu_s=sum(worker.cpu_s for worker in workers),
         # Workers share the disk, and one that keeps no partition reports 0.
@@ -81,5 +81,5 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         # Growth stops when old jobs start to expire, so a later date never comes.
         disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
         backfill_jobs_left=sum(worker.backfill_jobs_left for worker in workers),
-        tally=combine([worker.tally for worker in workers]),
+        counters=combine([worker.counters for worker in workers]),
     )

@@ -1,6 +1,6 @@
 """The output check: what keelhaul can see to be no answer never becomes one.
 
-Two parts of it need more than one reply, and are the router's (`routing/mechanics/vetting.py`):
+Two parts of it need more than one reply, and are the router's (`routing/attempts/vetting.py`):
 whose limit cut an output short, and whether the server's model has changed.
 """
 

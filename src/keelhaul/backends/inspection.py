@@ -19,11 +19,11 @@ from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
 
 AT_ONCE = 64
 LISTING_TIMEOUT_S = 5.0
-TRIAL_TOKENS = 16
+SAMPLE_TOKENS = 16
 # A server that is only busy gets these further chances. One that is out of quota fails them all.
 BUSY_PAUSES_S = (0.5, 1.0, 2.0)
 
-_TRIAL = Task("job_check", JobRequest("Hello.", (StepRequest("Reply with one word."),)), 0.0)
+_SAMPLE = Task("job_check", JobRequest("Hello.", (StepRequest("Reply with one word."),)), 0.0)
 _OPENING_TAG = re.compile(r"\s*<(think|thinking|reasoning)>")
 _NO_SIGNAL = {
     "field": 'sends no quality_score; set quality to "logprobs", "url" or "none"',
@@ -57,7 +57,7 @@ class _Inspector:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = Pool()
-        self._trials: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
+        self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
         self._client = ModelClient(self._settle, self._settle)
 
     async def aclose(self) -> None:
@@ -68,7 +68,7 @@ class _Inspector:
         finding = Finding(model.name, url)
         async with self._turns:
             if (card := await self._check_listing(model, finding)) is not None:
-                await self._check_trial(model, finding)
+                await self._check_sample(model, finding)
                 await self._check_context(model, card, finding)
         if url in model.draining:  # it may well be switched off already
             finding.warnings += [f"is draining, and {error}" for error in finding.errors]
@@ -86,7 +86,7 @@ class _Inspector:
         if 400 <= status < 500:
             return {}  # a node needs only a sign of life, so the trial decides
         if status != 200:
-            cause = status_error(status, body).failure(model, TRIAL_TOKENS).message
+            cause = status_error(status, body).failure(model, SAMPLE_TOKENS).message
             finding.errors.append(f"GET /models: {cause}")
             return None
         wanted, cards = model.model or model.name, _cards(body)
@@ -107,7 +107,7 @@ class _Inspector:
                 f"has room for {window} tokens, but context_tokens is {model.context_tokens}"
             )
 
-    async def _check_trial(self, model: Model, finding: Finding) -> None:
+    async def _check_sample(self, model: Model, finding: Finding) -> None:
         """A real request, because a wrong key can pass every health check."""
         outcome = await self._try(model, finding.url)
         for pause_s in BUSY_PAUSES_S:
@@ -126,15 +126,15 @@ class _Inspector:
 
     async def _try(self, model: Model, url: str) -> Completion | Failure | None:
         """None if the request did not end in time."""
-        attempt = Attempt(_TRIAL, model.name, url, TRIAL_TOKENS)
-        trial = self._trials[attempt] = asyncio.get_running_loop().create_future()
+        attempt = Attempt(_SAMPLE, model.name, url, SAMPLE_TOKENS)
+        sample = self._samples[attempt] = asyncio.get_running_loop().create_future()
         self._client.send(attempt, model)
-        await asyncio.wait([trial], timeout=self._timeout_s)
+        await asyncio.wait([sample], timeout=self._timeout_s)
         self._client.close(attempt)
-        return trial.result() if trial.done() else None
+        return sample.result() if sample.done() else None
 
     def _settle(self, attempt: Attempt, outcome: Completion | Failure) -> None:
-        self._trials.pop(attempt).set_result(outcome)
+        self._samples.pop(attempt).set_result(outcome)
 
 
 def _check_completion(model: Model, completion: Completion, finding: Finding) -> None:

@@ -6,7 +6,7 @@ import click
 
 from keelhaul.cli._remote import print_json, print_table, remote
 from keelhaul.client import AsyncClient
-from keelhaul.jobs.tallies import Dimension
+from keelhaul.jobs.aggregates import Dimension
 
 _Z = NormalDist().inv_cdf(0.975)
 

@@ -39,9 +39,9 @@ def _node_row(node: NodeStatus, *, is_runner: bool = False) -> tuple[object, ...
         node.name,
         "runner" if is_runner else node.state,
         load.jobs_in_flight,
-        load.tally.jobs_completed,
-        sum(load.tally.jobs_failed.values()),
-        sum(load.tally.requests_refused.get(code, 0) for code in TURNED_AWAY),
+        load.counters.jobs_completed,
+        sum(load.counters.jobs_failed.values()),
+        sum(load.counters.requests_refused.get(code, 0) for code in TURNED_AWAY),
         *(() if is_runner else _disk_cells(load)),
     )
 

@@ -16,9 +16,9 @@ from keelhaul.api.shapes import ClusterStatus, EndedPage, JobPage, Report, TagOu
 from keelhaul.client._errors import JobFailed, KeelhaulError, Unavailable, WaitTimeout
 from keelhaul.client._transport import Transport
 from keelhaul.config.schema import Node
+from keelhaul.jobs.aggregates import Dimension
 from keelhaul.jobs.messages import Message
 from keelhaul.jobs.request import Preference, StepRequest
-from keelhaul.jobs.tallies import Dimension
 from keelhaul.jobs.view import Draft, Job, Status
 
 T = TypeVar("T")

@@ -32,7 +32,7 @@ _STORE_BYTES = 8 << 20
 _LARGE_EXPIRY_S = 60.0
 
 _T = TypeVar("_T")
-# A slot, and the rows found by the read that looked for it among others: None if that failed.
+# A key hash, and the rows found by the read that looked for it among others: None if that failed.
 _Wanted = tuple[bytes, asyncio.Future[dict[bytes, Row] | None]]
 
 
@@ -98,19 +98,19 @@ class Archiver:
                 self._is_untidy = False
                 await self._write("tidying", self._tidy)
 
-    async def find(self, slot: bytes) -> Row | None:
-        if not self._archive.may_hold(slot):
+    async def find(self, key_hash: bytes) -> Row | None:
+        if not self._archive.may_hold(key_hash):
             return None
-        # A busy loop lets a thread run only a few hundred times a second, so all the slots that
-        # come up meanwhile are looked for in one call.
+        # A busy loop lets a thread run only a few hundred times a second, so all the key hashes
+        # that come up meanwhile are looked for in one call.
         found: asyncio.Future[dict[bytes, Row] | None] = self._loop.create_future()
-        self._wanted.append((slot, found))
+        self._wanted.append((key_hash, found))
         if not self._will_find:
             self._will_find = True
             self._finder.run(self._find_wanted)
         if (rows := await found) is not None:
-            return rows.get(slot)
-        return await self._read(self._finder, partial(self._archive.find, slot))
+            return rows.get(key_hash)
+        return await self._read(self._finder, partial(self._archive.find, key_hash))
 
     async def scan(self, query: ArchiveScan) -> Any:
         scans: dict[type, Callable[..., object]] = {
@@ -154,12 +154,14 @@ class Archiver:
             pass
 
     def _find_wanted(self) -> None:
-        """On the finder's thread. If it fails, each slot is read alone and meets its own error."""
+        """On the finder's thread. If it fails, each job is read alone and meets its own error."""
         self._will_find = False
         wanted, rows = [self._wanted.popleft() for _ in range(len(self._wanted))], None
         try:
             with suppress(OSError, Damaged):
-                rows = self._archive.find_all({slot for slot, found in wanted if not found.done()})
+                rows = self._archive.find_all(
+                    {key_hash for key_hash, found in wanted if not found.done()}
+                )
         finally:
             self._loop.call_soon_threadsafe(_tell, wanted, rows)
 

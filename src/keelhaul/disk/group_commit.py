@@ -15,7 +15,7 @@ from keelhaul.consensus.writes import Write
 from keelhaul.disk.thread import DiskThread
 from keelhaul.peers.mesh import Mesh
 from keelhaul.storage.log import WriteAheadLog
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -43,7 +43,7 @@ class GroupCommit:
         replica: Replica,
         log: WriteAheadLog,
         mesh: Mesh,
-        tally: Tally,
+        counters: Counters,
         pump: Callable[[], None],
     ) -> None:
         """`pump` follows whatever may give the replica events."""
@@ -51,7 +51,7 @@ class GroupCommit:
         self._replica = replica
         self._wal = log
         self._mesh = mesh
-        self._tally = tally
+        self._counters = counters
         self._pump = pump
         self._loop = asyncio.get_running_loop()
         self._disk = DiskThread("log")
@@ -173,7 +173,7 @@ class GroupCommit:
         if self._closed or self._writing_since is None:
             return
         now = self._loop.time()
-        self._tally.sync_duration.observe(now - self._writing_since)
+        self._counters.sync_duration.observe(now - self._writing_since)
         self._writing_since, self.failure = None, ""
         if write.frees_older:
             self._compacting = False

@@ -53,7 +53,7 @@ def open_worker_disk(
             archived=archived,
             random=Random(),
             partition=partition,
-            partitions=identity.charter.partitions if identity.charter else 1,
+            partitions=identity.layout.partitions if identity.layout else 1,
         )
         replica.learn(identity.current)
         replica.load(now, log.replay(), _clock_id())

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
-from keelhaul.eventloop.event_batching import end_nap
+from keelhaul.eventloop.event_batching import end_batch_wait
 
 _T = TypeVar("_T")
 
@@ -38,7 +38,7 @@ class DiskThread:
                 self._loop.call_soon_threadsafe(_settle, result, call(), None)
             except Exception as error:
                 self._loop.call_soon_threadsafe(_settle, result, None, error)
-            end_nap()
+            end_batch_wait()
 
 
 def _settle(result: asyncio.Future[Any], value: object, error: Exception | None) -> None:

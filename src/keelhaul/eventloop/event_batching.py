@@ -8,7 +8,7 @@ import asyncio
 import threading
 import time
 
-_NAP_S = 0.001
+_BATCH_WAIT_S = 0.001
 # A turn of the loop that is this short found nothing to do.
 _EMPTY_TURN_S = 0.000_025
 # EventBatching starts once this many events have come within the time below.
@@ -21,7 +21,7 @@ _alarm.acquire()
 _alarm_guard = threading.Lock()
 
 
-def end_nap() -> None:
+def end_batch_wait() -> None:
     """For a thread whose result a commit is waiting for."""
     with _alarm_guard:
         if _alarm.locked():
@@ -54,6 +54,6 @@ class EventBatching:
             self._watching = False
             return
         if empty:
-            _alarm.acquire(timeout=_NAP_S)
+            _alarm.acquire(timeout=_BATCH_WAIT_S)
         self._just_napped, self._turned_at = empty, time.perf_counter()
         self._call_soon(self._turn)

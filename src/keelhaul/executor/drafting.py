@@ -45,5 +45,5 @@ class Drafting:
         if run.is_live and draft.step == len(run.results):
             run.streaming = attempt
         return Drafted(
-            run.slot, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)
+            run.key_hash, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)
         )

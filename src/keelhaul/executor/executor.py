@@ -17,9 +17,9 @@ from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.drafting import Drafting, Follow
 from keelhaul.executor.guard import RouterGuard, suspects
-from keelhaul.executor.holding import Holding
 from keelhaul.executor.ready import Ready
 from keelhaul.executor.run import Run
+from keelhaul.executor.slot_assignment import SlotAssignment
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent
 from keelhaul.jobs.steps import UnknownCallError, local_result
@@ -68,7 +68,7 @@ class Executor:
         self.attachment = Attachment()
         self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
         self.router = cast(Router, self._guard)
-        self.holding = Holding(now, self.router, random)
+        self.assignment = SlotAssignment(now, self.router, random)
         # The open requests to model servers, each with its step and its number among that step's.
         self.attempts: dict[Attempt, tuple[int, int]] = {}
         self._drafting = Drafting(random)
@@ -92,7 +92,7 @@ class Executor:
         return not any(run.requests or run.pending for run in self.runs.values())
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
-        self.holding.configure(now, models)
+        self.assignment.configure(now, models)
 
     def restore(self, saved: bytes) -> bool:
         self._is_cold = not self.router.restore(saved)
@@ -109,11 +109,11 @@ class Executor:
 
     def stop_starting(self) -> None:
         self._is_stopping = True
-        self.holding.pause(True)
+        self.assignment.pause(True)
 
     def note_load(self, load: LoadSignal) -> None:
         self._load = load
-        self.router.economize(load.is_high or self.holding.hold.economize)
+        self.router.economize(load.is_high or self.assignment.hold.economize)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
         for order in orders:
@@ -131,7 +131,7 @@ class Executor:
     def start_next(self, now: float) -> bool:
         """Tell the router of one step that is ready. True if more are."""
         run = self.ready.pop() if self.ready else None
-        if run is not None and self.runs.get(run.slot) is run:
+        if run is not None and self.runs.get(run.key_hash) is run:
             is_settled = run.has_local_steps and self._do_locally(now, run)
             if not is_settled:
                 self.router.advance(now, run)
@@ -143,7 +143,7 @@ class Executor:
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if (run := self._close(attempt)) is not None:
-            self.holding.reached_at = run.drafted_at = now
+            self.assignment.reached_at = run.drafted_at = now
             self.router.finished(now, attempt, completion)
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
@@ -160,7 +160,7 @@ class Executor:
 
     def probed(self, now: float, probe: Probe, alive: bool) -> None:
         if alive:
-            self.holding.probed(now, probe)
+            self.assignment.probed(now, probe)
         self.router.probed(now, probe.server, alive)
 
     def tick(self, now: float) -> None:
@@ -173,9 +173,9 @@ class Executor:
         elif now - self._led_at > _LEADERLESS_S:
             for run in list(self.runs.values()):
                 self._forget(now, run)
-        if self.runs and self._has_orders and not self.holding.hold.slots:
+        if self.runs and self._has_orders and not self.assignment.hold.slots:
             self._release_waiting(now, _RELEASED_A_TICK)
-        if (probes := self.holding.survey(now)) is not None:
+        if (probes := self.assignment.survey(now)) is not None:
             self._requests += probes
             self._report(now, self.router.share(now))
             for run in self.runs.values():
@@ -184,7 +184,7 @@ class Executor:
         elif (
             now - self._status_at >= _STATUS_S
             or self._status.overstays
-            or self._status.reaches_servers != self.holding.reaches_servers(now)
+            or self._status.reaches_servers != self.assignment.reaches_servers(now)
         ):
             self._report(now)
 
@@ -199,7 +199,7 @@ class Executor:
                     self._requests.append(action)
                 elif isinstance(action, Probe):
                     self._requests.append(action)
-                elif self.runs.get((run := cast(Run, action.task)).slot) is run:
+                elif self.runs.get((run := cast(Run, action.task)).key_hash) is run:
                     try:
                         self._tell_leader(now, run, action)
                     except Exception as error:
@@ -218,10 +218,10 @@ class Executor:
             return
         # The slots may be another's by now, so nothing starts until a leader says otherwise.
         self._has_orders, self._led_at = False, now
-        self.holding.pause(True)
+        self.assignment.pause(True)
         if (invite := self.attachment.invite) is None:
             return
-        self.holding.hold = hold = protocol.Hold(0, self.holding.hold.slots, {})
+        self.assignment.hold = hold = protocol.Hold(0, self.assignment.hold.slots, {})
         claims = [run.claim() for run in self.runs.values()]
         status, is_cold, self._is_cold = self._describe(now), self._is_cold, False
         send = self.attachment.send
@@ -239,18 +239,18 @@ class Executor:
                 self._judge(now, order)
             case protocol.Assign(history, age_s):
                 self._inherit(now, history, now - age_s)
-            case protocol.Drop(slot, nonce):
-                if (run := self.runs.get(slot)) is not None and run.nonce == nonce:
+            case protocol.Drop(key_hash, nonce):
+                if (run := self.runs.get(key_hash)) is not None and run.nonce == nonce:
                     self._forget(now, run)
             case protocol.Hold():
-                has_moved = order.version != self.holding.hold.version
+                has_moved = order.version != self.assignment.hold.version
                 self._has_orders = True
-                self.holding.take(now, order)
-                self.holding.pause(self._is_stopping)
+                self.assignment.take(now, order)
+                self.assignment.pause(self._is_stopping)
                 if has_moved:
                     self._report(now)
-            case protocol.Watch(slot, nonce, is_watched):
-                if (run := self.runs.get(slot)) is not None and run.nonce == nonce:
+            case protocol.Watch(key_hash, nonce, is_watched):
+                if (run := self.runs.get(key_hash)) is not None and run.nonce == nonce:
                     self._watch(run, is_watched=is_watched)
             case protocol.Shed(jobs):
                 self._release_waiting(now, jobs)
@@ -277,12 +277,12 @@ class Executor:
             case _:
                 raise error
         self._on_bug(error)
-        if (run := self.runs.get(named.slot)) is not None:
+        if (run := self.runs.get(named.key_hash)) is not None:
             self._forget(now, run)
         if isinstance(order, protocol.Offer) and not order.is_binding:
-            self.attachment.send(protocol.Verdict(named.slot, named.nonce, raised=True))
+            self.attachment.send(protocol.Verdict(named.key_hash, named.nonce, raised=True))
         else:
-            self.attachment.send(Setback(Failed(named.slot, *_BUG, named.nonce)))
+            self.attachment.send(Setback(Failed(named.key_hash, *_BUG, named.nonce)))
 
     def _judge(self, now: float, offer: protocol.Offer) -> None:
         record = offer.record
@@ -294,7 +294,7 @@ class Executor:
         elif refusal is not None:
             self._forget(now, run)
         if not offer.is_binding:
-            self.attachment.send(protocol.Verdict(record.slot, record.nonce, refusal))
+            self.attachment.send(protocol.Verdict(record.key_hash, record.nonce, refusal))
         if refusal is not None:
             self._refused_at = now
             if self._status.has_room:
@@ -307,9 +307,9 @@ class Executor:
         self.ready.inherit(run)
 
     def _committed(self, now: float, committed: protocol.Committed) -> None:
-        run = self.runs.get(committed.slot)
+        run = self.runs.get(committed.key_hash)
         if run is None or run.nonce != committed.nonce:
-            self.attachment.send(Release(committed.slot, committed.nonce))
+            self.attachment.send(Release(committed.key_hash, committed.nonce))
         elif not committed.attempt:
             if not run.accepted:
                 run.accepted = True
@@ -322,7 +322,7 @@ class Executor:
                 self.router.advance(now, run)
                 # An open job may have more steps by now, which only the leader knows.
                 (self._release if run.request.open else self._forget)(now, run)
-            elif self.holding.hold.slots:
+            elif self.assignment.hold.slots:
                 self.ready.add(now, run)
             else:
                 self._release(now, run)
@@ -356,19 +356,19 @@ class Executor:
             self._fail(now, run, action.code, action.message)
         elif isinstance(action, SpendRetry):
             run.failures += 1
-            self.attachment.send(Setback(RetrySpent(run.slot, run.nonce, step, run.failures)))
+            self.attachment.send(Setback(RetrySpent(run.key_hash, run.nonce, step, run.failures)))
         elif run.pending is None:
             self.attachment.send(run.output(action.result, self._random.getrandbits(63) or 1))
 
     def _tell_obstacle(self, run: Run) -> None:
         run.told_obstacle = run.obstacle
-        self.attachment.send(protocol.Obstacle(run.slot, run.nonce, run.obstacle))
+        self.attachment.send(protocol.Obstacle(run.key_hash, run.nonce, run.obstacle))
 
     def _open(self, send: Send) -> None:
         attempt, run = send.attempt, cast(Run, send.attempt.task)
         run.sent += 1
         self.attempts[attempt] = len(run.results), run.sent
-        self.holding.running[attempt.server] += 1
+        self.assignment.running[attempt.server] += 1
         run.requests += 1
         self._requests.append(send)
         if run.is_watched:
@@ -378,46 +378,46 @@ class Executor:
         if attempt not in self.attempts:
             return None
         del self.attempts[attempt]
-        self.holding.running[attempt.server] -= 1
+        self.assignment.running[attempt.server] -= 1
         run = cast(Run, attempt.task)
         run.requests -= 1
         self._drafting.note_end(run, attempt)
         return run
 
     def _enter(self, now: float, run: Run) -> None:
-        if (older := self.runs.get(run.slot)) is not None:
+        if (older := self.runs.get(run.key_hash)) is not None:
             self._forget(now, older)
-        self.runs[run.slot] = run
+        self.runs[run.key_hash] = run
 
     def _forget(self, now: float, run: Run) -> None:
-        del self.runs[run.slot]
+        del self.runs[run.key_hash]
         self.router.drop(now, run)
 
     def _fail(self, now: float, run: Run, code: str, message: str) -> None:
-        if self.runs.get(run.slot) is run:
+        if self.runs.get(run.key_hash) is run:
             self._forget(now, run)
-            self.attachment.send(Setback(Failed(run.slot, code, message, run.nonce)))
+            self.attachment.send(Setback(Failed(run.key_hash, code, message, run.nonce)))
 
     def _release(self, now: float, run: Run) -> None:
         self._forget(now, run)
-        self.attachment.send(Release(run.slot, run.nonce))
+        self.attachment.send(Release(run.key_hash, run.nonce))
 
     def _release_waiting(self, now: float, most: int) -> None:
         # The router may have just decided on some of them.
         self._requests = self.take_requests(now)
         waiting = [run for run in self.runs.values() if run.may_move(now)]
         # With slots the most patient go, and with none the most urgent go first.
-        choose = heapq.nlargest if self.holding.hold.slots else heapq.nsmallest
+        choose = heapq.nlargest if self.assignment.hold.slots else heapq.nsmallest
         for run in choose(most, waiting, key=lambda run: run.due_at):
             self._release(now, run)
 
     def _describe(self, now: float, learned: bytes | None = None) -> Status:
-        holding, self._status_at = self.holding, now
+        assignment, self._status_at = self.assignment, now
         self._status = Status(
-            holding.hold.version,
-            holding.down,
-            holding.overstays(),
-            holding.reaches_servers(now),
+            assignment.hold.version,
+            assignment.down,
+            assignment.overstays(),
+            assignment.reaches_servers(now),
             self._is_draining,
             self._load.is_high,
             self._load.late_s,
@@ -450,7 +450,7 @@ class Executor:
             elif run.accepted and run.pending is None:
                 self.ready.inherit(run)
         self._guard.router = self._create_router(self._random.getrandbits(32))
-        self.configure(now, self.holding.models)
+        self.configure(now, self.assignment.models)
         # Only once, in case these bytes are what breaks it.
         if saved := self._saved:
             self._saved = None

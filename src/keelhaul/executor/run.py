@@ -21,7 +21,7 @@ _DRAFT_KEPT_S = 2.0
 
 @dataclass(slots=True, eq=False)
 class Run(Task):
-    slot: bytes = b""
+    key_hash: bytes = b""
     nonce: str = ""
     tenant: str = ""
     # Its committed records, still packed.
@@ -55,7 +55,7 @@ class Run(Task):
             accepted_at,
             job.results,
             inherited_failures=job.retries_spent,
-            slot=record.slot,
+            key_hash=record.key_hash,
             nonce=record.nonce,
             tenant=record.tenant,
             history=history,
@@ -69,13 +69,13 @@ class Run(Task):
 
     def claim(self) -> Claim:
         attempt = 0 if self.pending is None else self.pending[1].record.attempt
-        return Claim(self.slot, self.nonce, len(self.results), attempt)
+        return Claim(self.key_hash, self.nonce, len(self.results), attempt)
 
     def output(self, result: StepResult, attempt: int) -> Output:
         """The message that carries the current step's result, which is pending from now on."""
         step, summary = len(self.results), None
         last = step + 1 == len(self.request.steps)
-        record = StepDone(self.slot, step, last, pack_result(result), self.nonce, attempt)
+        record = StepDone(self.key_hash, step, last, pack_result(result), self.nonce, attempt)
         # An open job may have been appended to, which only its leader knows.
         if last and not acceptance(self.history).open_steps:
             repacked = repack_history([*self.history, Entry(0, 0.0, record)])

@@ -4,7 +4,7 @@ from typing import cast
 
 from keelhaul.executor.run import Run
 from keelhaul.routing.interface import Attempt, Completion
-from keelhaul.telemetry.tally import Tally, add, usage_key
+from keelhaul.telemetry.counters import Counters, add, usage_key
 
 _CHARS_PER_TOKEN = 4
 # An operator's key may name any tenant, and each pair is a series of metrics.
@@ -12,17 +12,17 @@ _MOST_PAIRS = 2000
 _OTHER_TENANTS = "(others)"
 
 
-def count_usage(tally: Tally, attempt: Attempt, completion: Completion | None = None) -> None:
+def count_usage(counters: Counters, attempt: Attempt, completion: Completion | None = None) -> None:
     """What the server did not count is estimated. A request with no token counts for nothing."""
     if completion is None and not attempt.streamed_chars:
         return
     run = cast(Run, attempt.task)
     key = usage_key(attempt.model, run.tenant)
-    if key not in tally.output_tokens_used and len(tally.output_tokens_used) >= _MOST_PAIRS:
+    if key not in counters.output_tokens_used and len(counters.output_tokens_used) >= _MOST_PAIRS:
         key = usage_key(attempt.model, _OTHER_TENANTS)
     if completion is None or (prompt_tokens := completion.prompt_tokens) is None:
         chars = run.request.input_chars + sum([result.chars for result in run.results])
         prompt_tokens = chars // _CHARS_PER_TOKEN
     output_tokens = attempt.streamed_chars // _CHARS_PER_TOKEN
-    add(tally.prompt_tokens_used, key, prompt_tokens)
-    add(tally.output_tokens_used, key, completion.output_tokens if completion else output_tokens)
+    add(counters.prompt_tokens_used, key, prompt_tokens)
+    add(counters.output_tokens_used, key, completion.output_tokens if completion else output_tokens)

@@ -26,7 +26,7 @@ class Condition:
         self._refusals = refusals
         # On the waking clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
-        self._owned_at = [-math.inf] * len(replica.shards)
+        self._led_at = [-math.inf] * len(replica.shards)
         # By shard: its commit index, and when that last rose or had no entry to wait for.
         self._progress: dict[int, tuple[int, float]] = {}
 
@@ -37,13 +37,13 @@ class Condition:
             self._majority_at = waking_s
         for number, shard in enumerate(replica.shards):
             if replica.elections.following[number] == shard.log.last.term > 0:
-                self._owned_at[number] = waking_s
+                self._led_at[number] = waking_s
             commit, _ = self._progress.get(number, (-1, 0.0))
             if shard.commit != commit or shard.commit == shard.log.last_index:
                 self._progress[number] = shard.commit, waking_s
         before = self.out_of_step
         since = waking_s - self._stretched(_OUTAGE_S)
-        self.out_of_step = {n for n, at in enumerate(self._owned_at) if at <= since}
+        self.out_of_step = {n for n, at in enumerate(self._led_at) if at <= since}
         return not self.out_of_step <= before
 
     def unusable(self) -> str | None:

@@ -7,29 +7,29 @@ from typing import Annotated
 import msgspec
 
 from keelhaul.jobs.problem import Problem
-from keelhaul.membership.identity import Charter
+from keelhaul.membership.identity import ClusterLayout
 
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]
 _decode = msgspec.msgpack.Decoder(tuple[int, list[list[_Index]]]).decode
 
 
-def write_cursor(charter: Charter, positions: list[list[int]]) -> str:
-    encoded = msgspec.msgpack.encode((_mark(charter), positions))
+def write_cursor(layout: ClusterLayout, positions: list[list[int]]) -> str:
+    encoded = msgspec.msgpack.encode((_mark(layout), positions))
     return base64.urlsafe_b64encode(encoded).decode().rstrip("=")
 
 
-def read_cursor(charter: Charter, cursor: str) -> list[list[int]]:
+def read_cursor(layout: ClusterLayout, cursor: str) -> list[list[int]]:
     if not cursor:
-        return [[] for _ in range(charter.partitions)]
+        return [[] for _ in range(layout.partitions)]
     try:
         mark, positions = _decode(base64.urlsafe_b64decode(f"{cursor}=="))
     except (ValueError, msgspec.DecodeError):
         mark, positions = -1, []
-    if (mark, len(positions)) != (_mark(charter), charter.partitions):
+    if (mark, len(positions)) != (_mark(layout), layout.partitions):
         raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
     return positions
 
 
-def _mark(charter: Charter) -> int:
+def _mark(layout: ClusterLayout) -> int:
     """Tells clusters apart. The id itself is the key that hides where a job will be placed."""
-    return int.from_bytes(hashlib.blake2b(charter.id, digest_size=4).digest())
+    return int.from_bytes(hashlib.blake2b(layout.id, digest_size=4).digest())

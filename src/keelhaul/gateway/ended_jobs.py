@@ -36,12 +36,12 @@ class EndedJobs:
         self._calls = calls
         self._turn = 0
 
-    async def find(self, number: int, slot: bytes) -> Row | None:
+    async def find(self, number: int, key_hash: bytes) -> Row | None:
         missing_through = self._replica.shards[number].missing_through
-        row = await self._archiver.find(slot)
+        row = await self._archiver.find(key_hash)
         if not missing_through or (row is not None and row.index > missing_through):
             return row
-        reply = await self._ask_a_peer(ReadArchive({number: missing_through}, slot))
+        reply = await self._ask_a_peer(ReadArchive({number: missing_through}, key_hash))
         return msgspec.msgpack.decode(reply, type=Row | None)
 
     async def summaries(self, page: ArchivePage) -> Listing:

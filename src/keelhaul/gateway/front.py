@@ -66,16 +66,19 @@ class Front:
         self._now = asyncio.get_running_loop().time
 
     async def submit(
-        self, slot: bytes, request: JobRequest, *, keyed: bool
+        self, key_hash: bytes, request: JobRequest, *, keyed: bool
     ) -> tuple[Rendered, bool]:
         async with in_time() as doubt:
-            return await self._submit(slot, request, keyed, doubt)
+            return await self._submit(key_hash, request, keyed, doubt)
 
-    async def is_taken(self, slot: bytes) -> bool:
-        shard = shard_of(slot, len(self._replica.shards))
+    async def is_taken(self, key_hash: bytes) -> bool:
+        shard = shard_of(key_hash, len(self._replica.shards))
         async with in_time():
             await self._confirmations.catch_up(shard)
-            return self._is_proposed(shard, slot) or await self._jobs.find(shard, slot) is not None
+            return (
+                self._is_proposed(shard, key_hash)
+                or await self._jobs.find(shard, key_hash) is not None
+            )
 
     async def read(self, read: Read) -> Rendered:
         return (await self._read(read)).render(with_request=read.with_request)
@@ -84,7 +87,7 @@ class Front:
         async with in_time() as doubt:
             state = await self._read(job)
             if not state.ended:
-                await self._leaders.call(Cancel(self._shard(job), job.slot, job.job_id), doubt)
+                await self._leaders.call(Cancel(self._shard(job), job.key_hash, job.job_id), doubt)
                 state = await self._read(job)
             return state.render()
 
@@ -93,7 +96,7 @@ class Front:
             state = await self._read(job)
             _check_append(state, append)
             record = Appended(
-                job.slot,
+                job.key_hash,
                 state.accepted.nonce,
                 append.after,
                 len(append.steps),
@@ -101,16 +104,16 @@ class Front:
                 pack_steps(append.steps),
             )
             await self._leaders.call(
-                AddSteps(self._shard(job), job.slot, job.job_id, record), doubt
+                AddSteps(self._shard(job), job.key_hash, job.job_id, record), doubt
             )
             doubt.raised = True
             return (await self._read(job)).render()
 
     async def read_draft(self, read: ReadDraft) -> Draft | None:
         job, shard = read.job, self._shard(read.job)
-        if (live := self._jobs.live(shard, job.slot)) is None or not _is_asked_for(live, job):
+        if (live := self._jobs.live(shard, job.key_hash)) is None or not _is_asked_for(live, job):
             raise not_found()
-        wanted = NextDraft(shard, job.slot, job.job_id, read.source, read.offset)
+        wanted = NextDraft(shard, job.key_hash, job.job_id, read.source, read.offset)
         async with in_time():
             draft = await self._leaders.call(wanted, Doubt())
         return draft if isinstance(draft, Draft | None) else msgspec.convert(draft, Draft)
@@ -120,7 +123,7 @@ class Front:
             await self._read_ended(job)
             shard = self._shard(job)
             try:
-                await self._leaders.call(Erase(shard, job.slot, job.job_id), doubt)
+                await self._leaders.call(Erase(shard, job.key_hash, job.job_id), doubt)
             except Problem as problem:
                 if not (problem.code == "not_found" and doubt.raised):
                     raise
@@ -130,11 +133,11 @@ class Front:
         job = feedback.job
         async with in_time() as doubt:
             await self._read_ended(job)
-            label = Label(self._shard(job), job.slot, job.job_id, feedback.correct)
+            label = Label(self._shard(job), job.key_hash, job.job_id, feedback.correct)
             await self._leaders.call(label, doubt)
 
     async def _submit(
-        self, slot: bytes, request: JobRequest, keyed: bool, doubt: Doubt
+        self, key_hash: bytes, request: JobRequest, keyed: bool, doubt: Doubt
     ) -> tuple[Rendered, bool]:
         tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
         limits_s = request.timeout_s or DEFAULT_TIMEOUT_S, request.deadline_s or DEFAULT_DEADLINE_S
@@ -143,8 +146,8 @@ class Front:
         while True:
             # An earlier try's job may be erased or expired by now, and its id must not return.
             record = Accepted(
-                slot,
-                new_job_id(slot),
+                key_hash,
+                new_job_id(key_hash),
                 tenant,
                 time.time(),
                 body,
@@ -153,7 +156,7 @@ class Front:
                 request.tags,
             )
             tries[record.job_id] = record
-            shard = shard_of(record.slot, len(self._replica.shards))
+            shard = shard_of(record.key_hash, len(self._replica.shards))
             accept = Accept(shard, record, keyed or doubt.raised, affinity(request))
             doubted = doubt.raised
             try:
@@ -166,7 +169,7 @@ class Front:
             doubt.raised = doubted
             await self._confirmations.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
-            if (history := await self._find(Read(slot, job_id, tenant))) is not None:
+            if (history := await self._find(Read(key_hash, job_id, tenant))) is not None:
                 job = await self._unpack(shard, history)
                 if not same_request(job.submitted, request):
                     raise Problem(422, "key_reused", "This key was used with another body.")
@@ -175,14 +178,14 @@ class Front:
     async def _read(self, read: Read) -> JobState:
         shard, until = self._shard(read), self._now() + read.wait_s
         signals = self._jobs.ended if read.after_version is None else self._jobs.changed
-        if read.wait_s and self._is_proposed(shard, read.slot):
-            await self._jobs.changed.wait(read.slot, _COMMIT_NEWS_S)
+        if read.wait_s and self._is_proposed(shard, read.key_hash):
+            await self._jobs.changed.wait(read.key_hash, _COMMIT_NEWS_S)
         while True:
             # The wait comes before the confirmation, so a long poll usually needs none.
             while self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
                 if self.closing:
                     raise unavailable("This node is stopping.")
-                await signals.wait(read.slot, left_s)
+                await signals.wait(read.key_hash, left_s)
             async with in_time(min(0.0, until - self._now())):
                 history = await self._find_current(shard, read)
                 if history is None:
@@ -192,12 +195,14 @@ class Front:
             if job.ended or is_wanted or self._now() >= until:
                 return job
             if shard in self._condition.out_of_step:
-                await signals.wait(read.slot, _OUT_OF_STEP_POLL_S)
+                await signals.wait(read.key_hash, _OUT_OF_STEP_POLL_S)
 
     async def _unpack(self, shard: int, history: list[Entry]) -> JobState:
         job = await self._jobs.unpack(history)
         if job.ended:
-            job.correct = await self._jobs.correct(shard, job.accepted.slot, job.accepted.job_id)
+            job.correct = await self._jobs.correct(
+                shard, job.accepted.key_hash, job.accepted.job_id
+            )
         return job
 
     async def _read_ended(self, job: Read) -> JobState:
@@ -209,7 +214,7 @@ class Front:
     async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
         shard = self._replica.shards[number]
         fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
-        live = self._jobs.live(number, read.slot)
+        live = self._jobs.live(number, read.key_hash)
         # An ended job never changes, and a stream's first read has put it past all earlier reads.
         will_do = fresh and (live is None or _is_news(live_version(live), read))
         if will_do and (history := await self._find(read)) is not None:
@@ -218,11 +223,11 @@ class Front:
         return await self._find(read)
 
     async def _find(self, read: Read) -> list[Entry] | None:
-        history = await self._jobs.find(self._shard(read), read.slot)
+        history = await self._jobs.find(self._shard(read), read.key_hash)
         return history if history is not None and _is_asked_for(history, read) else None
 
     def _keeps_waiting(self, shard: int, read: Read) -> bool:
-        history = self._jobs.live(shard, read.slot)
+        history = self._jobs.live(shard, read.key_hash)
         if (
             history is None
             or not _is_asked_for(history, read)
@@ -233,7 +238,7 @@ class Front:
             return not is_waiting(history)
         return not _is_news(live_version(history), read)
 
-    def _is_proposed(self, number: int, slot: bytes) -> bool:
+    def _is_proposed(self, number: int, key_hash: bytes) -> bool:
         """Whether the job's acceptance is in the log but not known to be committed."""
         shard = self._replica.shards[number]
         log = shard.log
@@ -243,15 +248,17 @@ class Front:
         if term != log.last.term or not shard.commit < scanned <= log.last_index:
             scanned, indexes = shard.commit, {}
         elif len(indexes) > 2 * (log.last_index - shard.commit):
-            indexes = {slot: index for slot, index in indexes.items() if index > shard.commit}
+            indexes = {
+                key_hash: index for key_hash, index in indexes.items() if index > shard.commit
+            }
         for index, entry in enumerate(log.after(scanned), scanned + 1):
             if isinstance(entry.record, Accepted):
-                indexes[entry.record.slot] = index
+                indexes[entry.record.key_hash] = index
         self._proposed[number] = log.last.term, log.last_index, indexes
-        return indexes.get(slot, 0) > shard.commit and slot not in shard.ledger.live
+        return indexes.get(key_hash, 0) > shard.commit and key_hash not in shard.ledger.live
 
     def _shard(self, read: Read) -> int:
-        return shard_of(read.slot, len(self._replica.shards))
+        return shard_of(read.key_hash, len(self._replica.shards))
 
 
 def _is_news(version: int, read: Read) -> bool:

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from keelhaul.admission.controller import Controller, Storage
 from keelhaul.consensus.replica import Replica
 from keelhaul.gateway.local_jobs import LocalJobs, Signals
-from keelhaul.gateway.naming import verdict_slot
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, appends, open_steps
@@ -58,16 +58,16 @@ class LeaderRequests:
         self._labels: OrderedDict[Label, None] = OrderedDict()
 
     async def serve(self, request: LeaderRequest) -> str | Draft | None:
-        """`Accept` returns the id of the slot's job."""
+        """`Accept` returns the id of the key hash's job."""
         term = self._replica.shards[request.shard].term
         self._check(request.shard, term, NOT_LEADER)
         if isinstance(request, NextDraft):
             return await self._next_draft(request)
         if not isinstance(request, Accept):
-            async with self._turn(request.slot):
+            async with self._turn(request.key_hash):
                 await self._change(request, term)
             return None
-        async with self._turn(request.record.slot):
+        async with self._turn(request.record.key_hash):
             began = self._replica.detector.stamp
             outcome = await self._accept(request, term)
         if isinstance(outcome, str):
@@ -86,27 +86,27 @@ class LeaderRequests:
     def review(self) -> None:
         """Wake the requests whose new jobs the leader has decided on."""
         if decided := self._leader.decided:
-            for slot in decided:
-                self._decided.wake(slot)
+            for key_hash in decided:
+                self._decided.wake(key_hash)
             decided.clear()
         while self._leader.drafted:
             self._drafted.wake(self._leader.drafted.pop())
 
     @asynccontextmanager
-    async def _turn(self, slot: bytes) -> AsyncIterator[None]:
-        """One request at a time for a slot, so what it finds there stays true while it acts."""
-        while slot in self._locked:
-            await self._unlocked.wait(slot)
-        self._locked.add(slot)
+    async def _turn(self, key_hash: bytes) -> AsyncIterator[None]:
+        """One request at a time for a key hash, so what it finds there stays true while it acts."""
+        while key_hash in self._locked:
+            await self._unlocked.wait(key_hash)
+        self._locked.add(key_hash)
         try:
             yield
         finally:
-            self._locked.remove(slot)
-            self._unlocked.wake(slot)
+            self._locked.remove(key_hash)
+            self._unlocked.wake(key_hash)
 
     async def _accept(self, request: Accept, term: int) -> str | Refusal:
         shard, record = request.shard, request.record
-        history = await self._find(shard, term, record.slot, on_disk=request.may_exist)
+        history = await self._find(shard, term, record.key_hash, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
         if (refusal := self._admission.refusal(record.tenant, self._storage())) is not None:
@@ -115,7 +115,7 @@ class LeaderRequests:
         try:
             self._pump()
             while job.stage is not Stage.ACCEPTED and not job.ending:
-                await self._decided.wait(record.slot)
+                await self._decided.wait(record.key_hash)
         finally:
             self._leader.withdraw(job)
         if job.stage is Stage.ACCEPTED:
@@ -127,11 +127,11 @@ class LeaderRequests:
         raise Problem(503, NOT_LEADER if job.stage is Stage.OFFERED else DEPOSED, _MOVED)
 
     async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
-        shard, slot = request.shard, request.slot
+        shard, key_hash = request.shard, request.key_hash
         if isinstance(request, AddSteps | Label):
             # An earlier try of this request may still be on its way through the log.
             await self._settle(shard, term, NOT_LEADER)
-        history = await self._find(shard, term, slot, on_disk=True)
+        history = await self._find(shard, term, key_hash, on_disk=True)
         if history is None or acceptance(history).job_id != request.job_id:
             await self._confirm(shard, term)
             raise not_found()
@@ -148,8 +148,8 @@ class LeaderRequests:
                 await self._confirm(shard, term)
                 raise problem
         elif isinstance(request, Erase):
-            self._replica.propose(now, shard, Deleted(slot))
-        elif (job := self._leader.jobs.get(slot)) is not None:
+            self._replica.propose(now, shard, Deleted(key_hash))
+        elif (job := self._leader.jobs.get(key_hash)) is not None:
             self._leader.fail(now, job, "cancelled", "The job was cancelled.")
         await self._settle(shard, term, DEPOSED)
 
@@ -162,7 +162,7 @@ class LeaderRequests:
                     expand(record.body),
                 )
                 return None if is_same else conflict("Other steps were appended at that place.")
-        job, steps = self._leader.jobs.get(record.slot), open_steps(history)
+        job, steps = self._leader.jobs.get(record.key_hash), open_steps(history)
         if job is None or job.ending or not steps:
             return conflict("The job is not open.")
         if steps == record.after and record.count:
@@ -176,7 +176,7 @@ class LeaderRequests:
         return None
 
     async def _next_draft(self, request: NextDraft) -> Draft | None:
-        job = self._leader.jobs.get(request.slot)
+        job = self._leader.jobs.get(request.key_hash)
         if job is None or job.record.job_id != request.job_id or job.stage is not Stage.ACCEPTED:
             await asyncio.sleep(_DRAFT_WAIT_S)
             return None
@@ -185,20 +185,20 @@ class LeaderRequests:
         if is_new:
             self._pump()
         if (draft := drafting.after(request.source, request.offset)) is None:
-            await self._drafted.wait(request.slot, _DRAFT_WAIT_S)
+            await self._drafted.wait(request.key_hash, _DRAFT_WAIT_S)
         return draft or drafting.after(request.source, request.offset)
 
     async def _label(self, label: Label, term: int) -> None:
         """Propose the job's verdict, unless it has one."""
-        shard, slot = label.shard, label.slot
-        job = await self._jobs.row(shard, slot)
-        is_first = await self._jobs.correct(shard, slot, label.job_id) is None
+        shard, key_hash = label.shard, label.key_hash
+        job = await self._jobs.row(shard, key_hash)
+        is_first = await self._jobs.correct(shard, key_hash, label.job_id) is None
         self._check(shard, term, NOT_LEADER)
         if job is not None and is_first:
             verdict = Verdict(label.correct)
             if isinstance(facts := job.facts, Facts):
                 verdict = Verdict(label.correct, job.ended_s, facts.workflow, facts.trial)
-            record = Labelled(verdict_slot(slot, label.job_id), job.tenant, verdict)
+            record = Labelled(verdict_key_hash(key_hash, label.job_id), job.tenant, verdict)
             self._replica.propose(self._now(), shard, record)
 
     def _learn(self, label: Label, history: list[Entry]) -> None:
@@ -212,12 +212,12 @@ class LeaderRequests:
         self._pump()
 
     async def _find(
-        self, shard: int, term: int, slot: bytes, *, on_disk: bool
+        self, shard: int, term: int, key_hash: bytes, *, on_disk: bool
     ) -> list[Entry] | None:
-        if (job := self._leader.jobs.get(slot)) is not None and job.stage is Stage.PROPOSED:
+        if (job := self._leader.jobs.get(key_hash)) is not None and job.stage is Stage.PROPOSED:
             # An earlier request proposed this job, and gave up waiting for it.
             await self._settle(shard, term, NOT_LEADER)
-        history = await self._jobs.find(shard, slot, on_disk=on_disk)
+        history = await self._jobs.find(shard, key_hash, on_disk=on_disk)
         self._check(shard, term, NOT_LEADER)
         return history
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from keelhaul.consensus.replica import Replica
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
-from keelhaul.gateway.naming import slot_of_id
+from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
 from keelhaul.jobs.problem import unavailable
@@ -57,7 +57,7 @@ async def list_jobs(
             # Each call is short and takes its turn, so a long listing holds up no other.
             while True:
                 listed = await archived.summaries(page)
-                stored = [job for job in listed.jobs if slot_of_id(job.id) not in superseded]
+                stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in superseded]
                 found = newest(found + stored, query.limit)
                 if listed.before is None or (
                     len(found) == query.limit and listed.before <= _order(found[-1])

@@ -6,7 +6,7 @@ from collections.abc import Hashable
 from keelhaul.consensus.outbox import Applied, Event, Lost, Replaced
 from keelhaul.consensus.replica import Replica
 from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.naming import verdict_slot
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.ledger import is_waiting
 from keelhaul.jobs.records import Entry, Expired, Reconfigured, Verdict, ends_job
@@ -53,7 +53,7 @@ def _wake(woken: asyncio.Future[None]) -> None:
 
 class LocalJobs:
     def __init__(self, replica: Replica, archived: EndedJobs) -> None:
-        # By slot.
+        # By key hash.
         self.changed = Signals()
         # Also when an open job begins to wait.
         self.ended = Signals()
@@ -78,30 +78,32 @@ class LocalJobs:
         self.changed.wake_all()
         self.ended.wake_all()
 
-    def live(self, shard: int, slot: bytes) -> list[Entry] | None:
-        return self._replica.shards[shard].ledger.live.get(slot)
+    def live(self, shard: int, key_hash: bytes) -> list[Entry] | None:
+        return self._replica.shards[shard].ledger.live.get(key_hash)
 
-    async def find(self, shard: int, slot: bytes, *, on_disk: bool = True) -> list[Entry] | None:
-        """The slot's job, as this replica had it at some moment during the call."""
+    async def find(
+        self, shard: int, key_hash: bytes, *, on_disk: bool = True
+    ) -> list[Entry] | None:
+        """The key hash's job, as this replica had it at some moment during the call."""
         ledger = self._replica.shards[shard].ledger
-        if (history := ledger.live.get(slot)) is not None:
+        if (history := ledger.live.get(key_hash)) is not None:
             return history
-        row = await self.row(shard, slot, on_disk=on_disk)
+        row = await self.row(shard, key_hash, on_disk=on_disk)
         return history_of(row) if row is not None and row.records else None
 
-    async def row(self, shard: int, slot: bytes, *, on_disk: bool = True) -> Row | None:
-        """The slot's newest row, unless it has expired."""
+    async def row(self, shard: int, key_hash: bytes, *, on_disk: bool = True) -> Row | None:
+        """The key hash's newest row, unless it has expired."""
         ledger = self._replica.shards[shard].ledger
-        row = ledger.newest_row.get(slot)
+        row = ledger.newest_row.get(key_hash)
         if row is None and on_disk and ledger.rows_after:
-            row = await self._archived.find(shard, slot)
+            row = await self._archived.find(shard, key_hash)
         return None if row is None or row.ended_s <= ledger.expired_through_s else row
 
-    async def correct(self, shard: int, slot: bytes, job_id: str) -> bool | None:
+    async def correct(self, shard: int, key_hash: bytes, job_id: str) -> bool | None:
         """An ended job's first feedback."""
         # A verdict comes after its job, so it leaves memory no sooner.
-        on_disk = slot not in self._replica.shards[shard].ledger.newest_row
-        row = await self.row(shard, verdict_slot(slot, job_id), on_disk=on_disk)
+        on_disk = key_hash not in self._replica.shards[shard].ledger.newest_row
+        row = await self.row(shard, verdict_key_hash(key_hash, job_id), on_disk=on_disk)
         return row.facts.correct if row is not None and isinstance(row.facts, Verdict) else None
 
     async def unpack(self, history: list[Entry]) -> JobState:
@@ -117,9 +119,10 @@ class LocalJobs:
             record = entry.record
             if record is None or isinstance(record, (Expired, Reconfigured)):
                 continue
-            if record.slot in changed:
-                self.changed.wake(record.slot)
-            if record.slot in ended and (
-                ends_job(record) or ((live := self.live(shard, record.slot)) and is_waiting(live))
+            if record.key_hash in changed:
+                self.changed.wake(record.key_hash)
+            if record.key_hash in ended and (
+                ends_job(record)
+                or ((live := self.live(shard, record.key_hash)) and is_waiting(live))
             ):
-                self.ended.wake(record.slot)
+                self.ended.wake(record.key_hash)

@@ -1,7 +1,7 @@
-"""Job ids, and the slot that ties an idempotency key to its job and its shard.
+"""Job ids, and the key hash that ties an idempotency key to its job and its shard.
 
-An id is a slot plus a nonce, so one index finds a job by key or by id, and a key that is used again
-after its job is gone still gets a new id.
+An id is a key hash plus a nonce, so one index finds a job by key or by id, and a key that is used
+again after its job is gone still gets a new id.
 """
 
 import hashlib
@@ -10,38 +10,38 @@ import re
 
 import msgspec
 
-_SLOT_BYTES = 16
+_KEY_HASH_BYTES = 16
 _NONCE_BYTES = 4
 _JOB_ID = re.compile(r"job_([0-9a-f]{32})[0-9a-f]{8}")
 
 
-def slot_of_key(cluster_id: bytes, tenant: str, key: str) -> bytes:
+def hash_key(cluster_id: bytes, tenant: str, key: str) -> bytes:
     """Keyed by the cluster's id, so that no client can aim its jobs at one shard."""
     scoped = msgspec.msgpack.encode((tenant, key.encode(errors="surrogateescape")))
-    return hashlib.blake2b(scoped, digest_size=_SLOT_BYTES, key=cluster_id).digest()
+    return hashlib.blake2b(scoped, digest_size=_KEY_HASH_BYTES, key=cluster_id).digest()
 
 
-def random_slot() -> bytes:
-    return os.urandom(_SLOT_BYTES)
+def random_key_hash() -> bytes:
+    return os.urandom(_KEY_HASH_BYTES)
 
 
-def verdict_slot(slot: bytes, job_id: str) -> bytes:
+def verdict_key_hash(key_hash: bytes, job_id: str) -> bytes:
     """It is in the job's own partition and shard."""
-    return slot[:8] + hashlib.blake2b(job_id.encode(), digest_size=_SLOT_BYTES - 8).digest()
+    return key_hash[:8] + hashlib.blake2b(job_id.encode(), digest_size=_KEY_HASH_BYTES - 8).digest()
 
 
-def new_job_id(slot: bytes) -> str:
-    return f"job_{slot.hex()}{os.urandom(_NONCE_BYTES).hex()}"
+def new_job_id(key_hash: bytes) -> str:
+    return f"job_{key_hash.hex()}{os.urandom(_NONCE_BYTES).hex()}"
 
 
-def slot_of_id(job_id: str) -> bytes | None:
+def key_hash_of_id(job_id: str) -> bytes | None:
     match = _JOB_ID.fullmatch(job_id)
     return bytes.fromhex(match[1]) if match else None
 
 
-def partition_of(slot: bytes, partitions: int) -> int:
-    return int.from_bytes(slot[:4]) % partitions
+def partition_of(key_hash: bytes, partitions: int) -> int:
+    return int.from_bytes(key_hash[:4]) % partitions
 
 
-def shard_of(slot: bytes, shards: int) -> int:
-    return int.from_bytes(slot[4:8]) % shards
+def shard_of(key_hash: bytes, shards: int) -> int:
+    return int.from_bytes(key_hash[4:8]) % shards

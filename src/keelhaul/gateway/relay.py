@@ -57,7 +57,7 @@ class Relay:
             if wait_s and tried and isinstance(request, requests.Read):
                 request = replace(request, wait_s=max(began_at + wait_s - self._now(), 0.0))
             elif doubt.raised and isinstance(request, requests.Submit):
-                # The job may exist by now, and its slot finds it as a key would.
+                # The job may exist by now, and its key hash finds it as a key would.
                 request = replace(request, keyed=True)
             tried.add(node)
             outcome = await self._try(node, links[node], request, doubt, is_wait=is_wait)

@@ -10,7 +10,7 @@ from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.jobs import tallies
+from keelhaul.jobs import aggregates
 from keelhaul.jobs.history import history_of
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.row import Row
@@ -58,26 +58,26 @@ class Results:
                 part.is_at_end &= part.positions[shard.number] >= end
         return part
 
-    async def sums(self, query: SumUp) -> dict[str, tallies.Sums]:
-        parts: list[tuple[str, tallies.Sums]] = []
+    async def sums(self, query: SumUp) -> dict[str, aggregates.Sums]:
+        parts: list[tuple[str, aggregates.Sums]] = []
         async with in_time():
             await self._confirmations.catch_up_all()
             for shard in self._replica.shards:
                 since_s = shard.clock(self._now()) - query.since_s
-                first = int(max(since_s, shard.ledger.expired_through_s, 0) // tallies.TICK_S)
+                first = int(max(since_s, shard.ledger.expired_through_s, 0) // aggregates.TICK_S)
                 # Taken first, since the ledger may let go of these while the archive is read.
                 recent = shard.ledger.rows_since(0)
                 stored = await self._archived.sums(
                     ArchiveSums(shard.number, first, query.by, query.tenant)
                 )
                 parts += stored.by_name.items()
-                groups = tallies.tally(row for row in recent if row.index > stored.through)
+                groups = aggregates.aggregate(row for row in recent if row.index > stored.through)
                 parts += [
                     (names[_ORDER.index(query.by)], sums)
                     for (tick, *names), sums in groups.items()
                     if tick >= first and query.tenant in (None, names[0])
                 ]
-        return tallies.merged(parts)
+        return aggregates.merged(parts)
 
     async def _read_on(self, shard: Shard, read: ReadFeed, part: FeedPart) -> None:
         after, ledger, room = (
@@ -98,7 +98,7 @@ class Results:
             if row.records
             and read.tenant in (None, row.tenant)
             and row.ended_s > ledger.expired_through_s
-            and newest.get(row.slot, row).index <= row.index
+            and newest.get(row.key_hash, row).index <= row.index
         ]
         for start in range(0, len(rows), _JOBS_A_TURN):
             some = rows[start : start + _JOBS_A_TURN]
@@ -113,7 +113,7 @@ class Results:
         part.positions[shard.number] = max(through, after)
 
     async def _verdicts(self, shard: Shard, rows: list[Row]) -> list[bool | None]:
-        found = (self._jobs.correct(shard.number, row.slot, row.job_id) for row in rows)
+        found = (self._jobs.correct(shard.number, row.key_hash, row.job_id) for row in rows)
         return await asyncio.gather(*found)
 
 

@@ -54,7 +54,7 @@ class Ledger:
 
     def __init__(self, image: LedgerImage | None = None) -> None:
         image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
-        self.live = {slot: History(entries) for slot, entries in image.live.items()}
+        self.live = {key_hash: History(entries) for key_hash, entries in image.live.items()}
         self.live_bytes = sum(history.size for history in self.live.values())
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
@@ -71,7 +71,7 @@ class Ledger:
         """The first record to decide something wins, and any later rival changes nothing."""
         record = entry.record
         if isinstance(record, (StepDone, RetrySpent, Failed, Appended)):
-            history = self.live.get(record.slot)
+            history = self.live.get(record.key_hash)
             if not history or not _comes_next(record, history):
                 return
             history.append(entry)
@@ -79,16 +79,16 @@ class Ledger:
             history.size += (size := entry.size)
             self.live_bytes += size
             if ends_job(record):
-                self._end(index, record.slot)
+                self._end(index, record.key_hash)
         elif isinstance(record, Accepted):
-            if record.slot not in self.live:
-                history = self.live[record.slot] = History([entry])
+            if record.key_hash not in self.live:
+                history = self.live[record.key_hash] = History([entry])
                 self.live_bytes += history.size
         elif isinstance(record, Deleted):
-            self._add_row(Row(index, record.slot, entry.time_s))
+            self._add_row(Row(index, record.key_hash, entry.time_s))
         elif isinstance(record, Labelled):
             tenant, verdict = record.tenant, record.verdict
-            self._add_row(Row(index, record.slot, entry.time_s, tenant=tenant, facts=verdict))
+            self._add_row(Row(index, record.key_hash, entry.time_s, tenant=tenant, facts=verdict))
         elif isinstance(record, Expired):
             self.expired_through_s = max(self.expired_through_s, record.through_s)
             self.last_expiry = record
@@ -100,7 +100,7 @@ class Ledger:
         entry = Entry(term, time_s, record)
         if not isinstance(record, (StepDone, Failed, Appended)) or not ends_job(record):
             return entry
-        history = self.live.get(record.slot)
+        history = self.live.get(record.key_hash)
         # The nonce ties the entry to this job, whose history can only grow.
         if not history or record.nonce != history.nonce:
             return entry
@@ -124,19 +124,19 @@ class Ledger:
         while self._rows and self._rows[0].index <= through:
             row = self._rows.popleft()
             self.row_bytes -= len(row.records)
-            if self.newest_row[row.slot] is row:
-                del self.newest_row[row.slot]
+            if self.newest_row[row.key_hash] is row:
+                del self.newest_row[row.key_hash]
 
     def image(self, archived: int) -> LedgerImage:
         """The whole state, for a reader whose archive is complete through `archived`."""
-        live = {slot: list(history) for slot, history in self.live.items()}
+        live = {key_hash: list(history) for key_hash, history in self.live.items()}
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
         return LedgerImage(
             live, rows, after, self.expired_through_s, self.last_ended_s, self.last_expiry
         )
 
-    def _end(self, index: int, slot: bytes) -> None:
-        history = self.live.pop(slot)
+    def _end(self, index: int, key_hash: bytes) -> None:
+        history = self.live.pop(key_hash)
         self.live_bytes -= history.size
         job, end = acceptance(history), history[-1]
         failed = isinstance(end.record, Failed)
@@ -146,11 +146,11 @@ class Ledger:
         records = records or pack_history([*history[:-1], Entry(end.term, end.time_s, end.record)])
         facts = end.facts if is_foreseen else facts_of(job, history)
         listed = job.job_id, job.tenant, failed, job.created_at
-        self._add_row(Row(index, slot, end.time_s, records, *listed, facts, job.tags))
+        self._add_row(Row(index, key_hash, end.time_s, records, *listed, facts, job.tags))
 
     def _add_row(self, row: Row) -> None:
         self._rows.append(row)
-        self.newest_row[row.slot] = row
+        self.newest_row[row.key_hash] = row
         self.row_bytes += len(row.records)
         self.last_ended_s = row.ended_s
 

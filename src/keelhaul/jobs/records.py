@@ -1,8 +1,8 @@
 """What a shard's log holds. Replicas read the headers and leave each `body` packed.
 
 A record that changes a job names that job, so one that comes late cannot change a newer job that
-reused the key. The slot is the first part of a job's id and `nonce` is the rest. Fields with a
-default are absent from disk format 1, whose records mean the job that holds their slot.
+reused the key. The key hash is the first part of a job's id and `nonce` is the rest. Fields with a
+default are absent from disk format 1, whose records mean the job that holds their key hash.
 """
 
 import math
@@ -17,7 +17,7 @@ class _Record(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, 
 
 
 class Accepted(_Record, frozen=True, tag=1):
-    slot: bytes
+    key_hash: bytes
     job_id: str
     tenant: str
     created_at: float
@@ -35,7 +35,7 @@ class Accepted(_Record, frozen=True, tag=1):
 
 
 class StepDone(_Record, frozen=True, tag=2):
-    slot: bytes
+    key_hash: bytes
     step: int
     last: bool
     body: bytes
@@ -47,14 +47,14 @@ class StepDone(_Record, frozen=True, tag=2):
 class RetrySpent(_Record, frozen=True, tag=3):
     """This step has had `failures` failed attempts, which its next executor must count."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str = ""
     step: int = 0
     failures: int = 0
 
 
 class Failed(_Record, frozen=True, tag=4):
-    slot: bytes
+    key_hash: bytes
     code: str
     message: str
     nonce: str = ""
@@ -63,7 +63,7 @@ class Failed(_Record, frozen=True, tag=4):
 class Appended(_Record, frozen=True, tag=7):
     """`count` more steps for an open job that had `after`."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str
     after: int
     count: int
@@ -74,7 +74,7 @@ class Appended(_Record, frozen=True, tag=7):
 
 
 class Deleted(_Record, frozen=True, tag=5):
-    slot: bytes
+    key_hash: bytes
 
 
 class Facts(_Record, frozen=True, tag=1):
@@ -106,9 +106,9 @@ class Verdict(_Record, frozen=True, tag=2):
 
 
 class Labelled(_Record, frozen=True, tag=8):
-    """A row never changes, so a job's verdict gets a row and a slot of its own."""
+    """A row never changes, so a job's verdict gets a row and a key hash of its own."""
 
-    slot: bytes
+    key_hash: bytes
     tenant: str
     verdict: Verdict
 

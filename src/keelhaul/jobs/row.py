@@ -8,11 +8,12 @@ from keelhaul.jobs.records import Facts, Verdict
 class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     # Position in its shard's log. Rows of a shard are ordered by it, and so by `ended_s`.
     index: int
-    # 16 bytes that stand for the job's idempotency key. The newest row of a slot is the truth.
-    slot: bytes
+    # 16 bytes that stand for the job's idempotency key. The newest row of a key hash is the truth.
+    key_hash: bytes
     # On the shard's own clock, which is not a wall clock.
     ended_s: float
-    # The job's records. A verdict has none, nor has a deletion, which erases the slot's other rows.
+    # The job's records. A verdict has none, nor has a deletion, which erases the key hash's other
+    # rows.
     records: bytes = b""
     # For listings.
     job_id: str = ""

@@ -45,7 +45,7 @@ class Handout:
         """Leave a job with the executor that runs it, if that is level with the log."""
         outbox = self.executors.outbox[executor.connection]
         if job is None or job.executor is not None or job.stage is Stage.OFFERED:
-            outbox.append(Drop(claim.slot, claim.nonce))
+            outbox.append(Drop(claim.key_hash, claim.nonce))
         elif claim.steps == job.steps:
             self._give(job, executor)
             self.tell_watched(job)
@@ -56,11 +56,11 @@ class Handout:
             self.tell_watched(job)
             self.tell_committed(job, claim.attempt)
         else:
-            outbox.append(Drop(claim.slot, claim.nonce))
+            outbox.append(Drop(claim.key_hash, claim.nonce))
 
     def tell_watched(self, job: LiveJob) -> None:
         if job.drafting is not None and job.executor is not None:
-            self.executors.outbox[job.executor].append(Watch(job.record.slot, job.nonce))
+            self.executors.outbox[job.executor].append(Watch(job.record.key_hash, job.nonce))
 
     def tell_committed(self, job: LiveJob, attempt: int) -> None:
         if job.executor is None:
@@ -69,14 +69,14 @@ class Handout:
             self.executors.outbox[job.executor].append(Offer(job.record, is_binding=True))
             job.is_unasked = False
         else:
-            committed = Committed(job.record.slot, job.nonce, attempt)
+            committed = Committed(job.record.key_hash, job.nonce, attempt)
             self.executors.outbox[job.executor].append(committed)
 
     def take_back(self, job: LiveJob, *, tell: bool) -> None:
         if job.executor is not None:
-            del self.executors.attached[job.executor].jobs[job.record.slot]
+            del self.executors.attached[job.executor].jobs[job.record.key_hash]
             if tell:
-                self.executors.outbox[job.executor].append(Drop(job.record.slot, job.nonce))
+                self.executors.outbox[job.executor].append(Drop(job.record.key_hash, job.nonce))
             job.executor, job.is_unasked = None, False
 
     def queue(self, job: LiveJob) -> None:
@@ -108,7 +108,7 @@ class Handout:
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
         job.executor = job.last_executor = executor.connection
-        executor.jobs[job.record.slot] = job
+        executor.jobs[job.record.key_hash] = job
 
     def _take_back_all(self, executor: Attached) -> None:
         for job in executor.jobs.values():
@@ -116,7 +116,7 @@ class Handout:
             self.queue(job)
 
     def _history(self, job: LiveJob) -> list[Entry]:
-        return self._replica.shards[job.shard].ledger.live[job.record.slot]
+        return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
 
     def _last_attempt(self, job: LiveJob) -> int:
         records = (entry.record for entry in reversed(self._history(job)))

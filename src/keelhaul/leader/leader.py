@@ -38,7 +38,7 @@ from keelhaul.leader.protocol import (
 )
 from keelhaul.leader.timekeeping import Timekeeping
 from keelhaul.routing.interface import Refusal
-from keelhaul.telemetry.tally import Tally, add
+from keelhaul.telemetry.counters import Counters, add
 
 _SWEEP_S = 0.5
 # After this long with no verdict, another executor is asked.
@@ -56,7 +56,7 @@ class Leader:
         replica: Replica,
         partition: int,
         partitions: int,
-        tally: Tally,
+        counters: Counters,
         *,
         on_bug: Callable[[Exception], None],
         learned: Callable[[], bytes],
@@ -73,7 +73,7 @@ class Leader:
         self.executors = self._handout.executors
         self._timekeeping = Timekeeping(replica)
         self._replica = replica
-        self._tally = tally
+        self._counters = counters
         self._on_bug = on_bug
         self._learned = learned
         self._unplaced = 0
@@ -101,7 +101,9 @@ class Leader:
         if job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
             job.ending = True
             self._handout.take_back(job, tell=True)
-            self._replica.propose(now, job.shard, Failed(job.record.slot, code, message, job.nonce))
+            self._replica.propose(
+                now, job.shard, Failed(job.record.key_hash, code, message, job.nonce)
+            )
 
     def append(self, now: float, job: LiveJob, record: Appended) -> bool:
         """False unless the job is open, with as many steps as the record says."""
@@ -202,18 +204,18 @@ class Leader:
         job.stage, job.refusal = Stage.REFUSED, refusal
         self._handout.take_back(job, tell=refusal is None)
         self._forget(job)
-        self.decided.append(job.record.slot)
+        self.decided.append(job.record.key_hash)
 
     def _attach(self, waking_s: float, connection: int, attach: Attach) -> None:
         if (executor := self.executors.attach(waking_s, connection, attach)) is None:
             return
         for claim in attach.claims:
-            self._handout.claim(executor, claim, self._find(claim.slot, claim.nonce))
+            self._handout.claim(executor, claim, self._find(claim.key_hash, claim.nonce))
         if attach.is_cold and connection != LOCAL and (learned := self._learned()):
             self.executors.outbox[connection].append(Learned(learned, whole=True))
 
-    def _find(self, slot: bytes, nonce: str) -> LiveJob | None:
-        job = self.jobs.get(slot)
+    def _find(self, key_hash: bytes, nonce: str) -> LiveJob | None:
+        job = self.jobs.get(key_hash)
         return job if job is not None and job.nonce == nonce else None
 
     def _hear_of_job(
@@ -223,10 +225,10 @@ class Leader:
         notice: Verdict | Output | Setback | Obstacle | Release | Drafted,
     ) -> None:
         named = notice.record if isinstance(notice, Output | Setback) else notice
-        job = self._find(named.slot, named.nonce)
+        job = self._find(named.key_hash, named.nonce)
         if job is None or job.executor != executor.connection:
             if isinstance(notice, Output):
-                self.executors.outbox[executor.connection].append(Drop(named.slot, named.nonce))
+                self.executors.outbox[executor.connection].append(Drop(named.key_hash, named.nonce))
             return
         try:
             if isinstance(notice, Release):
@@ -246,11 +248,11 @@ class Leader:
     def _take_draft(self, now: float, executor: Attached, job: LiveJob, notice: Drafted) -> None:
         if job.drafting is None or now > job.drafting.watched_until:
             job.drafting = None
-            unwatch = Watch(notice.slot, notice.nonce, is_watched=False)
+            unwatch = Watch(notice.key_hash, notice.nonce, is_watched=False)
             self.executors.outbox[executor.connection].append(unwatch)
         elif notice.draft.step == job.steps:
             job.drafting.add(notice.draft)
-            self.drafted.append(notice.slot)
+            self.drafted.append(notice.key_hash)
 
     def _take_verdict(self, now: float, job: LiveJob, verdict: Verdict) -> None:
         if job.stage is not Stage.OFFERED:
@@ -281,7 +283,7 @@ class Leader:
         self._on_bug(error)
         if job.stage is Stage.OFFERED:
             self.withdraw(job)
-        elif self.jobs.get(job.record.slot) is job:
+        elif self.jobs.get(job.record.key_hash) is job:
             self.fail(now, job, *_BUG)
 
     def _apply(self, now: float, event: Applied) -> None:
@@ -290,8 +292,8 @@ class Leader:
             record = entry.record
             if not isinstance(record, (StepDone, Accepted, Failed, Appended)):
                 continue
-            self._tally.commit_duration.observe(clock_s - entry.time_s)
-            if (job := self.jobs.get(record.slot)) is not None:
+            self._counters.commit_duration.observe(clock_s - entry.time_s)
+            if (job := self.jobs.get(record.key_hash)) is not None:
                 try:
                     self._committed(now, job, record)
                 except Exception as error:
@@ -300,15 +302,15 @@ class Leader:
     def _committed(
         self, now: float, job: LiveJob, record: Accepted | StepDone | Failed | Appended
     ) -> None:
-        tally = self._tally
+        counters = self._counters
         if isinstance(record, Accepted):
             job.stage = Stage.ACCEPTED
-            self.decided.append(record.slot)
+            self.decided.append(record.key_hash)
             self._handout.tell_committed(job, 0)
-            tally.jobs_accepted += 1
+            counters.jobs_accepted += 1
         elif isinstance(record, Failed):
             self._forget(job)
-            add(tally.jobs_failed, record.code)
+            add(counters.jobs_failed, record.code)
         elif isinstance(record, Appended):
             job.appending -= 1
             self._handout.queue(job)
@@ -319,8 +321,8 @@ class Leader:
             self._handout.tell_committed(job, record.attempt)
             self.executors.demand.steps += 1
             if output.model:
-                add(tally.steps_committed, output.model)
-                add(tally.output_tokens, output.model, output.tokens)
+                add(counters.steps_committed, output.model)
+                add(counters.output_tokens, output.model, output.tokens)
             if job.drafting is not None:
                 job.drafting.text = None
             if record.last:
@@ -328,22 +330,22 @@ class Leader:
 
     def _complete(self, now: float, job: LiveJob) -> None:
         self._forget(job)
-        self._tally.jobs_completed += 1
-        self._tally.jobs_on_time += now <= job.due_at
-        self._tally.job_duration.observe(now - job.accepted_at)
+        self._counters.jobs_completed += 1
+        self._counters.jobs_on_time += now <= job.due_at
+        self._counters.job_duration.observe(now - job.accepted_at)
 
     def _take_over(self, now: float, number: int) -> None:
         self.shards.add(number)
-        self._tally.elections_won += 1
+        self._counters.elections_won += 1
         shard = self._replica.shards[number]
-        for slot, history in shard.ledger.live.items():
+        for key_hash, history in shard.ledger.live.items():
             record, accepted_at = acceptance(history), history[0].time_s - shard.clock_offset_s
             try:
                 job = LiveJob.of(record, number, accepted_at, Stage.ACCEPTED)
             except Exception as error:
                 self._on_bug(error)
                 if self._replica.serves(number):
-                    self._replica.propose(now, number, Failed(slot, *_BUG, record.nonce))
+                    self._replica.propose(now, number, Failed(key_hash, *_BUG, record.nonce))
                 continue
             job.steps, job.failures = steps_done(history), retries_spent(history)
             self._enter(job)
@@ -363,7 +365,7 @@ class Leader:
         for job in [job for job in self.jobs.values() if job.shard == number]:
             self._forget(job)
             if job.stage is not Stage.ACCEPTED:
-                self.decided.append(job.record.slot)
+                self.decided.append(job.record.key_hash)
         self.executors.resign()
         self._handout.forget_ended()
 
@@ -387,7 +389,7 @@ class Leader:
         self._first_time_out_at = min(self._first_time_out_at, job.accepted_at + job.timeout_s)
 
     def _enter(self, job: LiveJob) -> None:
-        self.jobs[job.record.slot] = job
+        self.jobs[job.record.key_hash] = job
         self.account.add(job.record.tenant, job.request_bytes)
 
     def _count_bytes(self, job: LiveJob, more: int) -> None:
@@ -398,5 +400,5 @@ class Leader:
         job.ending = True
         self._handout.take_back(job, tell=False)
         self._handout.offers.pop(job, None)
-        del self.jobs[job.record.slot]
+        del self.jobs[job.record.key_hash]
         self.account.remove(job.record.tenant, job.request_bytes)

@@ -56,13 +56,13 @@ class Assign(_Message, frozen=True, tag=5):
 class Committed(_Message, frozen=True, tag=6):
     """The output of this attempt is committed or, for attempt 0, the job's acceptance is."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str
     attempt: int
 
 
 class Drop(_Message, frozen=True, tag=7):
-    slot: bytes
+    key_hash: bytes
     nonce: str
 
 
@@ -87,7 +87,7 @@ class Learned(_Message, frozen=True, tag=10):
 class Watch(_Message, frozen=True, tag=20):
     """Send the job's provisional text, from the start of its running attempt, or stop that."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str
     is_watched: bool = True
 
@@ -115,7 +115,7 @@ class Status(_Message, frozen=True, tag=1):
 
 
 class Claim(_Message, frozen=True):
-    slot: bytes
+    key_hash: bytes
     nonce: str
     # The steps that the executor knows to be committed.
     steps: int
@@ -143,7 +143,7 @@ class Attach(_Message, frozen=True, tag=2):
 
 
 class Verdict(_Message, frozen=True, tag=3):
-    slot: bytes
+    key_hash: bytes
     nonce: str
     refusal: Refusal | None = None
     # Judging the job raised an error.
@@ -166,7 +166,7 @@ class Setback(_Message, frozen=True, tag=5):
 class Obstacle(_Message, frozen=True, tag=7):
     """What is holding the job up, for the message of a time-out."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str
     text: str
 
@@ -174,12 +174,12 @@ class Obstacle(_Message, frozen=True, tag=7):
 class Release(_Message, frozen=True, tag=6):
     """The executor has let go of the job, which needs another."""
 
-    slot: bytes
+    key_hash: bytes
     nonce: str
 
 
 class Drafted(_Message, frozen=True, tag=20):
-    slot: bytes
+    key_hash: bytes
     nonce: str
     draft: Draft
 

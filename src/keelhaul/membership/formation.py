@@ -1,4 +1,4 @@
-"""Getting a node a charter: by founding a new cluster, or from the peers of an existing one."""
+"""Getting a node a layout: by founding a new cluster, or from the peers of an existing one."""
 
 import asyncio
 import logging
@@ -17,7 +17,7 @@ from keelhaul.leader.sizing import default_partitions, default_workers
 from keelhaul.membership.identity import (
     DISK_FORMAT,
     CannotStart,
-    Charter,
+    ClusterLayout,
     Identity,
     check_settings,
     encode_greeting,
@@ -45,7 +45,7 @@ def open_identity(data: Path, name: str, config: Config, *, is_first: bool = Tru
         if used and len(config.nodes) == 1:
             raise CannotStart(f"{data / 'identity'} is missing or damaged; restore a backup")
         identity = replace(Identity.blank(name, config), orphaned=used)
-    elif identity.charter is None:
+    elif identity.layout is None:
         if (identity.name, identity.nodes) != (name, node_names(config)):
             blank = Identity.blank(name, config)
             identity = replace(blank, orphaned=identity.orphaned, met=identity.met)
@@ -55,7 +55,7 @@ def open_identity(data: Path, name: str, config: Config, *, is_first: bool = Tru
     # Saving the format first makes an earlier release refuse the folder before it reads any more.
     addresses = identity.addresses | {node.name: node.peer for node in config.nodes}
     opened = replace(identity, format=DISK_FORMAT, addresses=addresses)
-    if is_first and (opened.charter is None or opened != identity):
+    if is_first and (opened.layout is None or opened != identity):
         opened.save(data)
     return opened
 
@@ -86,8 +86,8 @@ class Formation:
 
     def _remember(self, peer: Identity) -> None:
         """Otherwise new nodes could found a second cluster with a member that lost its disk."""
-        if peer.charter is not None and self._identity.met is None:
-            self._identity = replace(self._identity, met=peer.charter.id)
+        if peer.layout is not None and self._identity.met is None:
+            self._identity = replace(self._identity, met=peer.layout.id)
             # Not in a thread: the peer may act on this greeting at once.
             self._identity.save(self._data)
             self.introductions.mesh.greeting = encode_greeting(self._identity, 0)
@@ -95,24 +95,24 @@ class Formation:
     def _choose(self) -> Identity | None:
         """This node's identity in the cluster that it may now join or found."""
         peers = self.introductions.heard
-        charters = Counter(peer.charter for peer in peers.values() if peer.charter is not None)
-        if not charters:
+        layouts = Counter(peer.layout for peer in peers.values() if peer.layout is not None)
+        if not layouts:
             return self._found(peers)
-        for charter, _ in charters.most_common():
-            members = [peer for peer in peers.values() if peer.charter == charter]
-            if (joined := self._enter(charter, members)) is not None:
+        for layout, _ in layouts.most_common():
+            members = [peer for peer in peers.values() if peer.layout == layout]
+            if (joined := self._enter(layout, members)) is not None:
                 return joined
         return None
 
-    def _enter(self, charter: Charter, members: list[Identity]) -> Identity | None:
+    def _enter(self, layout: ClusterLayout, members: list[Identity]) -> Identity | None:
         own = self._identity
         newest = max(members, key=lambda member: member.current.version)
         if (number := newest.current.id_of(own.name)) is None:
             nodes = ", ".join(newest.member_names)
             self.waiting_for = f"`keelhaul reconfigure` to add it to the cluster of {nodes}"
             return None
-        is_founder = own.disk_id in charter.founders
-        if is_founder and own.met != charter.id:
+        is_founder = own.disk_id in layout.founders
+        if is_founder and own.met != layout.id:
             self.waiting_for = "the operator: this node has met two clusters"
             return None
         if not is_founder and len(members) < len(newest.current.voters) // 2:
@@ -121,7 +121,7 @@ class Formation:
         return replace(
             own,
             nodes=newest.nodes,
-            charter=charter,
+            layout=layout,
             orphaned=False,
             id=number,
             membership=newest.membership,
@@ -149,7 +149,7 @@ class Formation:
         else:
             disks = tuple(node.disk_id for node in founders)
             return replace(
-                own, charter=Charter(os.urandom(16), self._partitions(), disks, shards=1)
+                own, layout=ClusterLayout(os.urandom(16), self._partitions(), disks, shards=1)
             )
         return None
 
@@ -165,17 +165,17 @@ class Formation:
         return config.cluster.partitions or default_partitions(config.models, workers, ports)
 
     def _join(self, identity: Identity) -> None:
-        charter = identity.charter
-        assert charter is not None
-        for partition in range(charter.partitions):
+        layout = identity.layout
+        assert layout is not None
+        for partition in range(layout.partitions):
             folder = worker_folder(self._data, partition)
             if folder.exists():
                 set_aside(folder)
             make_private_folder(folder)
-            if identity.disk_id in charter.founders:
+            if identity.disk_id in layout.founders:
                 log = WriteAheadLog(folder / "log")
                 list(log.replay())
                 log.append(founding_batch(identity.shards))
                 log.close()
         identity.save(self._data)
-        _log.info("joined the cluster", extra={"partitions": charter.partitions})
+        _log.info("joined the cluster", extra={"partitions": layout.partitions})

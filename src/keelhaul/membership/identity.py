@@ -26,7 +26,7 @@ class CannotStart(Exception):
     """The operator has to change something first."""
 
 
-class Charter(msgspec.Struct, frozen=True):
+class ClusterLayout(msgspec.Struct, frozen=True):
     """What was fixed when the cluster formed."""
 
     id: bytes
@@ -44,7 +44,7 @@ class Identity(msgspec.Struct, frozen=True):
     # that their ids do not depend on the order of the file.
     nodes: tuple[str, ...]
     disk_id: bytes
-    charter: Charter | None = None
+    layout: ClusterLayout | None = msgspec.field(default=None, name="charter")
     # The folder holds data but had lost this file, so it must not help to found a new cluster.
     orphaned: bool = False
     # These are left out while they are those of the founding.
@@ -65,7 +65,7 @@ class Identity(msgspec.Struct, frozen=True):
 
     @property
     def shards(self) -> int:
-        return (self.charter and self.charter.shards) or len(self.nodes)
+        return (self.layout and self.layout.shards) or len(self.nodes)
 
     @property
     def founding(self) -> Membership:
@@ -92,7 +92,7 @@ class Identity(msgspec.Struct, frozen=True):
 
     def emptied(self) -> "Identity":
         """That of a node which waits to join this cluster afresh."""
-        met = self.met if self.charter is None else self.charter.id
+        met = self.met if self.layout is None else self.layout.id
         return Identity(DISK_FORMAT, self.name, (self.name,), os.urandom(16), met=met)
 
     def save(self, data: Path) -> None:
@@ -124,10 +124,10 @@ def read_identity(data: Path) -> Identity | None:
 
 def check_settings(identity: Identity, config: Config) -> None:
     """Refuse a file that differs in what was fixed when the cluster formed."""
-    charter = identity.charter
-    if charter is not None and config.cluster.partitions not in (None, charter.partitions):
+    layout = identity.layout
+    if layout is not None and config.cluster.partitions not in (None, layout.partitions):
         raise CannotStart(
-            f"cluster.partitions was fixed at {charter.partitions} when this cluster formed"
+            f"cluster.partitions was fixed at {layout.partitions} when this cluster formed"
         )
 
 

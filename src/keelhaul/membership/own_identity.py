@@ -73,7 +73,7 @@ class OwnIdentity:
         introductions = Introductions(own, config, lambda: others)
         within_s = _ASK_PEERS_S if others else _LISTEN_S
         await introductions.gather(within_s, listening_at=listed.get(own.name))
-        heard = [p.current for p in introductions.heard.values() if p.charter == own.charter]
+        heard = [p.current for p in introductions.heard.values() if p.layout == own.layout]
         await self.learn(max([own.current, *heard], key=lambda membership: membership.version))
 
 

@@ -4,8 +4,8 @@ import msgspec
 
 from keelhaul.api.service import WantedNodes
 from keelhaul.consensus.membership import Membership
+from keelhaul.jobs.aggregates import Dimension
 from keelhaul.jobs.records import Accepted, Appended
-from keelhaul.jobs.tallies import Dimension
 from keelhaul.jobs.view import ListedStatus
 
 
@@ -16,33 +16,33 @@ class _Request(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Accept(_Request, frozen=True, tag=1):
     shard: int
     record: Accepted
-    # False only for a slot that was drawn at random and never sent before.
+    # False only for a key hash that was drawn at random and never sent before.
     may_exist: bool
     affinity: int = 0
 
 
 class Cancel(_Request, frozen=True, tag=3):
     shard: int
-    slot: bytes
+    key_hash: bytes
     job_id: str
 
 
 class Erase(_Request, frozen=True, tag=4):
     shard: int
-    slot: bytes
+    key_hash: bytes
     job_id: str
 
 
 class Label(_Request, frozen=True, tag=5):
     shard: int
-    slot: bytes
+    key_hash: bytes
     job_id: str
     correct: bool
 
 
 class AddSteps(_Request, frozen=True, tag=6):
     shard: int
-    slot: bytes
+    key_hash: bytes
     job_id: str
     record: Appended
 
@@ -51,7 +51,7 @@ class NextDraft(_Request, frozen=True, tag=7):
     """Waits a moment for text beyond `offset` in the attempt `source`, or for another attempt's."""
 
     shard: int
-    slot: bytes
+    key_hash: bytes
     job_id: str
     source: int
     offset: int
@@ -62,13 +62,13 @@ LeaderRequest = Accept | Cancel | Erase | Label | AddSteps | NextDraft
 
 
 class Submit(_Request, frozen=True, tag=10):
-    slot: bytes
+    key_hash: bytes
     keyed: bool
     json: bytes
 
 
 class Read(_Request, frozen=True, tag=11):
-    slot: bytes
+    key_hash: bytes
     job_id: str
     tenant: str | None
     wait_s: float = 0.0
@@ -171,14 +171,14 @@ ArchiveScan = ArchivePage | ArchiveRows | ArchiveSums
 class ReadArchive(_Request, frozen=True, tag=19):
     # By shard: how far the archive must go.
     through: dict[int, int]
-    # A slot's newest row, or a scan.
+    # A key hash's newest row, or a scan.
     query: bytes | ArchiveScan
 
 
 class IsTaken(_Request, frozen=True, tag=9):
-    """Whether a job has this slot. A no is as good as the leader's own."""
+    """Whether a job has this key hash. A no is as good as the leader's own."""
 
-    slot: bytes
+    key_hash: bytes
 
 
 class Reconfigure(_Request, frozen=True, tag=40):

@@ -1,6 +1,7 @@
 """Where and when each step runs. No I/O and no clock.
 
-`router.CellRouter` holds the mechanics that any router needs; a `policy.Policy` makes its choices.
+`router.PolicyRouter` holds the mechanics that any router needs; a `policy.Policy` makes its
+choices.
 """
 
 from keelhaul.routing.interface import Router
@@ -8,7 +9,7 @@ from keelhaul.routing.interface import Router
 
 def create_router(seed: int) -> Router:
     # Imported here so that a module that needs only the interface does not load numpy.
-    from keelhaul.routing.planning.planner import Planner
-    from keelhaul.routing.router import CellRouter
+    from keelhaul.routing.model_choice.planner import Planner
+    from keelhaul.routing.router import PolicyRouter
 
-    return CellRouter(seed, Planner)
+    return PolicyRouter(seed, Planner)

@@ -4,12 +4,12 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
-from keelhaul.routing.estimates.speed import Speed
 from keelhaul.routing.interface import Task
-from keelhaul.routing.learning.predictor import Predictor
-from keelhaul.routing.pool.line import Line
-from keelhaul.routing.pool.tier import Tier
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.speed import Speed
+from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Job
+from keelhaul.routing.predictor import Predictor
 
 # Steps that wait may be this much longer than those that were measured.
 STEP_MARGIN = 1.3
@@ -18,7 +18,7 @@ DETOUR_MARGIN = 3.0
 UNMEASURED_SPEED = 2.0
 LATELY_S = 60.0
 DRAFTS_RATE = 0.005
-# Jobs for each slot. A hand-over alone can bring a cell nearly this many for a few seconds.
+# Jobs for each slot. A hand-over alone can bring a router nearly this many for a few seconds.
 CROWDED = 1.25
 LEAST_EXPOSURE = 0.3
 # Short steps end first, so a new pool seems quicker than it is, until each slot has run a few times
@@ -28,9 +28,11 @@ CROWDED_EXPERIENCE = 0.1
 
 
 class Backlog:
-    def __init__(self, tiers: Sequence[Tier], lobby: Line, predictor: Predictor) -> None:
-        self._tiers = tiers
-        self._lobby = lobby
+    def __init__(
+        self, models: Sequence[ModelState], shared_queue: StepQueue, predictor: Predictor
+    ) -> None:
+        self._models = models
+        self._shared_queue = shared_queue
         self._predictor = predictor
         self.jobs: dict[Task, Job] = {}
         # Parked jobs, by tenant. They compete for no slot, so the sums below leave them out.
@@ -92,13 +94,13 @@ class Backlog:
     def note_commit(self, drafts: int) -> None:
         self.drafts_per_step += DRAFTS_RATE * ((drafts or 1) - self.drafts_per_step)
 
-    def note_output(self, tier: Tier) -> None:
-        tier.speed.experience += CROWDED_EXPERIENCE if self.is_crowded else 1.0
+    def note_output(self, model: ModelState) -> None:
+        model.speed.experience += CROWDED_EXPERIENCE if self.is_crowded else 1.0
 
     @property
     def inexperience(self) -> float:
         """From 1 in a new pool down to 0."""
-        requests = sum([tier.speed.experience for tier in self._tiers])
+        requests = sum([model.speed.experience for model in self._models])
         return math.exp(-requests / (SETTLING_REQUESTS * max(self.slots, 1)))
 
     def is_over_share(self, now: float, tenant: str) -> bool:
@@ -127,7 +129,7 @@ class Backlog:
 
     @property
     def slots(self) -> int:
-        return sum([tier.slots for tier in self._tiers])
+        return sum([model.slots for model in self._models])
 
     @property
     def is_crowded(self) -> bool:
@@ -138,7 +140,7 @@ class Backlog:
         slots, verbosity = self.slots, self._predictor.lengths.verbosity
         # A predicted token's time includes its part of prefill.
         self.tokens_per_s = sum(
-            [t.slots * t.speed.tokens / t.speed.step_s / verbosity(t) for t in self._tiers]
+            [t.slots * t.speed.tokens / t.speed.step_s / verbosity(t) for t in self._models]
         )
         if slots:
             self.token_s = slots / self.tokens_per_s
@@ -153,45 +155,45 @@ class Backlog:
         It passes the steps of a later priority, whichever line they wait in.
         """
         passed_jobs, passed_tokens = 0, 0.0
-        for line in (self._lobby, *[tier.line for tier in self._tiers]):
-            count, tokens = line.behind(priority)
+        for queue in (self._shared_queue, *[model.queue for model in self._models]):
+            count, tokens = queue.behind(priority)
             passed_jobs, passed_tokens = passed_jobs + count, passed_tokens + tokens
         jobs, slots = self._active - passed_jobs, self.slots
         if jobs < slots or not slots:
             return 0.0
-        tiers = [tier for tier in self._tiers if tier.slots]
+        models = [model for model in self._models if model.slots]
         job_steps = self._steps / self._active
         # Jobs that came before anything was learned hold mere guesses, so steps are counted too.
-        steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in tiers])
+        steps_per_s = sum([t.slots / max(self._least_step_s(t), 1e-6) for t in models])
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
-        if self.tokens_per_s and any(tier.speed.samples for tier in tiers):
+        if self.tokens_per_s and any(model.speed.samples for model in models):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
         # The queue may be for only some of the models, and then the job can go round it.
-        round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(tiers, priority)
+        round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(models, priority)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
 
-    def shortest_queue_s(self, tiers: Sequence[Tier], priority: float) -> float:
+    def shortest_queue_s(self, models: Sequence[ModelState], priority: float) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""
         slots = self.slots
-        coming = self._active - sum([tier.running + len(tier.waiting) for tier in self._tiers])
-        coming -= len(self._lobby.places) - self._lobby.ahead_of(priority)
+        coming = self._active - sum([model.running + len(model.waiting) for model in self._models])
+        coming -= len(self._shared_queue.places) - self._shared_queue.ahead_of(priority)
         waits = [
             (
-                (tier.taken + tier.line.ahead_of(priority) + 1) / tier.slots
+                (model.taken + model.queue.ahead_of(priority) + 1) / model.slots
                 + max(coming, 0) / slots
                 - 1
             )
-            * self._least_step_s(tier)
-            for tier in tiers
-            if tier.slots
+            * self._least_step_s(model)
+            for model in models
+            if model.slots
         ]
         return max(min(waits, default=0.0), 0.0)
 
-    def _least_step_s(self, tier: Tier) -> float:
-        if tier.speed.samples:
-            return tier.speed.least_step_s
-        others = [t.speed.least_step_s for t in self._tiers if t.speed.samples]
-        return max(tier.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
+    def _least_step_s(self, model: ModelState) -> float:
+        if model.speed.samples:
+            return model.speed.least_step_s
+        others = [t.speed.least_step_s for t in self._models if t.speed.samples]
+        return max(model.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
     def _add(self, job: Job, sign: int) -> None:
         self._active += sign

@@ -1,7 +1,7 @@
 """What a router is told and what it asks for.
 
-One router serves one cell: the jobs that a worker owns and the server slots that it holds. The node
-and the virtual-clock benchmark drive it through this interface alone. Times are seconds on any
+One router serves one router: the jobs that a worker owns and the server slots that it holds. The
+node and the virtual-clock benchmark drive it through this interface alone. Times are seconds on any
 monotonic clock. After each call, the driver performs `take_actions()` in order.
 """
 
@@ -213,7 +213,7 @@ class Router(Protocol):
         """
 
     def occupy(self, slots: Mapping[str, int]) -> None:
-        """Set how many held slots other cells still fill. They count as room that is coming."""
+        """Set how many held slots other routers still fill. They count as room that is coming."""
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""
@@ -250,10 +250,12 @@ class Router(Protocol):
     def model_loads(self, now: float) -> list[ModelLoad]: ...
 
     def share(self, now: float) -> bytes | None:
-        """What was learned since the last call, for the other cells. Called about once a second."""
+        """What was learned since the last call, for other routers. Called about once a second."""
 
     def absorb(self, now: float, shared: bytes) -> None:
-        """Take in another cell's `share`. Some are lost, and a cell with no slots gets them too."""
+        """Take in another router's `share`. Some are lost, and a router with no slots gets them
+        too.
+        """
 
     def save(self) -> bytes: ...
 

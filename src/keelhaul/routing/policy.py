@@ -3,11 +3,11 @@
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
-from keelhaul.routing.cell import Cell
-from keelhaul.routing.pool import placement
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.tier import Tier
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
+from keelhaul.routing.server_choice import placement
+from keelhaul.routing.state import RouterState
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0
@@ -19,8 +19,8 @@ class Policy(ABC):
     # Whether a step's model is chosen late: not while all are full, and again if it waits long.
     reconsiders = False
 
-    def __init__(self, cell: Cell) -> None:
-        self.cell = cell
+    def __init__(self, state: RouterState) -> None:
+        self.state = state
 
     @abstractmethod
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
@@ -28,7 +28,7 @@ class Policy(ABC):
 
     def pick_server(self, now: float, step: Step, choice: Choice) -> Server | None:
         """One of the chosen model's servers that has a free slot, or None to wait."""
-        return placement.pick(now, step, choice, self.cell.rng)
+        return placement.pick(now, step, choice, self.state.rng)
 
     def priority(self, now: float, step: Step) -> float:
         """The step's place in a queue: the lowest goes first."""
@@ -48,7 +48,7 @@ class Policy(ABC):
 
     def queueing_s(self, now: float, job: Job) -> float:
         """How long a new job would queue in all, if it may use any model."""
-        backlog = self.cell.backlog
+        backlog = self.state.backlog
         return backlog.exposure(job.tenant) * backlog.wait_s()
 
     def patience_s(self, job: Job, service_s: float) -> float:
@@ -65,7 +65,7 @@ class Policy(ABC):
     def note_verdict(self, now: float, job: Job, *, is_admitted: bool) -> None:  # noqa: B027
         """Told what became of the job that was last offered."""
 
-    def price(self, tier: Tier) -> float:
+    def price(self, model: ModelState) -> float:
         """How dear the model is now, for the operator."""
         return 0.0
 

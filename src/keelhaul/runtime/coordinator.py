@@ -143,9 +143,9 @@ class Coordinator:
         await introductions.gather(_GREET_S)
         heard = introductions.heard
         for name in joining.keys() & heard.keys():
-            if heard[name].charter not in (None, own.charter):
+            if heard[name].layout not in (None, own.layout):
                 raise UnsafeChange(f"Node {name} belongs to another cluster. Empty its folder.")
-        absent = [n for n in joining if n not in heard or heard[n].charter is not None]
+        absent = [n for n in joining if n not in heard or heard[n].layout is not None]
         if not absent:
             return ""
         places = ", ".join(f"{name} at {joining[name]}" for name in absent)
@@ -166,5 +166,5 @@ class Coordinator:
 
     @property
     def _cluster_id(self) -> str:
-        charter = self._own.identity.charter
-        return charter.id.hex() if charter else ""
+        layout = self._own.identity.layout
+        return layout.id.hex() if layout else ""

@@ -19,7 +19,7 @@ from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.output_batching import OutputBatching
-from keelhaul.telemetry.tally import Tally, add
+from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
 
@@ -29,7 +29,7 @@ class ExecutorHost:
         self,
         profile: Profile,
         config: Config,
-        tally: Tally,
+        counters: Counters,
         load: LoadSignal,
         on_busy: Callable[[float], None],
     ) -> None:
@@ -49,7 +49,7 @@ class ExecutorHost:
         self._client = ModelClient(self._finished, self._failed)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
-        self._tally = tally
+        self._counters = counters
         self._on_busy = on_busy
         self._models: dict[str, Model] = {}
         self._tasks = asyncio.TaskGroup()
@@ -117,7 +117,7 @@ class ExecutorHost:
             self._loop.call_soon(self._send)
 
     def _log_changes(self) -> None:
-        changes = self.core.holding.changes
+        changes = self.core.assignment.changes
         for server in changes:
             facts = {"server": server.url, "model": server.model, "cause": server.cause}
             level = logging.INFO if server.state in ("up", "draining") else logging.WARNING
@@ -139,7 +139,7 @@ class ExecutorHost:
         elif isinstance(request, Close):
             # One that has finished was counted then.
             if not self._outputs.discard(request.attempt):
-                count_usage(self._tally, request.attempt)
+                count_usage(self._counters, request.attempt)
             self._client.close(request.attempt)
         elif isinstance(request, Follow):
             self._client.watch(request.attempt, partial(self._drafted, request.attempt))
@@ -162,14 +162,14 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
-        count_usage(self._tally, attempt, completion)
+        count_usage(self._counters, attempt, completion)
         self._outputs.add(attempt, completion)
 
     def _deliver(self, attempt: Attempt, completion: Completion) -> None:
         self.core.finished(self._now(), attempt, completion)
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
-        add(self._tally.attempts_failed, failure.fault.value)
-        count_usage(self._tally, attempt)
+        add(self._counters.attempts_failed, failure.fault.value)
+        count_usage(self._counters, attempt)
         self.core.failed(self._now(), attempt, failure)
         self._pump()

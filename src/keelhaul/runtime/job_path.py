@@ -70,9 +70,9 @@ class JobPath:
                 return await self.front.read(request)
             case requests.Submit():
                 job = msgspec.json.decode(request.json, type=JobRequest)
-                return await self.front.submit(request.slot, job, keyed=request.keyed)
+                return await self.front.submit(request.key_hash, job, keyed=request.keyed)
             case requests.IsTaken():
-                return await self.front.is_taken(request.slot)
+                return await self.front.is_taken(request.key_hash)
             case requests.Stop():
                 return await self.front.cancel(request.job)
             case requests.Extend():

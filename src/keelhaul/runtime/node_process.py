@@ -14,7 +14,7 @@ from keelhaul.leader.sizing import default_workers
 from keelhaul.membership.formation import Formation, open_identity
 from keelhaul.membership.identity import (
     CannotStart,
-    Charter,
+    ClusterLayout,
     check_settings,
     node_names,
     read_identity,
@@ -68,14 +68,14 @@ class NodeProcess(Process):
         if self._identity.must_wait_again:
             os.execv(sys.executable, sys.orig_argv)
 
-    async def join(self) -> Charter:
+    async def join(self) -> ClusterLayout:
         service, own = self.service, self._identity
-        if own.identity.charter is not None and self._profile.worker == 0:
+        if own.identity.layout is not None and self._profile.worker == 0:
             await own.check_with_peers(lambda: service.config)
-        while (charter := own.identity.charter) is None:
+        while (layout := own.identity.layout) is None:
             service.formation = Formation(self._data, own.identity, lambda: service.config)
             own.identity = await service.formation.run()
-        return charter
+        return layout
 
     async def work(self, worker: Worker) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -89,7 +89,7 @@ def _refuse_if_removed(data: Path, name: str, config: Config, *, is_listed: bool
     identity = None
     with suppress(Damaged):
         identity = read_identity(data)
-    if identity is None or identity.charter is None or identity.name != name:
+    if identity is None or identity.layout is None or identity.name != name:
         return
     own = OwnIdentity(data, identity, is_first=True, on_removed=lambda: None)
     if not is_listed and not identity.is_removed:

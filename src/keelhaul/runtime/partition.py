@@ -18,7 +18,7 @@ from keelhaul.consensus.messages import Message, Page, Transfer
 from keelhaul.consensus.outbox import Applied, Event, Gained, Lost, ReadPage, SendTo, StorePage
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.group_commit import GroupCommit
-from keelhaul.disk.keeper import DiskKeeper
+from keelhaul.disk.monitor import DiskMonitor
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
 from keelhaul.gateway.condition import Condition
@@ -26,7 +26,7 @@ from keelhaul.jobs.problem import unavailable
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notice
-from keelhaul.membership.identity import Charter
+from keelhaul.membership.identity import ClusterLayout
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers import requests
 from keelhaul.runtime.bugs import log_job_bug, stop_process
@@ -35,7 +35,7 @@ from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guests
 from keelhaul.runtime.job_path import JobPath
 from keelhaul.runtime.partition_peers import PartitionPeers
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
@@ -49,11 +49,11 @@ class Partition:
     def __init__(
         self,
         own: OwnIdentity,
-        charter: Charter,
+        layout: ClusterLayout,
         number: int,
         config: Callable[[], Config],
         disk: WorkerDisk,
-        tally: Tally,
+        counters: Counters,
         *,
         executor: ExecutorHost,
         report: Callable[[], Awaitable[list[WorkerReport]]],
@@ -71,12 +71,12 @@ class Partition:
         self.leader = leader = Leader(
             replica,
             number,
-            charter.partitions,
-            tally,
+            layout.partitions,
+            counters,
             on_bug=log_job_bug,
             learned=executor.core.save,
         )
-        self.guests = Guests(charter.id, number, leader, self._now, self._pump)
+        self.guests = Guests(layout.id, number, leader, self._now, self._pump)
         self.peers = peers = PartitionPeers(
             own.identity,
             number,
@@ -89,10 +89,10 @@ class Partition:
             on_membership=self._learn,
         )
         self.condition = Condition(replica, peers.mesh.refusals)
-        self._commits = GroupCommit(replica, disk.log, peers.mesh, tally, self._pump)
+        self._commits = GroupCommit(replica, disk.log, peers.mesh, counters, self._pump)
         self._archiver = Archiver(disk.archive, replica, self._pump, peers.ask_all)
-        self._keeper = DiskKeeper(disk, self._commits, self._archiver)
-        self.space, self.backfill = self._keeper.space, self._archiver.progress
+        self._disk_monitor = DiskMonitor(disk, self._commits, self._archiver)
+        self.space, self.backfill = self._disk_monitor.space, self._archiver.progress
         self._troubles = DiskTroubles(replica.detector)
         self._admission = Controller(leader.account)
         self.path = JobPath(
@@ -126,7 +126,7 @@ class Partition:
                 self.configure()
                 self._executor.senders[self._name] = self._hear_own_executor
                 self.leader.executors.connected(LOCAL)
-                for part in self.peers, self._archiver, self._keeper, self._coordinator:
+                for part in self.peers, self._archiver, self._disk_monitor, self._coordinator:
                     self._spawn(part.run())
                 for timer in self._tick, self._tell_state, self._keep_learning:
                     self._spawn(timer())
@@ -137,7 +137,7 @@ class Partition:
             del self._executor.senders[self._name]
             self._executor.disconnected(self._name)
             await self._save_learning()
-            await self._keeper.close()
+            await self._disk_monitor.close()
 
     async def hand_over(self) -> None:
         replica = self.replica
@@ -273,7 +273,7 @@ class Partition:
             self._admission.observe(now - ticked_at, late_s)
             self._commits.economize(late_s)
             self.leader.executors.economize(self._admission.is_refusing)
-            replica.able = not self._keeper.trouble
+            replica.able = not self._disk_monitor.trouble
             replica.tick(now)
             self.path.tick()
             self._pump()
@@ -287,7 +287,7 @@ class Partition:
         while True:
             if said != (state := self._state() or "Ready."):
                 _log.info(said := state)
-            if (news := self._troubles.news(self._keeper.trouble)) is not None:
+            if (news := self._troubles.news(self._disk_monitor.trouble)) is not None:
                 self.peers.mesh.send(self.replica.detector.others, _encode(news))
             self.guests.tell_members(self.peers.members())
             await asyncio.sleep(_REPORT_S)
@@ -299,7 +299,7 @@ class Partition:
 
     async def _save_learning(self) -> None:
         if learned := self._executor.core.save():
-            await self._keeper.save_learned(learned)
+            await self._disk_monitor.save_learned(learned)
 
     def _unready(self) -> str | None:
         # A node whose own disk is in trouble still accepts jobs for the shards that others lead.
@@ -310,11 +310,11 @@ class Partition:
     def _disk_trouble(self) -> str:
         """Why no new job should be accepted here, if so."""
         too_many = "Too many disks are full or failing." if self._troubles.are_too_many else ""
-        return self._keeper.trouble or too_many
+        return self._disk_monitor.trouble or too_many
 
     def _state(self) -> str:
         """What an operator should know first about this partition. Empty if all is well."""
-        is_blind = self._executor.core.holding.is_blind(self._now())
+        is_blind = self._executor.core.assignment.is_blind(self._now())
         blind = "This node reaches no model server." if is_blind else ""
         return self._unready() or self._disk_trouble() or blind or self.condition.shortfall()
 

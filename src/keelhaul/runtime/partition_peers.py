@@ -95,9 +95,9 @@ class PartitionPeers:
             return self._guests.identify(guest)
         own, hello = self._identity, read_greeting(greeting)
         peer = hello.identity
-        if peer.charter is None:
+        if peer.layout is None:
             raise Unwelcome("")
-        if peer.charter != own.charter:
+        if peer.layout != own.layout:
             raise Unwelcome("its disk belongs to another cluster")
         self._on_membership(peer.current)
         if peer.number not in self._detector.membership.members or peer.is_removed:

@@ -20,7 +20,7 @@ from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.leader.protocol import Profile
-from keelhaul.membership.identity import CannotStart, Charter
+from keelhaul.membership.identity import CannotStart, ClusterLayout
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.service import NodeService
@@ -65,7 +65,7 @@ class Process(ABC):
         """The command and options that start another worker, apart from `--config`."""
 
     @abstractmethod
-    async def join(self) -> Charter:
+    async def join(self) -> ClusterLayout:
         """Wait until there is a cluster to work for."""
 
     async def work(self, worker: Worker) -> None:
@@ -116,13 +116,13 @@ class Process(ABC):
             raise CannotStart(str(_first(errors))) from errors
 
     async def _start_working(self, tasks: asyncio.TaskGroup) -> None:
-        service, workers, charter = self.service, self._workers, await self.join()
+        service, workers, layout = self.service, self._workers, await self.join()
         if self._stop.is_set():
             return
         arguments = [*self.arguments(), "--config", str(self._file), "--workers", str(workers)]
         for number in range(1, workers) if self._profile.worker == 0 else ():
             tasks.create_task(self._siblings.run([*arguments, "--worker", str(number)]))
-        worker = Worker(self._profile, workers, charter, lambda: service.config, service.tally)
+        worker = Worker(self._profile, workers, layout, lambda: service.config, service.counters)
         service.worker = worker
         await self.work(worker)
 

@@ -10,7 +10,7 @@ from keelhaul.config.schema import Config, Node
 from keelhaul.config.tls import renew_certificates
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.sizing import default_workers
-from keelhaul.membership.identity import Charter
+from keelhaul.membership.identity import ClusterLayout
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.process import Process, cores_for
 from keelhaul.runtime.uplink import Uplink
@@ -33,18 +33,18 @@ class RunnerProcess(Process):
     def arguments(self) -> list[str]:
         return ["runner", "--api", self._own.api, "--peer", self._own.peer]
 
-    async def join(self) -> Charter:
+    async def join(self) -> ClusterLayout:
         """Any node of a formed cluster can say what was fixed when it formed."""
         _log.info("waiting for a node of the cluster")
         guest = Guest(self._profile, 0, has_executor=False, cluster=None)
         uplink = Uplink(guest, lambda: self.service.config, lambda node: True, None, _no_report)
         async with asyncio.TaskGroup() as tasks:
             dialling = tasks.create_task(uplink.mesh.dial())
-            while uplink.charter is None:
+            while uplink.layout is None:
                 await asyncio.sleep(_POLL_S)
             dialling.cancel()
         _log.info("joined the cluster")
-        return uplink.charter
+        return uplink.layout
 
 
 async def _no_report() -> list[object]:

@@ -13,16 +13,16 @@ from keelhaul.config.schema import Config
 from keelhaul.gateway.cursor import read_cursor, write_cursor
 from keelhaul.gateway.intake import Intake
 from keelhaul.gateway.listing import newest
-from keelhaul.gateway.naming import partition_of, random_slot, slot_of_id, slot_of_key
+from keelhaul.gateway.naming import hash_key, key_hash_of_id, partition_of, random_key_hash
 from keelhaul.gateway.results import PAGE_BYTES, FeedPart
+from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums, merged, report_row
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
-from keelhaul.jobs.tallies import Dimension, ReportRow, Sums, merged, report_row
 from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
 from keelhaul.membership.formation import Formation
 from keelhaul.peers import requests
 from keelhaul.runtime.worker import Worker
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 
 _T = TypeVar("_T")
 _MAYBE_DRAFT = cast(type[Draft], Draft | None)
@@ -35,7 +35,7 @@ class NodeService:
     def __init__(self, name: str, config: Config, *, is_runner: bool) -> None:
         self.name = name
         self.config = config
-        self.tally = Tally()
+        self.counters = Counters()
         self._is_runner = is_runner
         # Set in turn as the node starts.
         self.formation: Formation | None = None
@@ -45,18 +45,18 @@ class NodeService:
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
-        slot = random_slot() if key is None else slot_of_key(worker.charter.id, tenant, key)
-        partition = partition_of(slot, worker.charter.partitions)
+        key_hash = random_key_hash() if key is None else hash_key(worker.layout.id, tenant, key)
+        partition = partition_of(key_hash, worker.layout.partitions)
         keyed = key is not None
 
         def send() -> Awaitable[tuple[Rendered, bool]]:
             if (kept := worker.partitions.get(partition)) is not None:
-                return kept.path.front.submit(slot, request, keyed=keyed)
-            submit = requests.Submit(slot, keyed, msgspec.json.encode(request))
+                return kept.path.front.submit(key_hash, request, keyed=keyed)
+            submit = requests.Submit(key_hash, keyed, msgspec.json.encode(request))
             return self._ask(partition, submit, tuple[Rendered, bool])
 
         def is_taken() -> Awaitable[bool]:
-            return self._ask(partition, requests.IsTaken(slot), bool)
+            return self._ask(partition, requests.IsTaken(key_hash), bool)
 
         job, created = await self._intake.submit(partition, tenant, send, is_taken, keyed=keyed)
         # A relay's second try may find the job that its first created.
@@ -72,7 +72,7 @@ class NodeService:
         with_request: bool = False,
     ) -> Rendered:
         partition, job = self._locate(job_id, tenant)
-        read = requests.Read(job.slot, job_id, tenant, wait_s, after_version, with_request)
+        read = requests.Read(job.key_hash, job_id, tenant, wait_s, after_version, with_request)
         return await self._ask(partition, read, Rendered, wait_s=wait_s)
 
     async def read_draft(
@@ -118,20 +118,20 @@ class NodeService:
     async def ended(
         self, tenant: str | None, cursor: str, limit: int
     ) -> tuple[list[Rendered], str, bool]:
-        charter, until = self._started().charter, time.monotonic() + _FEED_S
-        positions = read_cursor(charter, cursor)
+        layout, until = self._started().layout, time.monotonic() + _FEED_S
+        positions = read_cursor(layout, cursor)
         jobs: list[Rendered] = []
         size, is_at_end = 0, True
         # In a new order each time, so that a partition with a backlog starves no other.
-        for partition in random.sample(range(charter.partitions), charter.partitions):
+        for partition in random.sample(range(layout.partitions), layout.partitions):
             if len(jobs) == limit or size >= PAGE_BYTES or time.monotonic() > until:
-                return jobs, write_cursor(charter, positions), False
+                return jobs, write_cursor(layout, positions), False
             read = requests.ReadFeed(tenant, positions[partition], limit - len(jobs))
             part = await self._ask(partition, read, FeedPart)
             jobs += part.jobs
             positions[partition], size = part.positions, size + part.size
             is_at_end &= part.is_at_end
-        return jobs, write_cursor(charter, positions), is_at_end
+        return jobs, write_cursor(layout, positions), is_at_end
 
     async def report(self, tenant: str | None, by: Dimension, since_s: float) -> list[ReportRow]:
         parts: list[tuple[str, Sums]] = []
@@ -216,10 +216,10 @@ class NodeService:
         return self.worker
 
     def _locate(self, job_id: str, tenant: str | None) -> tuple[int, requests.Read]:
-        if (slot := slot_of_id(job_id)) is None:
+        if (key_hash := key_hash_of_id(job_id)) is None:
             raise not_found()
-        return partition_of(slot, self._started().charter.partitions), requests.Read(
-            slot, job_id, tenant
+        return partition_of(key_hash, self._started().layout.partitions), requests.Read(
+            key_hash, job_id, tenant
         )
 
     async def _ask_every_partition(
@@ -231,7 +231,7 @@ class NodeService:
             except Problem as problem:
                 return problem
 
-        return await asyncio.gather(*map(ask, range(self._started().charter.partitions)))
+        return await asyncio.gather(*map(ask, range(self._started().layout.partitions)))
 
     async def _ask(
         self,

@@ -9,7 +9,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.gateway.relay import Relay
 from keelhaul.leader.protocol import Notice, Notices, Orders
 from keelhaul.membership.address_book import AddressBook
-from keelhaul.membership.identity import Charter, Greeting, peer_security
+from keelhaul.membership.identity import ClusterLayout, Greeting, peer_security
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
@@ -31,7 +31,7 @@ class Uplink:
     ) -> None:
         """`dials` picks nodes by name. `report` answers the only call that a node makes."""
         # What the nodes said that was fixed when their cluster formed.
-        self.charter: Charter | None = None
+        self.layout: ClusterLayout | None = None
         self.mesh = Mesh(self._addresses, _encode(guest), peer_security(config), self)
         self._calls = Calls(lambda _: report())
         self._guest = guest
@@ -48,14 +48,14 @@ class Uplink:
 
     def identify(self, greeting: bytes) -> int:
         hello = msgspec.msgpack.decode(greeting, type=Greeting)
-        name, charter = hello.identity.name, hello.identity.charter
-        if charter is None:
+        name, layout = hello.identity.name, hello.identity.layout
+        if layout is None:
             raise Unwelcome("")
-        if self._guest.cluster not in (None, charter.id):
+        if self._guest.cluster not in (None, layout.id):
             raise Unwelcome("its disk belongs to another cluster")
         if name not in self._names or hello.partition != self._guest.partition:
             raise Unwelcome(f"it answers as partition {hello.partition} of node {name}")
-        self.charter = charter
+        self.layout = layout
         return self._names.index(name)
 
     def connected(self, number: int, link: Link) -> None:

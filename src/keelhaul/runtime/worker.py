@@ -19,13 +19,13 @@ from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.consensus.changes import Progress
 from keelhaul.consensus.membership import Membership
-from keelhaul.disk.keeper import ArchiveDamaged
+from keelhaul.disk.monitor import ArchiveDamaged
 from keelhaul.disk.opening import open_worker_disk
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
-from keelhaul.membership.identity import Charter, worker_folder
+from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers.requests import LearnMembership, Request
 from keelhaul.runtime.executor_host import ExecutorHost
@@ -33,7 +33,7 @@ from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.storage.files import set_aside
-from keelhaul.telemetry.tally import Tally
+from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import VitalsRecorder
 
 _log = logging.getLogger(__name__)
@@ -49,27 +49,27 @@ class Worker:
         self,
         profile: Profile,
         workers: int,
-        charter: Charter,
+        layout: ClusterLayout,
         config: Callable[[], Config],
-        tally: Tally,
+        counters: Counters,
     ) -> None:
-        self.charter = charter
+        self.layout = layout
         # Those that are open.
         self.partitions: dict[int, Partition] = {}
-        own = range(profile.worker, charter.partitions, workers)
+        own = range(profile.worker, layout.partitions, workers)
         self.kept = range(0) if profile.is_runner else own
         self._profile = profile
         self._config = config
-        self._tally = tally
+        self._counters = counters
         self._now = asyncio.get_running_loop().time
-        self._vitals = VitalsRecorder(tally)
+        self._vitals = VitalsRecorder(counters)
         self._batching = EventBatching()
         self._load = LoadSignal()
         self.executors = {
-            number: ExecutorHost(profile, config(), tally, self._load, self.stir)
-            for number in own or [profile.worker % charter.partitions]
+            number: ExecutorHost(profile, config(), counters, self._load, self.stir)
+            for number in own or [profile.worker % layout.partitions]
         }
-        self.uplinks = {number: self._uplink(number) for number in range(charter.partitions)}
+        self.uplinks = {number: self._uplink(number) for number in range(layout.partitions)}
 
     def configure(self) -> None:
         for executor in self.executors.values():
@@ -104,11 +104,11 @@ class Worker:
             )
             self.partitions[number] = partition = Partition(
                 own,
-                self.charter,
+                self.layout,
                 number,
                 self._config,
                 disk,
-                self._tally,
+                self._counters,
                 executor=executor,
                 report=partial(self.report, number),
                 on_busy=self._batching.stir,
@@ -160,11 +160,11 @@ class Worker:
         report = WorkerReport(
             node=self._profile.machine,
             worker=self._profile.worker,
-            shards_owned=sum(len(p.leader.shards) for p in kept),
+            shards_led=sum(len(p.leader.shards) for p in kept),
             jobs_in_flight=sum(len(executor.core.runs) for executor in self.executors.values()),
             servers=[load for router in routers for load in router.server_loads(now)],
             models=[load for router in routers for load in router.model_loads(now)],
-            tally=self._tally,
+            counters=self._counters,
             cpu_s=time.process_time(),
             disk_free_bytes=min((p.space.free_bytes for p in kept), default=0),
             disk_full_in_s=min(full_in, default=None),
@@ -176,7 +176,7 @@ class Worker:
         return [report]
 
     async def _tell_partitions(self, membership: Membership) -> list[Progress] | None:
-        news, others = LearnMembership(membership), range(1, self.charter.partitions)
+        news, others = LearnMembership(membership), range(1, self.layout.partitions)
         try:
             return await asyncio.gather(*(self.ask(number, news, Progress) for number in others))
         except Problem:
@@ -198,6 +198,6 @@ class Worker:
                 return number not in self.kept
             return profile.is_runner or executor is not None
 
-        guest = Guest(profile, number, executor is not None, self.charter.id)
+        guest = Guest(profile, number, executor is not None, self.layout.id)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         return Uplink(guest, self._config, dials, executor, report)

@@ -47,9 +47,9 @@ class Stage:
         used: dict[str, float] = {}
         slots = Counter[str]()
         for placement in self.pool.spec.placements():
-            name = placement.tier.name
+            name = placement.model.name
             used[name] = used.get(name, 0.0) + counters[placement.url].slot_s
-            slots[name] += placement.tier.slots
+            slots[name] += placement.model.slots
         return {name: used[name] / slots[name] for name in used}
 
     def leftovers(self) -> tuple[float, int]:

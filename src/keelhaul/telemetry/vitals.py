@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.config.schema import Config
-from keelhaul.telemetry.tally import Tally, combine
+from keelhaul.telemetry.counters import Counters, combine
 
 RECENT_S = 60.0
 _SNAPSHOT_S = 5.0
@@ -22,16 +22,16 @@ class SettingsVersion(msgspec.Struct, frozen=True):
 
 class Vitals(msgspec.Struct, frozen=True):
     # What was counted in the last `recent_s` seconds, which is about `RECENT_S` after a start.
-    recent: Tally = msgspec.field(default_factory=Tally)
+    recent: Counters = msgspec.field(default_factory=Counters)
     recent_s: float = 0.0
     # By section of the file, for the sections that must be the same everywhere.
     settings: dict[str, SettingsVersion] = {}
 
 
 class VitalsRecorder:
-    def __init__(self, tally: Tally) -> None:
-        self._tally = tally
-        self._snapshots: deque[tuple[float, Tally]] = deque()
+    def __init__(self, counters: Counters) -> None:
+        self._counters = counters
+        self._snapshots: deque[tuple[float, Counters]] = deque()
         self._config: Config | None = None
         self._digests: dict[str, tuple[bytes, float]] = {}
 
@@ -39,7 +39,7 @@ class VitalsRecorder:
         """Call about once a second."""
         snapshots = self._snapshots
         if not snapshots or now - snapshots[-1][0] >= _SNAPSHOT_S:
-            snapshots.append((now, combine([self._tally])))
+            snapshots.append((now, combine([self._counters])))
         while len(snapshots) > 1 and now - snapshots[1][0] >= RECENT_S:
             snapshots.popleft()
         if config is not self._config:
@@ -52,7 +52,7 @@ class VitalsRecorder:
         if not self._snapshots:
             return Vitals()
         then, earlier = self._snapshots[0]
-        recent = combine([self._tally, earlier], lambda pair: operator.sub(*pair))
+        recent = combine([self._counters, earlier], lambda pair: operator.sub(*pair))
         settings = {
             section: SettingsVersion(digest, now - since)
             for section, (digest, since) in self._digests.items()

@@ -5,20 +5,20 @@ import { sum } from "./elements.js";
 const KEPT_S = 300;
 const TURNED_AWAY = ["busy", "unavailable", "outcome_unknown"];
 
-function countersOf({ tally, cpu_s }) {
-  const { cancelled, ...failures } = tally.jobs_failed;
+function countersOf({ counters, cpu_s }) {
+  const { cancelled, ...failures } = counters.jobs_failed;
   const labelled = (prefix, pairs) => Object.fromEntries(pairs.map(([k, v]) => [`${prefix} ${k}`, v]));
   return {
     cpu_s,
-    accepted: tally.jobs_accepted,
-    completed: tally.jobs_completed,
-    onTime: tally.jobs_on_time,
+    accepted: counters.jobs_accepted,
+    completed: counters.jobs_completed,
+    onTime: counters.jobs_on_time,
     failed: sum(Object.values(failures)),
-    refused: sum(TURNED_AWAY.map((code) => tally.requests_refused[code] ?? 0)),
-    ...labelled("sum", [...tally.job_duration.sums_s.entries()]),
-    ...labelled("bucket", [...tally.job_duration.counts.entries()]),
-    ...labelled("steps", Object.entries(tally.steps_committed)),
-    ...labelled("tokens", Object.entries(tally.output_tokens)),
+    refused: sum(TURNED_AWAY.map((code) => counters.requests_refused[code] ?? 0)),
+    ...labelled("sum", [...counters.job_duration.sums_s.entries()]),
+    ...labelled("bucket", [...counters.job_duration.counts.entries()]),
+    ...labelled("steps", Object.entries(counters.steps_committed)),
+    ...labelled("tokens", Object.entries(counters.output_tokens)),
   };
 }
 
@@ -48,7 +48,7 @@ export class History {
       this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
     } else if (status.recent_s) {
       // A fresh page starts from what the nodes remember of the last minute.
-      const remembered = countersOf({ tally: status.recent, cpu_s: 0 });
+      const remembered = countersOf({ counters: status.recent, cpu_s: 0 });
       this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices });
     }
     this.samples = this.samples.filter((sample) => sample.at > at - KEPT_S);

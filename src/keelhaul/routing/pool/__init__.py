@@ -1,1 +1,1 @@
-"""The state of a cell's models and servers, and of the work on them."""
+"""The state of the models and their servers, and of the jobs, steps and requests on them."""

@@ -15,15 +15,15 @@ WITNESSES = 3
 # A tenant that was served this recently, and has not failed since, speaks for the server.
 VOUCHING_S = 30.0
 TENANTS_REMEMBERED = 4
-FIRST_TRIAL_S = 0.5
-LONGEST_TRIAL_S = 3.0
+FIRST_CANARY_S = 0.5
+LONGEST_CANARY_S = 3.0
 # Failures that have not tripped the breaker are shown to the operator for this long.
 SHOWN_S = 60.0
 
 
 @dataclass(slots=True)
 class Breaker:
-    # A tripped breaker lets only trial steps through.
+    # A tripped breaker lets only canary steps through.
     tripped: bool = False
     # The jobs that have failed since the last success, by tenant, and the latest failure.
     strikes: dict[str, set[object]] = field(default_factory=dict)
@@ -34,8 +34,8 @@ class Breaker:
     served: dict[str, float] = field(default_factory=dict)
     # When the latest request that it answered was sent.
     worked_at: float = -math.inf
-    trial_at: float = math.inf
-    trial_gap_s: float = FIRST_TRIAL_S
+    canary_at: float = math.inf
+    canary_gap_s: float = FIRST_CANARY_S
     # Output that arrives after this time resets the breaker before any request has finished.
     clearable_at: float = math.inf
 
@@ -61,9 +61,9 @@ class Breaker:
             )
         )
         self.tripped |= (len(self.strikes) if vouched else self._failed_jobs()) >= WITNESSES
-        if self.tripped and self.trial_at == math.inf:
-            self.trial_at = now + self.trial_gap_s * rng.uniform(0.7, 1.3)
-            self.trial_gap_s = min(2 * self.trial_gap_s, LONGEST_TRIAL_S)
+        if self.tripped and self.canary_at == math.inf:
+            self.canary_at = now + self.canary_gap_s * rng.uniform(0.7, 1.3)
+            self.canary_gap_s = min(2 * self.canary_gap_s, LONGEST_CANARY_S)
 
     def forgive(self, tenant: str, job: object) -> None:
         """The job has failed on a working server too, so its failure here showed nothing."""
@@ -83,16 +83,16 @@ class Breaker:
             self.worked_at = started_at
         if self.strikes:
             self.strikes.clear()
-            self.trial_gap_s = FIRST_TRIAL_S
+            self.canary_gap_s = FIRST_CANARY_S
             self.reset()
 
     def reset(self) -> None:
         """Let steps through again. Until one finishes, the strikes stand and can trip it anew."""
-        self.tripped, self.trial_at = False, math.inf
+        self.tripped, self.canary_at = False, math.inf
 
     def is_failing_for(self, now: float, tenant: str) -> bool:
         """Whether this tenant's steps had better go elsewhere for a while."""
-        is_recent = now - self.struck_at < LONGEST_TRIAL_S
+        is_recent = now - self.struck_at < LONGEST_CANARY_S
         return is_recent and len(self.strikes.get(tenant, ())) >= WITNESSES
 
     def recent_trouble(self, now: float) -> str:

@@ -13,12 +13,12 @@ from typing import TYPE_CHECKING
 
 from keelhaul.jobs import steps, template
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.routing.estimates.prefill import age_bin
 from keelhaul.routing.interface import Task
+from keelhaul.routing.pool.prefill import age_bin
 
 if TYPE_CHECKING:
+    from keelhaul.routing.pool.model import ModelState
     from keelhaul.routing.pool.server import Server
-    from keelhaul.routing.pool.tier import Tier
 
 # The lengths at which a prompt is hashed: each a quarter more than the last, up to a megabyte.
 LENGTHS = [int(SHORTEST_PREFIX_CHARS * 1.25**n) for n in range(32)]
@@ -72,8 +72,8 @@ class Prefix:
         self._keys = _hash(task.request.tenant, _text(task))
         # How much of it each server read for the job's own steps, and when.
         self._own: dict[Server, tuple[int, float]] = {}
-        self._found: dict[Tier, list[tuple[int, Holders]]] = {}
-        self._most: dict[Tier, float] = {}
+        self._found: dict[ModelState, list[tuple[int, Holders]]] = {}
+        self._most: dict[ModelState, float] = {}
 
     def is_extended(self, task: Task) -> bool:
         """Whether it also serves for the job's next step."""
@@ -84,55 +84,55 @@ class Prefix:
 
     def match(self, server: Server) -> tuple[float, int, int]:
         """The characters that the server is expected to have cached, of how many, and their age."""
-        rates, now = server.tier.speed.prefill.hit_rates, server.chars_read
+        rates, now = server.model.speed.prefill.hit_rates, server.chars_read
         best = (0.0, 0, 0)
         if own := self._own.get(server):
             age = age_bin(now - own[1])
             best = (own[0] * rates[age], own[0], age)
-        for chars, holders in self._shared(server.tier):
+        for chars, holders in self._shared(server.model):
             if chars > best[0] and server in holders:
                 age = age_bin(now - holders[server])
                 best = max(best, (chars * rates[age], chars, age))
         return best
 
-    def most_cached(self, tier: Tier) -> float:
+    def most_cached(self, model: ModelState) -> float:
         """The characters that the model's warmest server is expected to have cached."""
-        if (most := self._most.get(tier)) is None:
+        if (most := self._most.get(model)) is None:
             most = 0.0
-            for server in self.others_servers(tier):
+            for server in self.others_servers(model):
                 most = max(most, self.match(server)[0])
-            self._most[tier] = most
+            self._most[model] = most
         return most
 
-    def own_servers(self, tier: Tier) -> list[Server]:
+    def own_servers(self, model: ModelState) -> list[Server]:
         """The healthy servers that have run the job's steps."""
-        return [server for server in self._own if server.tier is tier and server.counted_slots]
+        return [server for server in self._own if server.model is model and server.counted_slots]
 
-    def others_servers(self, tier: Tier) -> list[Server]:
+    def others_servers(self, model: ModelState) -> list[Server]:
         """A few healthy servers that have lately read a part of it for other jobs."""
         return [
             server
-            for _, holders in self._shared(tier)
+            for _, holders in self._shared(model)
             for server in itertools.islice(reversed(holders), LATEST_HOLDERS)
-            if server.counted_slots and server.tier is tier
+            if server.counted_slots and server.model is model
         ]
 
-    def shared_chars(self, tier: Tier) -> int:
+    def shared_chars(self, model: ModelState) -> int:
         """The most that any server can have cached for other jobs."""
-        shared = self._shared(tier)
+        shared = self._shared(model)
         return shared[-1][0] if shared else 0
 
     def note_read(self, server: Server, chars: int) -> None:
         """The server has been sent a prompt whose first `chars` the next step's will share."""
-        tier = server.tier
+        model = server.model
         if self._keys and server not in self._own:
-            tier.prefixes.add(self._keys, server)
+            model.prefixes.add(self._keys, server)
         self._own[server] = (chars, server.chars_read)
-        self._most[tier] = chars * tier.speed.prefill.usual_hit_rate
+        self._most[model] = chars * model.speed.prefill.usual_hit_rate
 
-    def _shared(self, tier: Tier) -> list[tuple[int, Holders]]:
-        if (found := self._found.get(tier)) is None:
-            found = self._found[tier] = tier.prefixes.find(self._keys)
+    def _shared(self, model: ModelState) -> list[tuple[int, Holders]]:
+        if (found := self._found.get(model)) is None:
+            found = self._found[model] = model.prefixes.find(self._keys)
         return found
 
 

@@ -1,4 +1,4 @@
-"""One model server, as a cell sees it: its health and the requests on it."""
+"""One model server, as a router sees it: its health and the requests on it."""
 
 from __future__ import annotations
 
@@ -13,7 +13,7 @@ from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, Loss
 from keelhaul.routing.pool.work import SILENCE_S, Job, Run, Step
 
 if TYPE_CHECKING:
-    from keelhaul.routing.pool.tier import Tier
+    from keelhaul.routing.pool.model import ModelState
 
 FAILURE_SLOWNESS = 1.3
 MOST_SLOWNESS = 10.0
@@ -26,7 +26,7 @@ LIFELESS_S = 4.5
 @dataclass(slots=True, eq=False)
 class Server:
     url: str
-    tier: Tier
+    model: ModelState
     probe_at: float
     slots: int = 0
     draining: bool = False
@@ -61,7 +61,7 @@ class Server:
     degraded_until: float | None = None
     # The steps whose requests it has just broken off, until it is known whether it crashed.
     lost: dict[Step, Loss] = field(default_factory=dict)
-    # What its tier last counted for it.
+    # What its model last counted for it.
     counted_slots: int = 0
     counted_runs: int = 0
     is_open: bool = False
@@ -120,7 +120,8 @@ class Server:
         is_lifeless = (
             self.down_at is not None
             or now - max(self.awaited_at, output_at) >= SILENCE_S
-            # A cell that was just lent its slots may start a request after the server has stopped.
+            # A router that was just lent its slots may start a request after the server has
+            # stopped.
             or now - max(self.alive_at, output_at) >= LIFELESS_S
         )
         for run in self.runs:
@@ -128,7 +129,7 @@ class Server:
             rest = 0.0 if is_lifeless or now - heard_at >= SILENCE_S else run.predicted_rest
             tokens += rest
             if rest != run.reserved_tokens:
-                run.choice.tier.reserve(run, rest)
+                run.choice.model.reserve(run, rest)
         self.reserved_tokens = tokens
         return math.ceil(tokens)
 
@@ -144,8 +145,8 @@ class Server:
         breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
         # A server whose streams end badly is not cleared by starting another.
         is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
-        breaker.clearable_at = now + breaker.trial_gap_s if is_refusal else math.inf
-        self.tier.recount(self)
+        breaker.clearable_at = now + breaker.canary_gap_s if is_refusal else math.inf
+        self.model.recount(self)
 
     def forgive(self, job: Job) -> None:
         self.breaker.forgive(job.tenant, job.task.id)
@@ -154,7 +155,7 @@ class Server:
     def throttle(self, until: float, failure: Failure) -> None:
         self.throttled_until = max(until, self.throttled_until or until)
         self.breaker.failure = failure
-        self.tier.recount(self)
+        self.model.recount(self)
 
     def end_throttling(self, now: float) -> None:
         if self.throttled_until is not None and now >= self.throttled_until:
@@ -163,7 +164,7 @@ class Server:
 
     def degrade(self, until: float | None) -> None:
         self.degraded_until = until
-        self.tier.recount(self)
+        self.model.recount(self)
 
     def hear(self, at: float) -> None:
         """Output arrived."""
@@ -202,4 +203,4 @@ class Server:
         """If it is back in service, it starts afresh."""
         if self.healthy and not self.counted_slots:
             self.slowness = 1.0
-            self.tier.recount(self)
+            self.model.recount(self)

@@ -10,17 +10,17 @@ import msgspec
 
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
 from keelhaul.jobs.result import Decision, Option
-from keelhaul.routing.estimates.ballot import Ballot, Vote
-from keelhaul.routing.estimates.forecast import Forecast
-from keelhaul.routing.estimates.odds import Prospect, judged
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
+from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.limits import Fit
 from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import Prospect, judged
 
 if TYPE_CHECKING:
+    from keelhaul.routing.pool.model import ModelState
     from keelhaul.routing.pool.server import Server
-    from keelhaul.routing.pool.tier import Tier
 
 # Timing out is worse than being late, so a job aims to end by this part of its time-out.
 TIMEOUT_MARGIN = 0.8
@@ -95,7 +95,7 @@ class Step(msgspec.Struct, eq=False):
     # Set once a server that serves others has failed it, after which it counts against no server.
     fails_everywhere: bool = False
     # By model: how often it was rejected or its output was unusable.
-    tries: dict[Tier, int] = {}
+    tries: dict[ModelState, int] = {}
     # The servers that rejected it, when and how. They are to blame only if another accepts it.
     rejections: dict[Server, tuple[float, Failure]] = {}
     # The crashes of servers that it was running on, and until when it may be their cause.
@@ -107,7 +107,7 @@ class Step(msgspec.Struct, eq=False):
     spare_s: float = math.inf
     harmless_doubt: float = 0.0
     # What was last worked out for it, which holds until it has two outputs.
-    prospects: dict[Tier, Prospect] = {}
+    prospects: dict[ModelState, Prospect] = {}
     plan: Plan | None = None
     # A full server that has its prompt cached, and until when it waits for a slot there.
     awaited: tuple[Server, float] | None = None
@@ -122,8 +122,8 @@ class Step(msgspec.Struct, eq=False):
     # Servers that failed it and until when to shun them, models that cannot run it, and room
     # that differs from the estimate.
     avoided: dict[Server, float] = {}
-    barred: set[Tier] = set()
-    fits: dict[Tier, Fit] = {}
+    barred: set[ModelState] = set()
+    fits: dict[ModelState, Fit] = {}
     # The limit on its output if it has none of its own. It is raised after it has cut one.
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
@@ -133,7 +133,7 @@ class Step(msgspec.Struct, eq=False):
     ended: list[Decision] = []
     options: tuple[Option, ...] = ()
     # Set if its outputs may have final answers, and the outputs that had one, in order.
-    ballot: Ballot | None = None
+    comparison: Comparison | None = None
     voters: list[Draft] = []
     # The side requests to send with its first attempt, each with a reason, and those now running.
     companions: tuple[tuple[Choice, str], ...] = ()
@@ -148,7 +148,7 @@ class Step(msgspec.Struct, eq=False):
     @property
     def is_polled(self) -> bool:
         """Whether its outputs are judged by their agreement."""
-        return len(self.voters) > 1 and self.ballot is not None and self.ballot.is_trusted
+        return len(self.voters) > 1 and self.comparison is not None and self.comparison.is_trusted
 
     @property
     def wanted_tokens(self) -> int:
@@ -169,7 +169,7 @@ class Plan(msgspec.Struct, gc=False):
 class Choice(msgspec.Struct, eq=False):
     """A model that could run a step, with what is predicted of it."""
 
-    tier: Tier
+    model: ModelState
     prospect: Prospect
     # Its length for each token on a typical model, and for this step.
     stretch: float
@@ -213,7 +213,7 @@ class Run(Attempt):
     # What its server and model count for it, which is nothing while it is silent.
     reserved_tokens: float = 0.0
     # The chance, by those tokens, that it outlasts a usual request of its model that starts now.
-    holding: float = 0.0
+    occupancy: float = 0.0
     # The prompt's characters that its server was expected to have cached, out of how many that
     # it had read before, and how long before.
     cached_chars: float = 0.0
@@ -235,7 +235,7 @@ class Run(Attempt):
     def _remaining_tokens(self) -> float:
         """The mean of what is still to come of a log-normal length, given how far it has got."""
         mean = self.choice.tokens
-        done = self.streamed_chars / self.choice.tier.speed.chars_per_token
+        done = self.streamed_chars / self.choice.model.speed.chars_per_token
         if done < 1:
             return mean
         shift = self.spread * math.sqrt(0.5)

@@ -56,7 +56,7 @@ decode_job = msgspec.json.Decoder(SeenJob).decode
 def grade_job(
     world: World, request: JobRequest, job: SeenJob, model_ids: dict[str, str] | None = None
 ) -> Grade:
-    """A job may be right or wrong by the models' luck. A `violation` is the scheduler's fault.
+    """A job may be right or wrong by the models' noise. A `violation` is the scheduler's fault.
 
     `model_ids` says which simulated model each of the cluster's names stands for. A name that is
     neither in it nor a simulated model's own is added, and from then on held to that one model.
@@ -70,9 +70,9 @@ def grade_job(
         return Grade(False, "it failed without a reason")
     ids = {} if model_ids is None else model_ids
     for step in done:
-        is_known = step.model in ids or step.model in world.tier_index
+        is_known = step.model in ids or step.model in world.model_index
         if not is_known and (fields := markers.OUTPUT.last_in(step.output)):
-            ids[step.model] = world.tiers[fields[1]].name
+            ids[step.model] = world.models[fields[1]].name
     models = [ids.get(step.model, step.model) for step in done]
     result = grade(world, request, [step.output for step in done], models)
     return Grade(result.right and job.status == "completed", result.violation)

@@ -7,7 +7,7 @@ import math
 from collections import deque
 from typing import Protocol
 
-from keelhaul.sim.world import Tier, count_tokens
+from keelhaul.sim.world import ModelSpec, count_tokens
 from keelhaul.sim.world.prefill import Prefill, block_keys
 
 # A chunk in mid-stream may wait for this grid, so that one wake-up serves many. A last one never.
@@ -29,9 +29,9 @@ class Generation(Protocol):
 class Batch:
     """All streams decode at one rate, so one clock, counted in tokens, and one timer serve all."""
 
-    def __init__(self, tier: Tier, chunk: int) -> None:
-        self._tier = tier
-        self._prefill = Prefill(tier)
+    def __init__(self, model: ModelSpec, chunk: int) -> None:
+        self._model = model
+        self._prefill = Prefill(model)
         self._chunk = chunk
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[Generation] = deque()
@@ -69,10 +69,10 @@ class Batch:
 
     def _recompose(self) -> None:
         self._read_clock()
-        while self._waiting and self._speed and self.running < self._tier.slots:
+        while self._waiting and self._speed and self.running < self._model.slots:
             self._start(self._waiting.popleft())
         if self._decoding:
-            self._rate = self._speed / self._tier.token_s(self.running)
+            self._rate = self._speed / self._model.token_s(self.running)
             self._first_end = min(start + each.tokens for each, start in self._decoding.items())
         else:
             self._rate = 0.0
@@ -81,7 +81,7 @@ class Batch:
 
     def _start(self, generation: Generation) -> None:
         prompt, now = generation.prompt, self._clock_read_at
-        keys = block_keys(prompt) if self._tier.cache_tokens else ()
+        keys = block_keys(prompt) if self._model.cache_tokens else ()
         generation.cached_tokens, at = self._prefill.start(
             now, count_tokens(prompt), keys, self._speed
         )

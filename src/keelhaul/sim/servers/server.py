@@ -60,13 +60,13 @@ class ModelServer:
         self.url = placement.url
         self.frozen = False
         self.connections: set[Connection] = set()
-        self._world, self._tier = world, placement.tier
+        self._world, self._model = world, placement.model
         self._address = listen, placement.port
         self._counters, self._recorder = counters, recorder
         self._condition = Condition()
         self._loop = asyncio.get_running_loop()
         self._listener: asyncio.Server | None = None
-        self._batch = Batch(self._tier, tokens_per_chunk)
+        self._batch = Batch(self._model, tokens_per_chunk)
         self._streams: dict[Stream, Arrival] = {}
 
     async def become(self, condition: Condition) -> None:
@@ -123,7 +123,7 @@ class ModelServer:
         if self._condition.fault == "loading":
             reply = wire.error_reply(503, "Loading model.")
         else:
-            models = [{"id": self._tier.name, "object": "model", "owned_by": "simulator"}]
+            models = [{"id": self._model.name, "object": "model", "owned_by": "simulator"}]
             reply = wire.reply(200, {"object": "list", "data": models})
         if self._condition.probe_delay_s:
             self._loop.call_later(self._condition.probe_delay_s, connection.finish, reply)
@@ -145,10 +145,10 @@ class ModelServer:
         if refusal := self._refuse(connection, chat, prompt_tokens, fault):
             self._record(arrival, refusal, "")
             return
-        room = self._tier.context_tokens - prompt_tokens
+        room = self._model.context_tokens - prompt_tokens
         result = answer(
             self._world,
-            self._tier.name,
+            self._model.name,
             prompt,
             nonce=random.getrandbits(32),
             max_tokens=min(chat.max_tokens or room, room),
@@ -157,7 +157,7 @@ class ModelServer:
         stream = Stream(
             connection,
             result,
-            model=self._tier.name,
+            model=self._model.name,
             prompt=prompt,
             with_usage=bool(chat.stream_options and chat.stream_options.get("include_usage")),
             fault=fault,
@@ -174,7 +174,7 @@ class ModelServer:
         if fault == "reset_on_reuse" and connection.answered:
             connection.reset()
             return fault
-        key, window = self._condition.api_key, self._tier.context_tokens
+        key, window = self._condition.api_key, self._model.context_tokens
         wanted = prompt_tokens + (chat.max_tokens or 1)
         if key and connection.authorization != f"Bearer {key}".encode():
             outcome, reply = "unauthorized", wire.error_reply(401, "Unauthorized", "auth_error")
@@ -214,4 +214,4 @@ class ModelServer:
 
     def _record(self, arrival: Arrival, outcome: str, text: str) -> None:
         if self._recorder:
-            self._recorder.write(self.url, self._tier.name, arrival, outcome, text)
+            self._recorder.write(self.url, self._model.name, arrival, outcome, text)

@@ -9,7 +9,7 @@ import msgspec
 
 from keelhaul.config.schema import Model, Workflow
 from keelhaul.local.ports import free_ports, join_address
-from keelhaul.sim.world import QUILLMARK, WORLDS, Tier, World, steps_of
+from keelhaul.sim.world import QUILLMARK, WORLDS, ModelSpec, World, steps_of
 
 # The load at which a world's own `jobs_per_minute` puts its full pool.
 USUAL_LOAD = 0.7
@@ -17,7 +17,7 @@ USUAL_LOAD = 0.7
 
 @dataclass(frozen=True)
 class Placement:
-    tier: Tier
+    model: ModelSpec
     host: str
     port: int
 
@@ -59,9 +59,9 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
         **fields: Any,
     ) -> Self:
         """About `servers` in the world's proportions, at least one a model, on free ports."""
-        tiers = WORLDS[world].tiers
-        scale = servers / sum(tier.servers for tier in tiers)
-        fields.setdefault("counts", tuple(tier.servers_at(scale) for tier in tiers))
+        models = WORLDS[world].models
+        scale = servers / sum(model.servers for model in models)
+        fields.setdefault("counts", tuple(model.servers_at(scale) for model in models))
         fields.setdefault("hosts", (host,))
         if first_port is None:
             here = math.ceil(sum(fields["counts"]) / len(fields["hosts"]))
@@ -71,40 +71,40 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
 
     def world(self) -> World:
         world = WORLDS[self.world_name].faster(self.speed)
-        tiers = tuple(
+        models = tuple(
             replace(
-                tier,
-                slots=self.slots or tier.slots,
-                context_tokens=self.context_tokens or tier.context_tokens,
+                model,
+                slots=self.slots or model.slots,
+                context_tokens=self.context_tokens or model.context_tokens,
             )
-            for tier in world.tiers
+            for model in world.models
         )
-        return replace(world, tiers=tiers)
+        return replace(world, models=models)
 
     def placements(self) -> list[Placement]:
-        counted = zip(self.world().tiers, self.counts, strict=True)
-        tiers = [tier for tier, count in counted for _ in range(count)]
+        counted = zip(self.world().models, self.counts, strict=True)
+        models = [model for model, count in counted for _ in range(count)]
         hosts = len(self.hosts)
         return [
-            Placement(tier, self.hosts[index % hosts], self.first_port + 1 + index // hosts)
-            for index, tier in enumerate(tiers)
+            Placement(model, self.hosts[index % hosts], self.first_port + 1 + index // hosts)
+            for index, model in enumerate(models)
         ]
 
     def placements_here(self) -> list[Placement]:
         return self.placements()[self.part :: len(self.hosts)]
 
     def urls(self, model: str | None = None) -> list[str]:
-        return [each.url for each in self.placements() if model in (None, each.tier.name)]
+        return [each.url for each in self.placements() if model in (None, each.model.name)]
 
     def models(self) -> tuple[Model, ...]:
         return tuple(
             Model(
-                name=tier.name,
-                slots=tier.slots,
-                context_tokens=tier.context_tokens,
-                servers=tuple(self.urls(tier.name)),
+                name=model.name,
+                slots=model.slots,
+                context_tokens=model.context_tokens,
+                servers=tuple(self.urls(model.name)),
             )
-            for tier in self.world().tiers
+            for model in self.world().models
         )
 
     def workflows(self) -> tuple[Workflow, ...]:
@@ -119,11 +119,11 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     def jobs_per_s(self, load: float = USUAL_LOAD) -> float:
         """The rate that loads this pool to about `load` of its capacity."""
         world = WORLDS[self.world_name]
-        full = _tokens_per_s(world, [tier.servers for tier in world.tiers])
+        full = _tokens_per_s(world, [model.servers for model in world.models])
         share = _tokens_per_s(self.world(), list(self.counts)) / full
         return world.jobs_per_minute / 60 * share * load / USUAL_LOAD
 
 
 def _tokens_per_s(world: World, counts: list[int]) -> float:
-    pairs = zip(world.tiers, counts, strict=True)
-    return sum(count * tier.slots / tier.token_s(tier.slots) for tier, count in pairs)
+    pairs = zip(world.models, counts, strict=True)
+    return sum(count * model.slots / model.token_s(model.slots) for model, count in pairs)

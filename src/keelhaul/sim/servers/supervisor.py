@@ -55,7 +55,7 @@ def _fill_caches(world: World) -> None:
     traffic = Traffic(world, 0)
     for nonce in range(200):
         prompt = traffic.next_job().request.input
-        answer(world, world.tiers[nonce % len(world.tiers)].name, prompt, nonce=nonce)
+        answer(world, world.models[nonce % len(world.models)].name, prompt, nonce=nonce)
 
 
 def _run_worker(

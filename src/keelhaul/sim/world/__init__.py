@@ -5,7 +5,7 @@ from keelhaul.sim.world.held_out import HELD_OUT
 from keelhaul.sim.world.irregular import IRREGULAR
 from keelhaul.sim.world.long_prompts import LONG_PROMPTS
 from keelhaul.sim.world.quillmark import QUILLMARK
-from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, ModelSpec, Tenant, Workflow, World
 from keelhaul.sim.world.traffic import Job, Traffic, steps_of
 from keelhaul.sim.world.tuning import REGULAR
 
@@ -22,8 +22,8 @@ __all__ = [
     "Grade",
     "Job",
     "Kind",
+    "ModelSpec",
     "Tenant",
-    "Tier",
     "Traffic",
     "Workflow",
     "World",

@@ -35,7 +35,7 @@ def count_tokens(text: str) -> int:
 
 def answer(
     world: World,
-    model: str,
+    model_name: str,
     prompt: str,
     *,
     nonce: int,
@@ -43,12 +43,12 @@ def answer(
     skill_drop: float = 0.0,
 ) -> Answer:
     """One attempt. `nonce` is 32 random bits for each request. Any prompt gets an answer."""
-    job, tier = _truth_in(prompt), world.tier_index[model]
+    job, model = _truth_in(prompt), world.model_index[model_name]
     previous = markers.OUTPUT.last_in(prompt)
     step, lives = ((previous[0] + 1) % 256, previous[2]) if previous else (0, world.lives)
     kind = world.kind_of(prompt.rpartition(_SEPARATOR)[2])
-    outcome = Pairing(world, job, step, kind, tier, skill_drop).attempt(lives, nonce, max_tokens)
-    fields = step, tier, outcome.lives, outcome.tokens, crc32(prompt.encode()), nonce
+    outcome = Pairing(world, job, step, kind, model, skill_drop).attempt(lives, nonce, max_tokens)
+    fields = step, model, outcome.lives, outcome.tokens, crc32(prompt.encode()), nonce
     return Answer(_output(job, fields), outcome.tokens, outcome.finish_reason, outcome.score)
 
 
@@ -61,15 +61,17 @@ def grade(
     lives = 0
     if len(outputs) > len(request.steps):
         return Grade(False, f"{len(outputs)} outputs for {len(request.steps)} steps")
-    for step, (output, model) in enumerate(zip(outputs, models, strict=True)):
+    for step, (output, model_name) in enumerate(zip(outputs, models, strict=True)):
         fields = markers.OUTPUT.last_in(output)
         if fields is None or output != _output(job, fields):
             return Grade(False, f"step {step} is not one request's whole, unchanged text")
-        _, tier, lives, _, prompt_checksum, _ = fields
+        _, model, lives, _, prompt_checksum, _ = fields
         if prompt_checksum != crc32(request.steps[step].instruction.encode(), seen):
             return Grade(False, f"step {step} did not see exactly the outputs committed before it")
-        if world.tiers[tier].name != model:
-            return Grade(False, f"step {step} came from {world.tiers[tier].name}, not {model}")
+        if world.models[model].name != model_name:
+            return Grade(
+                False, f"step {step} came from {world.models[model].name}, not {model_name}"
+            )
         seen = crc32((output + _SEPARATOR).encode(), seen)
     return Grade(lives > 0 and len(outputs) == len(request.steps))
 

@@ -6,7 +6,7 @@ They are frozen: add a new world rather than change one.
 import math
 
 from keelhaul.sim.world.draws import normal_cdf
-from keelhaul.sim.world.spec import Context, Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import Context, Kind, ModelSpec, Tenant, Workflow, World
 
 _MATHS = ("algebra", "calculus", "physics")
 _CODE = ("python", "sql", "systems")
@@ -77,11 +77,13 @@ ESTUARY = World(
     name="estuary",
     about="Four models; short jobs, most of them easy; fair scores that favour brevity",
     jobs_per_minute=17_200,
-    tiers=(
-        Tier("edge", 216, 8, 5, 0.35, 30_000, skill=0.7, score_bias=1.2, score_scale=0.7),
-        Tier("base", 180, 12, 9, 0.3, 18_000, skill=1.25, verbosity=1.2, score_bias=0.2),
-        Tier("plus", 132, 12, 14, 0.45, 10_000, skill=1.8, score_bias=0.6, score_sharpness=1.2),
-        Tier("apex", 72, 16, 26, 0.3, 6_000, skill=2.45, score_bias=0.9, score_scale=0.6),
+    models=(
+        ModelSpec("edge", 216, 8, 5, 0.35, 30_000, skill=0.7, score_bias=1.2, score_scale=0.7),
+        ModelSpec("base", 180, 12, 9, 0.3, 18_000, skill=1.25, verbosity=1.2, score_bias=0.2),
+        ModelSpec(
+            "plus", 132, 12, 14, 0.45, 10_000, skill=1.8, score_bias=0.6, score_sharpness=1.2
+        ),
+        ModelSpec("apex", 72, 16, 26, 0.3, 6_000, skill=2.45, score_bias=0.9, score_scale=0.6),
     ),
     kinds=_kinds(420, harm=0.6, repair=0.3),
     workflows=_workflows(_SHORT, 15, 17),
@@ -89,8 +91,8 @@ ESTUARY = World(
     difficulty_shape=_mostly_easy,
     job_spread=0.65,
     affinity_spread=0.22,
-    shared_luck=0.3,
-    fresh_luck=0.4,
+    shared_noise=0.3,
+    fresh_noise=0.4,
     job_size_spread=0.8,
     wrong_stretch=1.2,
     text_reveals_difficulty=0.55,
@@ -104,10 +106,10 @@ QUARRY = World(
     name="quarry",
     about="Three models; long jobs, brief or lengthy; a sharp judge with blind spots",
     jobs_per_minute=22_300,
-    tiers=(
-        Tier("light", 288, 24, 6, 0.25, 28_000, skill=1.35, free_batch=6, score_bias=0.5),
-        Tier("middle", 228, 20, 10, 0.45, 14_000, skill=1.85, free_batch=6, score_scale=1.3),
-        Tier("heavy", 84, 24, 16, 0.5, 9_000, skill=2.9, free_batch=6, verbosity=1.25),
+    models=(
+        ModelSpec("light", 288, 24, 6, 0.25, 28_000, skill=1.35, free_batch=6, score_bias=0.5),
+        ModelSpec("middle", 228, 20, 10, 0.45, 14_000, skill=1.85, free_batch=6, score_scale=1.3),
+        ModelSpec("heavy", 84, 24, 16, 0.5, 9_000, skill=2.9, free_batch=6, verbosity=1.25),
     ),
     kinds=_kinds(230, harm=0.15, repair=0.45),
     workflows=_workflows(_LONG, 10, 9),
@@ -115,8 +117,8 @@ QUARRY = World(
     job_spread=0.65,
     step_spread=0.65,
     job_affinity_spread=0.3,
-    shared_luck=0.45,
-    fresh_luck=0.25,
+    shared_noise=0.45,
+    fresh_noise=0.25,
     job_size_spread=1.0,
     size_shape=_brief_or_lengthy,
     wrong_stretch=1.0,
@@ -134,17 +136,17 @@ MEADOW = World(
     name="meadow",
     about="Two models with good topics of their own; no scores; arbitrary deadlines",
     jobs_per_minute=14_500,
-    tiers=(
-        Tier("compact", 384, 12, 7, 0.3, 22_000, skill=1.5, loops=0.05),
-        Tier("grand", 216, 16, 15, 0.45, 9_000, skill=2.4, verbosity=1.1),
+    models=(
+        ModelSpec("compact", 384, 12, 7, 0.3, 22_000, skill=1.5, loops=0.05),
+        ModelSpec("grand", 216, 16, 15, 0.45, 9_000, skill=2.4, verbosity=1.1),
     ),
     kinds=_kinds(280, harm=0.35, repair=0.2),
     workflows=_workflows(_MIXED, 25, 12),
     tenants=_MANY,
     topic_spread=0.45,
     affinity_spread=0.3,
-    shared_luck=0.4,
-    fresh_luck=0.3,
+    shared_noise=0.4,
+    fresh_noise=0.3,
     job_size_spread=0.85,
     wrong_stretch=1.3,
     deadlines_by="whim",
@@ -158,13 +160,13 @@ SUMMIT = World(
     name="summit",
     about="Six models, one a reasoner; tight deadlines; vague scores that are partly confidence",
     jobs_per_minute=26_800,
-    tiers=(
-        Tier("m1", 120, 12, 4, 0.2, 50_000, skill=1.1, score_bias=0.9, score_sharpness=0.7),
-        Tier("m2", 132, 16, 6, 0.2, 35_000, skill=1.55, score_bias=0.3, score_scale=0.5),
-        Tier("m3", 120, 16, 8, 0.3, 24_000, skill=1.7, score_bias=-0.3),
-        Tier("m4", 96, 24, 8, 0.2, 20_000, skill=2.0, verbosity=1.6, knacks=_REASONS),
-        Tier("m5", 84, 16, 13, 0.4, 12_000, skill=2.45, score_bias=0.5, score_scale=0.8),
-        Tier("m6", 48, 24, 19, 0.35, 8_000, skill=2.85, verbosity=0.85, score_sharpness=1.3),
+    models=(
+        ModelSpec("m1", 120, 12, 4, 0.2, 50_000, skill=1.1, score_bias=0.9, score_sharpness=0.7),
+        ModelSpec("m2", 132, 16, 6, 0.2, 35_000, skill=1.55, score_bias=0.3, score_scale=0.5),
+        ModelSpec("m3", 120, 16, 8, 0.3, 24_000, skill=1.7, score_bias=-0.3),
+        ModelSpec("m4", 96, 24, 8, 0.2, 20_000, skill=2.0, verbosity=1.6, random_effects=_REASONS),
+        ModelSpec("m5", 84, 16, 13, 0.4, 12_000, skill=2.45, score_bias=0.5, score_scale=0.8),
+        ModelSpec("m6", 48, 24, 19, 0.35, 8_000, skill=2.85, verbosity=0.85, score_sharpness=1.3),
     ),
     kinds=_kinds(250, harm=0.8, repair=0.1),
     workflows=_workflows(_MIXED, 6, 6),
@@ -172,8 +174,8 @@ SUMMIT = World(
     job_spread=0.85,
     step_spread=0.4,
     margins=(-1.2, 3.0),
-    shared_luck=0.15,
-    fresh_luck=0.5,
+    shared_noise=0.15,
+    fresh_noise=0.5,
     job_size_spread=0.9,
     step_size_spread=0.35,
     size_follows_difficulty=0.5,
@@ -189,17 +191,19 @@ TRIBUNAL = World(
     name="tribunal",
     about="Caches; long documents behind a few shared prefixes; three scored models",
     jobs_per_minute=12_900,
-    tiers=(
-        Tier("clerk", 300, 16, 6, 0.3, 18_000, 1.3, cache_tokens=180_000, prefill_stall=0.7),
-        Tier("counsel", 204, 16, 11, 0.4, 9_000, 2.05, cache_tokens=160_000, prefill_stall=0.7),
-        Tier("judge", 96, 16, 19, 0.5, 4_500, 2.7, cache_tokens=130_000, prefill_stall=0.7),
+    models=(
+        ModelSpec("clerk", 300, 16, 6, 0.3, 18_000, 1.3, cache_tokens=180_000, prefill_stall=0.7),
+        ModelSpec(
+            "counsel", 204, 16, 11, 0.4, 9_000, 2.05, cache_tokens=160_000, prefill_stall=0.7
+        ),
+        ModelSpec("judge", 96, 16, 19, 0.5, 4_500, 2.7, cache_tokens=130_000, prefill_stall=0.7),
     ),
     kinds=_kinds(240, harm=0.4, repair=0.3),
     workflows=_workflows(_LONG, 15, 9),
     tenants=_FEW,
     context=Context(prefix_tokens=1200, prefixes=3, document_tokens=3200, follow_ups=0.2),
-    shared_luck=0.3,
-    fresh_luck=0.3,
+    shared_noise=0.3,
+    fresh_noise=0.3,
     job_size_spread=0.8,
     score_separation=1.9,
     score_sees_chain=0.2,
@@ -209,9 +213,11 @@ PARLOUR = World(
     name="parlour",
     about="Caches; many tenants' prefixes and long conversations; two models and no scores",
     jobs_per_minute=31_600,
-    tiers=(
-        Tier("swift", 396, 16, 7, 0.25, 12_000, 1.25, cache_tokens=140_000, prefill_stall=0.85),
-        Tier("sage", 204, 16, 15, 0.35, 5_000, 2.3, cache_tokens=170_000, prefill_stall=0.85),
+    models=(
+        ModelSpec(
+            "swift", 396, 16, 7, 0.25, 12_000, 1.25, cache_tokens=140_000, prefill_stall=0.85
+        ),
+        ModelSpec("sage", 204, 16, 15, 0.35, 5_000, 2.3, cache_tokens=170_000, prefill_stall=0.85),
     ),
     kinds=_kinds(300, harm=0.5, repair=0.25),
     workflows=_workflows(_SHORT, 14, 14),

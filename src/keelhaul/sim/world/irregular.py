@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.sim.world.draws import normal_cdf
-from keelhaul.sim.world.spec import Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import Kind, ModelSpec, Tenant, Workflow, World
 
 _STUDY = ("algebra", "calculus", "physics", "chemistry", "essay")
 _CODE = ("python", "sql", "systems")
@@ -48,10 +48,10 @@ def _routine_or_hard(hardness: float) -> float:
 ATRIUM = World(
     name="atrium",
     about="Set token rates; one job in 20 is tenfold; scores are mostly the model's confidence",
-    tiers=(
-        Tier("small", 360, 12, 8, 0, 30_000, skill=1.6, score_bias=0.1, score_scale=0.55),
-        Tier("medium", 180, 16, 16, 0, 15_000, skill=2.3, score_bias=-0.2, score_scale=0.6),
-        Tier("large", 60, 24, 28, 0, 8_000, skill=2.9, score_bias=-0.6, score_scale=0.6),
+    models=(
+        ModelSpec("small", 360, 12, 8, 0, 30_000, skill=1.6, score_bias=0.1, score_scale=0.55),
+        ModelSpec("medium", 180, 16, 16, 0, 15_000, skill=2.3, score_bias=-0.2, score_scale=0.6),
+        ModelSpec("large", 60, 24, 28, 0, 8_000, skill=2.9, score_bias=-0.6, score_scale=0.6),
     ),
     kinds=(
         Kind("solve", 260, difficulty=0.4, harm=1.0),
@@ -66,8 +66,8 @@ ATRIUM = World(
     jobs_per_minute=24_000,
     job_spread=0.7,
     margins=(-0.8, 2.7),
-    shared_luck=0.1,
-    fresh_luck=0.6,
+    shared_noise=0.1,
+    fresh_noise=0.6,
     job_size_spread=1.0,
     size_shape=_one_in_twenty_is_tenfold,
     step_size_spread=0.55,
@@ -88,12 +88,36 @@ _CODES = (("test", 0.8), ("solve", 0.4), ("revise", 0.3), ("plan", -0.4), ("expl
 BAZAAR = World(
     name="bazaar",
     about="Five models, two of them specialists; a judge's stars; one mistake is forgiven",
-    tiers=(
-        Tier("nano", 156, 16, 5, 0.4, 45_000, skill=0.2, free_batch=8, score_bias=0.3),
-        Tier("writer", 132, 16, 8, 0.6, 25_000, 0.7, free_batch=8, knacks=_WRITES, score_bias=0.7),
-        Tier("coder", 132, 16, 9, 0.6, 25_000, 0.8, free_batch=8, knacks=_CODES, score_bias=0.2),
-        Tier("general", 120, 24, 14, 0.6, 12_000, skill=1.4, free_batch=12, score_bias=0.4),
-        Tier("flagship", 60, 24, 21, 0.8, 8_000, 2.0, free_batch=12, verbosity=0.8, score_bias=0.4),
+    models=(
+        ModelSpec("nano", 156, 16, 5, 0.4, 45_000, skill=0.2, free_batch=8, score_bias=0.3),
+        ModelSpec(
+            "writer",
+            132,
+            16,
+            8,
+            0.6,
+            25_000,
+            0.7,
+            free_batch=8,
+            random_effects=_WRITES,
+            score_bias=0.7,
+        ),
+        ModelSpec(
+            "coder",
+            132,
+            16,
+            9,
+            0.6,
+            25_000,
+            0.8,
+            free_batch=8,
+            random_effects=_CODES,
+            score_bias=0.2,
+        ),
+        ModelSpec("general", 120, 24, 14, 0.6, 12_000, skill=1.4, free_batch=12, score_bias=0.4),
+        ModelSpec(
+            "flagship", 60, 24, 21, 0.8, 8_000, 2.0, free_batch=12, verbosity=0.8, score_bias=0.4
+        ),
     ),
     kinds=(
         Kind("solve", 250, difficulty=0.4, harm=1.0),
@@ -109,8 +133,8 @@ BAZAAR = World(
     lives=2,
     job_spread=0.6,
     affinity_spread=0.15,
-    shared_luck=0.3,
-    fresh_luck=0.3,
+    shared_noise=0.3,
+    fresh_noise=0.3,
     job_size_spread=0.75,
     size_shape=_pareto,
     size_follows_difficulty=0.15,
@@ -128,10 +152,10 @@ BAZAAR = World(
 CELLAR = World(
     name="cellar",
     about="No scores; jobs are routine or hard; wrong answers may loop; one deadline for all",
-    tiers=(
-        Tier("small", 324, 16, 4, 0.35, 25_000, skill=1.45, loops=0.15),
-        Tier("medium", 180, 16, 7, 0.6, 14_000, skill=2.1, loops=0.06),
-        Tier("large", 96, 16, 11, 0.9, 8_000, skill=2.7, verbosity=0.8),
+    models=(
+        ModelSpec("small", 324, 16, 4, 0.35, 25_000, skill=1.45, loops=0.15),
+        ModelSpec("medium", 180, 16, 7, 0.6, 14_000, skill=2.1, loops=0.06),
+        ModelSpec("large", 96, 16, 11, 0.9, 8_000, skill=2.7, verbosity=0.8),
     ),
     kinds=(
         Kind("solve", 240, difficulty=0.4, harm=1.0),
@@ -160,9 +184,9 @@ CELLAR = World(
 DOCKYARD = World(
     name="dockyard",
     about="Two models that misread whole jobs; tests pass or fail, on some steps only",
-    tiers=(
-        Tier("open", 420, 16, 7, 0.25, 6_000, skill=1.35, score_bias=0.7),
-        Tier("frontier", 180, 16, 17, 0.15, 4_000, 2.35, score_bias=0.7, score_sharpness=1.2),
+    models=(
+        ModelSpec("open", 420, 16, 7, 0.25, 6_000, skill=1.35, score_bias=0.7),
+        ModelSpec("frontier", 180, 16, 17, 0.15, 4_000, 2.35, score_bias=0.7, score_sharpness=1.2),
     ),
     kinds=(
         Kind("solve", 270, difficulty=0.5, harm=1.0),
@@ -178,8 +202,8 @@ DOCKYARD = World(
     job_spread=0.55,
     job_affinity_spread=0.6,
     step_spread=0.3,
-    shared_luck=0.2,
-    fresh_luck=0.35,
+    shared_noise=0.2,
+    fresh_noise=0.35,
     job_size_spread=0.9,
     step_size_spread=0.7,
     wrong_stretch=0.85,

@@ -46,5 +46,5 @@ def _mask(tag: bytes, content: bytes) -> bytes:
 
 # seed, difficulty and log size in thousandths, topic
 JOB = Marker("ticket", "<QhhB")
-# step, tier, the job's lives, tokens, checksum of the prompt, nonce
+# step, model, the job's lives, tokens, checksum of the prompt, nonce
 OUTPUT = Marker("draft", "<BBBIII")

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Sequence
 from zlib import crc32
 
-from keelhaul.sim.world.spec import CHARS_PER_TOKEN, FIRST_TOKEN_S, Tier
+from keelhaul.sim.world.spec import CHARS_PER_TOKEN, FIRST_TOKEN_S, ModelSpec
 
 BLOCK_TOKENS = 128
 _BLOCK_BYTES = BLOCK_TOKENS * CHARS_PER_TOKEN
@@ -42,9 +42,9 @@ class PrefixCache:
 class Prefill:
     """If prefill competes with decoding, prompts are read one at a time and slow the batch."""
 
-    def __init__(self, tier: Tier) -> None:
-        self.cache = PrefixCache(tier.cache_tokens)
-        self._tier = tier
+    def __init__(self, model: ModelSpec) -> None:
+        self.cache = PrefixCache(model.cache_tokens)
+        self._model = model
         self._busy_until = 0.0
 
     def start(
@@ -53,8 +53,8 @@ class Prefill:
         """Returns the tokens that were found in the cache, and when the first token comes."""
         cached = self.cache.cached_tokens(keys)
         self.cache.store(keys)
-        done_at = now + (prompt_tokens - cached) / self._tier.prefill_tokens_per_s / speed
-        if self._tier.prefill_stall:
+        done_at = now + (prompt_tokens - cached) / self._model.prefill_tokens_per_s / speed
+        if self._model.prefill_stall:
             done_at = self._busy_until = done_at + self.backlog_s(now)
         return cached, done_at + FIRST_TOKEN_S / speed
 
@@ -65,11 +65,11 @@ class Prefill:
         """The part of a period that is left for decoding."""
         if self._busy_until <= start:
             return end - start
-        return end - start - self._tier.prefill_stall * (min(end, self._busy_until) - start)
+        return end - start - self._model.prefill_stall * (min(end, self._busy_until) - start)
 
     def decoded_at(self, now: float, decoding_s: float) -> float:
         """When this much time will have been left for decoding, if no more prompts come."""
         if self._busy_until <= now:
             return now + decoding_s
-        stall = self._tier.prefill_stall
+        stall = self._model.prefill_stall
         return now + decoding_s + stall * min(self._busy_until - now, decoding_s / (1 - stall))

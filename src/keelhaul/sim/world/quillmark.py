@@ -1,6 +1,6 @@
 """The default world: a tutoring and code-review service on 600 servers."""
 
-from keelhaul.sim.world.spec import Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import Kind, ModelSpec, Tenant, Workflow, World
 
 _STUDY = ("algebra", "calculus", "physics", "chemistry")
 _CODE = ("python", "sql", "systems")
@@ -8,10 +8,10 @@ _CODE = ("python", "sql", "systems")
 QUILLMARK = World(
     name="quillmark",
     about="Three models; text and scores both tell something; checks mend some mistakes",
-    tiers=(
-        Tier("small", 360, 24, 6.5, 0.15, 35_000, skill=1.45, score_bias=0.7, score_scale=0.8),
-        Tier("medium", 180, 32, 12, 0.25, 16_000, skill=2.2, score_bias=0.4, score_scale=1.0),
-        Tier("large", 60, 32, 18, 0.4, 12_000, skill=2.8, score_bias=0.2, score_scale=1.1),
+    models=(
+        ModelSpec("small", 360, 24, 6.5, 0.15, 35_000, skill=1.45, score_bias=0.7, score_scale=0.8),
+        ModelSpec("medium", 180, 32, 12, 0.25, 16_000, skill=2.2, score_bias=0.4, score_scale=1.0),
+        ModelSpec("large", 60, 32, 18, 0.4, 12_000, skill=2.8, score_bias=0.2, score_scale=1.1),
     ),
     kinds=(
         Kind("solve", 245, difficulty=0.35, harm=1.0),

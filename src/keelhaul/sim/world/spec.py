@@ -18,8 +18,8 @@ LOOP_STRETCH = 10
 
 
 @dataclass(frozen=True)
-class Tier:
-    """One model and its servers. Skill and difficulty are in standard deviations of luck."""
+class ModelSpec:
+    """One model and its servers. Skill and difficulty are in standard deviations of noise."""
 
     name: str
     servers: int
@@ -38,7 +38,7 @@ class Tier:
     # Requests up to this many slow nobody down.
     free_batch: int = 0
     # Skill added on kinds of step that the model was trained for.
-    knacks: tuple[tuple[str, float], ...] = ()
+    random_effects: tuple[tuple[str, float], ...] = ()
     # The share of its wrong answers that go round in circles, for `LOOP_STRETCH` times as long.
     loops: float = 0.0
     # The memory of each server's prefix cache.
@@ -108,7 +108,7 @@ class Context:
 class World:
     name: str
     about: str
-    tiers: tuple[Tier, ...]  # weakest first, as an operator would list them
+    models: tuple[ModelSpec, ...]  # weakest first, as an operator would list them
     kinds: tuple[Kind, ...]
     workflows: tuple[Workflow, ...]
     tenants: tuple[Tenant, ...]
@@ -126,9 +126,9 @@ class World:
     margins: tuple[float, float] = (-math.inf, math.inf)
     # The harmful mistakes, less repairs, that it takes to spoil a job.
     lives: int = 1
-    # Shares of an attempt's luck that all models have in common, and that a retry draws afresh.
-    shared_luck: float = 0.35
-    fresh_luck: float = 0.2
+    # Shares of an attempt's noise that all models have in common, and that a retry draws afresh.
+    shared_noise: float = 0.35
+    fresh_noise: float = 0.2
 
     # Standard deviations of log length between jobs, the steps of a job, and tries at a step.
     job_size_spread: float = 1.05
@@ -162,8 +162,8 @@ class World:
     score_parts: int = 10_000
 
     @cached_property
-    def tier_index(self) -> dict[str, int]:
-        return {tier.name: index for index, tier in enumerate(self.tiers)}
+    def model_index(self) -> dict[str, int]:
+        return {model.name: index for index, model in enumerate(self.models)}
 
     @cached_property
     def _kind_by_instruction(self) -> dict[str, Kind]:
@@ -173,9 +173,9 @@ class World:
         """A server never sees a step's label. Unknown instructions count as the first kind."""
         return self._kind_by_instruction.get(instruction, self.kinds[0])
 
-    def separation(self, kind: Kind, tier: int) -> float:
+    def separation(self, kind: Kind, model: int) -> float:
         """How well this model's score tells right from wrong on this step. At 0 it sends none."""
-        return (self.score_separation or 0) * self.tiers[tier].score_sharpness * kind.scored
+        return (self.score_separation or 0) * self.models[model].score_sharpness * kind.scored
 
     def scored_at(self, auc: float | None) -> "World":
         """The same jobs and outcomes, with scores that only tell right from wrong this well."""
@@ -183,7 +183,7 @@ class World:
         separation = None if auc is None else max(1e-9, math.sqrt(2) * NormalDist().inv_cdf(auc))
         return replace(
             self,
-            tiers=tuple(replace(tier, score_sharpness=1.0) for tier in self.tiers),
+            models=tuple(replace(model, score_sharpness=1.0) for model in self.models),
             kinds=tuple(replace(kind, scored=True) for kind in self.kinds),
             score_separation=separation,
             score_sees_chain=0.0,
@@ -195,14 +195,14 @@ class World:
 
     def faster(self, times: float) -> "World":
         """The same world with servers and deadlines sped up, for short tests."""
-        tiers = tuple(
+        models = tuple(
             replace(
-                tier,
-                token_ms=tier.token_ms / times,
-                token_ms_per_request=tier.token_ms_per_request / times,
-                prefill_tokens_per_s=tier.prefill_tokens_per_s * times,
+                model,
+                token_ms=model.token_ms / times,
+                token_ms_per_request=model.token_ms_per_request / times,
+                prefill_tokens_per_s=model.prefill_tokens_per_s * times,
             )
-            for tier in self.tiers
+            for model in self.models
         )
         workflows = tuple(replace(w, deadline_s=w.deadline_s / times) for w in self.workflows)
-        return replace(self, tiers=tiers, workflows=workflows)
+        return replace(self, models=models, workflows=workflows)

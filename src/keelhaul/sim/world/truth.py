@@ -41,31 +41,37 @@ class Outcome:
 
 
 @cache
-def topic_traits(world_name: str, topic: int, tier: int | None = None) -> float:
+def topic_traits(world_name: str, topic: int, model: int | None = None) -> float:
     """A standard normal fixed for a topic, or for one model on that topic."""
-    return normals(crc32(world_name.encode()), topic, 0 if tier is None else 1 + tier)[0]
+    return normals(crc32(world_name.encode()), topic, 0 if model is None else 1 + model)[0]
 
 
 class Pairing:
-    """One step of a job on one model. `margin` and `tokens` hold before luck has its say."""
+    """One step of a job on one model. `margin` and `tokens` hold before noise has its say."""
 
     def __init__(
-        self, world: World, job: JobTruth, step: int, kind: Kind, tier: int, skill_drop: float = 0.0
+        self,
+        world: World,
+        job: JobTruth,
+        step: int,
+        kind: Kind,
+        model: int,
+        skill_drop: float = 0.0,
     ) -> None:
-        self._world, self._kind, self._model = world, kind, world.tiers[tier]
-        self._key = job.seed, 1 + step, 1 + tier
-        self.separation = world.separation(kind, tier)
-        hardness, size, self._shared_luck, self._consequence, self._blindness, _ = normals(
+        self._world, self._kind, self._model = world, kind, world.models[model]
+        self._key = job.seed, 1 + step, 1 + model
+        self.separation = world.separation(kind, model)
+        hardness, size, self._shared_noise, self._consequence, self._blindness, _ = normals(
             job.seed, 1 + step
         )
-        own_size, self._own_luck, self._own_noise, *_ = normals(*self._key)
+        own_size, self._own_outcome_noise, self._own_noise, *_ = normals(*self._key)
         self._job_noise, sees_chain, *_ = normals(job.seed)
         self.score_sees_chain = normal_cdf(sees_chain) < world.score_sees_chain
 
-        skill = self._model.skill + dict(self._model.knacks).get(kind.name, 0.0)
-        skill += world.affinity_spread * topic_traits(world.name, job.topic, tier)
+        skill = self._model.skill + dict(self._model.random_effects).get(kind.name, 0.0)
+        skill += world.affinity_spread * topic_traits(world.name, job.topic, model)
         if world.job_affinity_spread:
-            skill += world.job_affinity_spread * normals(job.seed, 0, 1 + tier)[0]
+            skill += world.job_affinity_spread * normals(job.seed, 0, 1 + model)[0]
         difficulty = job.difficulty + kind.difficulty + world.step_spread * hardness
         self.margin = min(world.margins[1], max(world.margins[0], skill - skill_drop - difficulty))
         log_size = job.log_size + world.step_size_spread * size + _MODEL_SIZE_SPREAD * own_size
@@ -81,13 +87,13 @@ class Pairing:
         return min(LONGEST_ANSWER_TOKENS, self.tokens * (stretch + self.chance * (1 - stretch)))
 
     def attempt(self, lives: int, nonce: int, max_tokens: int = DEFAULT_MAX_TOKENS) -> Outcome:
-        """`lives` are the job's before this step. Only a part of luck follows `nonce`."""
+        """`lives` are the job's before this step. Only a part of noise follows `nonce`."""
         world = self._world
-        fresh_luck, size, noise, looping, *_ = normals(*self._key, 1 + nonce)
+        fresh_noise, size, noise, looping, *_ = normals(*self._key, 1 + nonce)
         right = self.margin > (
-            math.sqrt(world.shared_luck) * self._shared_luck
-            + math.sqrt(1 - world.shared_luck - world.fresh_luck) * self._own_luck
-            + math.sqrt(world.fresh_luck) * fresh_luck
+            math.sqrt(world.shared_noise) * self._shared_noise
+            + math.sqrt(1 - world.shared_noise - world.fresh_noise) * self._own_outcome_noise
+            + math.sqrt(world.fresh_noise) * fresh_noise
         )
         wanted = self._length(right=right, size=size, looping=looping)
         cut = max_tokens <= wanted

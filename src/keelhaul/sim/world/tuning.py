@@ -3,15 +3,15 @@
 from dataclasses import replace
 
 from keelhaul.sim.world.quillmark import QUILLMARK
-from keelhaul.sim.world.spec import Kind, Tenant, Tier, Workflow, World
+from keelhaul.sim.world.spec import Kind, ModelSpec, Tenant, Workflow, World
 
 PAIR = replace(
     QUILLMARK,
     name="pair",
     about="Two models far apart; the weak one flatters itself; every step must be right",
-    tiers=(
-        Tier("fast", 360, 16, 6, 0.2, 30_000, skill=1.5, score_bias=1.8, score_scale=0.5),
-        Tier("strong", 240, 16, 14, 0.35, 10_000, skill=3.0, score_bias=-0.2, score_scale=1.2),
+    models=(
+        ModelSpec("fast", 360, 16, 6, 0.2, 30_000, skill=1.5, score_bias=1.8, score_scale=0.5),
+        ModelSpec("strong", 240, 16, 14, 0.35, 10_000, skill=3.0, score_bias=-0.2, score_scale=1.2),
     ),
     kinds=tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds),
     workflows=tuple(replace(workflow, deadline_s=75) for workflow in QUILLMARK.workflows),
@@ -30,12 +30,12 @@ LADDER = replace(
     QUILLMARK,
     name="ladder",
     about="Five models close together, each with its own good topics; vague scores",
-    tiers=(
-        Tier("tiny", 144, 16, 4, 0.15, 50_000, skill=0.9, verbosity=1.3, score_bias=1.0),
-        Tier("small", 144, 16, 6, 0.2, 30_000, skill=1.4, score_bias=-0.5, score_scale=0.6),
-        Tier("medium", 144, 16, 9, 0.25, 20_000, skill=1.8, score_bias=0.8, score_scale=1.4),
-        Tier("large", 108, 24, 12, 0.25, 12_000, skill=2.15, score_scale=0.7),
-        Tier("huge", 60, 24, 20, 0.4, 8_000, skill=2.5, verbosity=0.7, score_bias=0.3),
+    models=(
+        ModelSpec("tiny", 144, 16, 4, 0.15, 50_000, skill=0.9, verbosity=1.3, score_bias=1.0),
+        ModelSpec("small", 144, 16, 6, 0.2, 30_000, skill=1.4, score_bias=-0.5, score_scale=0.6),
+        ModelSpec("medium", 144, 16, 9, 0.25, 20_000, skill=1.8, score_bias=0.8, score_scale=1.4),
+        ModelSpec("large", 108, 24, 12, 0.25, 12_000, skill=2.15, score_scale=0.7),
+        ModelSpec("huge", 60, 24, 20, 0.4, 8_000, skill=2.5, verbosity=0.7, score_bias=0.3),
     ),
     kinds=(
         Kind("solve", 260, difficulty=0.3, harm=0.9),
@@ -49,8 +49,8 @@ LADDER = replace(
     affinity_spread=0.35,
     job_spread=0.9,
     step_spread=0.3,
-    shared_luck=0.5,
-    fresh_luck=0.1,
+    shared_noise=0.5,
+    fresh_noise=0.1,
     wrong_stretch=1.6,
     text_reveals_difficulty=0.8,
     score_separation=1.0,
@@ -61,10 +61,10 @@ MUTE = replace(
     QUILLMARK,
     name="mute",
     about="Three models that send no scores; loose deadlines",
-    tiers=(
-        Tier("small", 300, 16, 7, 0.2, 25_000, skill=1.2),
-        Tier("medium", 204, 24, 11, 0.3, 15_000, skill=2.0),
-        Tier("large", 96, 24, 20, 0.3, 9_000, skill=2.6, verbosity=0.8),
+    models=(
+        ModelSpec("small", 300, 16, 7, 0.2, 25_000, skill=1.2),
+        ModelSpec("medium", 204, 24, 11, 0.3, 15_000, skill=2.0),
+        ModelSpec("large", 96, 24, 20, 0.3, 9_000, skill=2.6, verbosity=0.8),
     ),
     workflows=tuple(replace(w, deadline_s=1.6 * w.deadline_s) for w in QUILLMARK.workflows),
     jobs_per_minute=21_000,
@@ -113,10 +113,10 @@ _LONG_TAIL = tuple(
 HARBOR = World(
     name="harbor",
     about="Big batches and slow prefill; blank text, sharp scores; revision mends most mistakes",
-    tiers=(
-        Tier("small", 240, 40, 7, 0.3, 9_000, skill=0.9, score_bias=-0.4, score_scale=1.3),
-        Tier("medium", 240, 32, 11, 0.35, 5_000, skill=1.7, score_bias=0.9, score_scale=0.7),
-        Tier("large", 120, 24, 17, 0.45, 3_000, skill=2.3, score_bias=0.5, score_scale=0.9),
+    models=(
+        ModelSpec("small", 240, 40, 7, 0.3, 9_000, skill=0.9, score_bias=-0.4, score_scale=1.3),
+        ModelSpec("medium", 240, 32, 11, 0.35, 5_000, skill=1.7, score_bias=0.9, score_scale=0.7),
+        ModelSpec("large", 120, 24, 17, 0.45, 3_000, skill=2.3, score_bias=0.5, score_scale=0.9),
     ),
     kinds=(
         Kind("solve", 280, difficulty=0.4, harm=1.0, repair=0.4),
@@ -132,8 +132,8 @@ HARBOR = World(
     topic_spread=0.15,
     job_spread=0.7,
     step_spread=0.6,
-    shared_luck=0.25,
-    fresh_luck=0.25,
+    shared_noise=0.25,
+    fresh_noise=0.25,
     wrong_stretch=1.1,
     text_reveals_difficulty=0.1,
     text_reveals_size=0.5,
@@ -144,11 +144,11 @@ HARBOR = World(
 ORCHARD = World(
     name="orchard",
     about="Four models, two listed in the wrong order; the best is wordy; weak ones score highest",
-    tiers=(
-        Tier("mini", 204, 16, 4.5, 0.15, 40_000, skill=1.2, score_bias=1.6, score_scale=0.6),
-        Tier("coder", 168, 16, 8, 0.2, 22_000, skill=2.1, score_bias=1.0, score_scale=0.9),
-        Tier("general", 132, 24, 10, 0.25, 15_000, skill=1.8, score_bias=0.6, score_scale=1.2),
-        Tier("thinker", 96, 32, 10, 0.2, 10_000, skill=3.0, verbosity=1.7, score_bias=-0.5),
+    models=(
+        ModelSpec("mini", 204, 16, 4.5, 0.15, 40_000, skill=1.2, score_bias=1.6, score_scale=0.6),
+        ModelSpec("coder", 168, 16, 8, 0.2, 22_000, skill=2.1, score_bias=1.0, score_scale=0.9),
+        ModelSpec("general", 132, 24, 10, 0.25, 15_000, skill=1.8, score_bias=0.6, score_scale=1.2),
+        ModelSpec("thinker", 96, 32, 10, 0.2, 10_000, skill=3.0, verbosity=1.7, score_bias=-0.5),
     ),
     kinds=(
         Kind("solve", 230, difficulty=0.2, harm=0.9, repair=0.1),
@@ -165,8 +165,8 @@ ORCHARD = World(
     job_spread=0.8,
     step_spread=0.4,
     affinity_spread=0.25,
-    shared_luck=0.4,
-    fresh_luck=0.15,
+    shared_noise=0.4,
+    fresh_noise=0.15,
     size_follows_difficulty=0.45,
     wrong_stretch=1.5,
     text_reveals_difficulty=0.5,
@@ -179,10 +179,10 @@ ORCHARD = World(
 FOUNDRY = World(
     name="foundry",
     about="Few slots and tight deadlines; telling text, vague scores; no mistake is ever mended",
-    tiers=(
-        Tier("small", 300, 8, 4, 0.3, 40_000, skill=1.7, verbosity=1.15, score_scale=0.5),
-        Tier("medium", 180, 8, 6.5, 0.4, 25_000, skill=2.6, score_bias=1.2, score_scale=0.5),
-        Tier("large", 120, 8, 11, 0.6, 15_000, skill=3.2, verbosity=0.85, score_bias=0.6),
+    models=(
+        ModelSpec("small", 300, 8, 4, 0.3, 40_000, skill=1.7, verbosity=1.15, score_scale=0.5),
+        ModelSpec("medium", 180, 8, 6.5, 0.4, 25_000, skill=2.6, score_bias=1.2, score_scale=0.5),
+        ModelSpec("large", 120, 8, 11, 0.6, 15_000, skill=3.2, verbosity=0.85, score_bias=0.6),
     ),
     kinds=(
         Kind("solve", 240, difficulty=0.5, harm=1.0),
@@ -211,9 +211,9 @@ FOUNDRY = World(
 LANTERN = World(
     name="lantern",
     about="Two models that send no scores; one deadline for each workflow, whatever the size",
-    tiers=(
-        Tier("local", 420, 12, 6, 0.3, 20_000, skill=1.3),
-        Tier("hosted", 180, 32, 13, 0.2, 12_000, skill=2.5, verbosity=0.9),
+    models=(
+        ModelSpec("local", 420, 12, 6, 0.3, 20_000, skill=1.3),
+        ModelSpec("hosted", 180, 32, 13, 0.2, 12_000, skill=2.5, verbosity=0.9),
     ),
     kinds=(
         Kind("solve", 270, difficulty=0.3, harm=1.0, repair=0.2),

@@ -10,16 +10,16 @@ from typing import TypeVar
 
 import msgspec
 
+from keelhaul.jobs.aggregates import Dimension
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.tallies import Dimension
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
 from keelhaul.storage.archive import catalog, extras, format_1
+from keelhaul.storage.archive.bloom_filter import BloomFilter
 from keelhaul.storage.archive.catalog import INDEX_BITS
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.row_files import Address, read_rows, rewrite_row
-from keelhaul.storage.archive.slot_filter import SlotFilter
 from keelhaul.storage.archive.writer import Writer
 from keelhaul.storage.errors import Damaged
 
@@ -66,9 +66,9 @@ class Archive:
             raise
         # Reads hide rows through these indexes at once. The next commit frees their files.
         self._expired = dict(self._writer.expired)
-        self._filter: SlotFilter | None = None
-        # Its successor, which has every slot but those in the catalog after this one.
-        self._next_filter: tuple[SlotFilter, bytes] | None = None
+        self._filter: BloomFilter | None = None
+        # Its successor, which has every key hash but those in the catalog after this one.
+        self._next_filter: tuple[BloomFilter, bytes] | None = None
 
     @property
     def used_bytes(self) -> int:
@@ -91,11 +91,11 @@ class Archive:
     def store(self, runs: Sequence[Run]) -> None:
         """Adds all of them or none. Those that fill gaps should come in calls of their own."""
         with self._write_lock:
-            slots = b"".join([row.slot for run in runs for row in run.rows])
+            key_hashes = b"".join([row.key_hash for run in runs for row in run.rows])
             if self._filter is not None:
-                self._filter.add(slots)
+                self._filter.add(key_hashes)
             if self._next_filter is not None:
-                self._next_filter[0].add(slots)
+                self._next_filter[0].add(key_hashes)
             self._commit(runs)
 
     def expire(self, shard: int, through_s: float) -> None:
@@ -131,39 +131,45 @@ class Archive:
             if self._next_filter is None:
                 if self._filter is not None and not self._filter.is_full:
                     return False
-                fresh = SlotFilter((self._sizes[0] - self._sizes[1]) // _CATALOG_BYTES_A_ROW)
-                for slots in self._writer.recent.by_bucket():
-                    fresh.add(slots)
+                fresh = BloomFilter((self._sizes[0] - self._sizes[1]) // _CATALOG_BYTES_A_ROW)
+                for key_hashes in self._writer.recent.by_bucket():
+                    fresh.add(key_hashes)
                 self._next_filter = fresh, b""
             for _ in range(_FILTER_READS_A_CALL):
                 fresh, after = self._next_filter
-                ((last, slots),) = self._database.query(catalog.NEXT_SLOTS, after, _FILTERED_A_READ)
+                ((last, key_hashes),) = self._database.query(
+                    catalog.NEXT_KEY_HASHES, after, _FILTERED_A_READ
+                )
                 if last is None:
                     fresh.note_filled()
                     self._filter, self._next_filter = fresh, None
                     return False
-                fresh.add(bytes.fromhex(slots))
+                fresh.add(bytes.fromhex(key_hashes))
                 self._next_filter = fresh, last
             return True
 
-    def may_hold(self, slot: bytes) -> bool:
+    def may_hold(self, key_hash: bytes) -> bool:
         """False only if `find` has no row for it. This never blocks."""
-        return self._filter is None or self._filter.may_hold(slot)
+        return self._filter is None or self._filter.may_hold(key_hash)
 
-    def find(self, slot: bytes) -> Row | None:
-        """The slot's newest row, which may be a deletion."""
-        return self.find_all([slot]).get(slot)
+    def find(self, key_hash: bytes) -> Row | None:
+        """The key hash's newest row, which may be a deletion."""
+        return self.find_all([key_hash]).get(key_hash)
 
-    def find_all(self, slots: Collection[bytes]) -> dict[bytes, Row]:
-        """The same for many slots, in one query."""
-        in_hex = catalog.as_json([slot.hex() for slot in slots])
+    def find_all(self, key_hashes: Collection[bytes]) -> dict[bytes, Row]:
+        """The same for many key hashes, in one query."""
+        in_hex = catalog.as_json([key_hash.hex() for key_hash in key_hashes])
 
         def read() -> dict[bytes, Row]:
             # Memory first: an entry leaves it only once the table has it.
-            recent = [row_id for slot in slots for row_id in self._writer.recent.row_ids(slot)]
+            recent = [
+                row_id
+                for key_hash in key_hashes
+                for row_id in self._writer.recent.row_ids(key_hash)
+            ]
             ((found,),) = self._database.query(catalog.FIND, in_hex, catalog.as_json(recent))
             kept = [at for at in _decode_addresses(found) if catalog.is_kept(at[-1], self._expired)]
-            return {row.slot: row for row in read_rows(self._rows_folder, kept)}
+            return {row.key_hash: row for row in read_rows(self._rows_folder, kept)}
 
         return _despite_removals(read)
 

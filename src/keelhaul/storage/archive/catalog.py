@@ -71,7 +71,7 @@ class State(msgspec.Struct, frozen=True):
     # Where the next row goes.
     file: int = 1
     end: int = 0
-    # Where the sweep for entries of expired rows goes on in `slots`.
+    # Where the sweep for entries of expired rows goes on in `key_hashes`.
     sweep_from: bytes = b""
     # Text that is no longer in the catalog, but may still be in a file.
     to_erase: tuple[Extent, ...] = ()
@@ -102,7 +102,8 @@ WRITE_SHARDS = """
 REPLACE INTO shards SELECT value ->> 0, value ->> 1, value ->> 2 FROM json_each(?)
 """
 
-# The address of each slot's newest row, among the entries of the slots ?1, in hex, and the rows ?2.
+# The address of each key hash's newest row, among the entries of the key hashes ?1, in hex, and the
+# rows ?2.
 FIND = """
 SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY file, start) FROM (
     SELECT *, max(id) FROM (
@@ -113,8 +114,8 @@ SELECT json_group_array(json_array(file, start, length, checksum, id) ORDER BY f
 )
 """
 
-# The last of the next so many slots, and all of them end to end in hex.
-NEXT_SLOTS = """
+# The last of the next so many key hashes, and all of them end to end in hex.
+NEXT_KEY_HASHES = """
 SELECT max(slot), group_concat(hex(slot), '')
 FROM (SELECT slot FROM slots WHERE slot > ? ORDER BY slot LIMIT ?)
 """
@@ -188,7 +189,7 @@ DELETED_EXTENTS = f"""
 SELECT json_group_array(json_array(old.file, old.start, old.length)) FROM {_DELETED}
 """
 DELETE_EARLIER = f"DELETE FROM rows WHERE id IN (SELECT old.id FROM {_DELETED})"
-# Each of the slots ?, in hex, that has a deletion, and the id of its last.
+# Each of the key hashes ?, in hex, that has a deletion, and the id of its last.
 LAST_DELETIONS = """
 SELECT slot, max(rows.id) FROM json_each(?)
 CROSS JOIN rows INDEXED BY deletions ON slot = unhex(value) AND failed IS NULL GROUP BY slot

@@ -7,8 +7,8 @@ from typing import Any
 
 import msgspec
 
+from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums, aggregate
 from keelhaul.jobs.row import Row
-from keelhaul.jobs.tallies import TICK_S, Dimension, Sums, tally
 from keelhaul.storage.archive.catalog import INDEX_BITS, as_json
 from keelhaul.storage.archive.database import Database
 
@@ -80,7 +80,7 @@ def add(database: Database, rows: Mapping[int, Row]) -> None:
                 entries += (tag_key(tag, tenant), row.created_at, row.job_id, row_id)
     database.insert("tags", 4, entries)
     for shard, ids in groupby(rows, lambda row_id: row_id >> INDEX_BITS):
-        if groups := tally(map(rows.__getitem__, ids)):
+        if groups := aggregate(map(rows.__getitem__, ids)):
             database.execute(_ADD_SUMS, shard, as_json([(*g, sums) for g, sums in groups.items()]))
 
 

@@ -1,9 +1,9 @@
-"""The newest entries of the index from slot to row, held in memory.
+"""The newest entries of the index from key hash to row, held in memory.
 
-Slots are random, so writing each entry as it comes would rewrite one page of the index for each
-row. Instead entries wait in buckets, one for each first byte of the slot, and the buckets are
-written in turn, each to its own narrow range of pages. Every entry is written within `CYCLE_ROWS`
-rows, so a start rebuilds the buckets from that many of the newest rows.
+Key hashes are random, so writing each entry as it comes would rewrite one page of the index for
+each row. Instead entries wait in buckets, one for each first byte of the key hash, and the buckets
+are written in turn, each to its own narrow range of pages. Every entry is written within
+`CYCLE_ROWS` rows, so a start rebuilds the buckets from that many of the newest rows.
 """
 
 import struct
@@ -14,7 +14,7 @@ _ROWS_A_TURN = 512
 CYCLE_ROWS = _BUCKETS * _ROWS_A_TURN
 EVERY_BUCKET = range(_BUCKETS)
 
-# A slot and the id of one of its rows.
+# A key hash and the id of one of its rows.
 SlotEntry = tuple[bytes, int]
 # Packed end to end, entries take a fifth of the memory that they would in a dictionary.
 _ENTRY = struct.Struct("<16sq")
@@ -27,26 +27,28 @@ class RecentSlots:
         self._buckets = [bytearray() for _ in range(_BUCKETS)]
 
     def by_bucket(self) -> Iterator[bytes]:
-        """Each one's slots, end to end. Unpacked all at once, they would take megabytes."""
+        """Each one's key hashes, end to end. Unpacked all at once, they would take megabytes."""
         for bucket in self._buckets:
-            yield b"".join([slot for slot, _ in _ENTRY.iter_unpack(bucket)])
+            yield b"".join([key_hash for key_hash, _ in _ENTRY.iter_unpack(bucket)])
 
-    def row_ids(self, slot: bytes) -> Iterator[int]:
-        bucket, at = self._buckets[slot[0]], -1
-        while (at := bucket.find(slot, at + 1)) >= 0:
+    def row_ids(self, key_hash: bytes) -> Iterator[int]:
+        bucket, at = self._buckets[key_hash[0]], -1
+        while (at := bucket.find(key_hash, at + 1)) >= 0:
             if at % _ENTRY.size == 0:
                 yield _ENTRY.unpack_from(bucket, at)[1]
 
     def add(self, entries: Iterable[SlotEntry]) -> None:
         buckets = self._buckets
-        for slot, row_id in entries:
-            buckets[slot[0]] += _ENTRY.pack(slot, row_id)
+        for key_hash, row_id in entries:
+            buckets[key_hash[0]] += _ENTRY.pack(key_hash, row_id)
 
     def restore(self, rows: Iterable[tuple[int, bytes, int]], stored: int) -> None:
-        """Takes serials, slots and ids, and keeps those whose bucket has had no turn since."""
+        """Takes serials, key hashes and ids, and keeps those whose bucket has had no turn since."""
         turn = stored // _ROWS_A_TURN
         written = [(turn - (turn - 1 - n) % _BUCKETS) * _ROWS_A_TURN for n in range(_BUCKETS)]
-        self.add((slot, row_id) for serial, slot, row_id in rows if serial > written[slot[0]])
+        self.add(
+            (key_hash, row_id) for serial, key_hash, row_id in rows if serial > written[key_hash[0]]
+        )
 
     def due(self, arriving: Iterable[SlotEntry], buckets: Collection[int]) -> list[SlotEntry]:
         entries = [entry for entry in arriving if entry[0][0] in buckets]

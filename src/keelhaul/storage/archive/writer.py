@@ -28,9 +28,10 @@ from keelhaul.storage.archive.row_files import FILE_BYTES, RowFiles, checksum, e
 # Expired rows that one commit takes out of the catalog, in about a tenth of a second. It takes as
 # many more as it stores, so that expiry keeps up however slow the commits are.
 PURGED_A_COMMIT = 16_384
-# Entries of `slots` looked at for each row that expires, so that about one in this many is stale.
+# Entries of `key_hashes` looked at for each row that expires, so that about one in this many is
+# stale.
 _SWEPT_A_ROW = 4
-_AFTER_EVERY_SLOT = b"\xff" * 17
+_AFTER_EVERY_HASH = b"\xff" * 17
 _RELOAD_ROWS = 4096
 # A log's write waits for the disk, and the event loop for the GIL, for one slice and not a batch.
 _SLICE_BYTES = 256 << 10
@@ -81,8 +82,8 @@ class _Batch:
         least_rows = len(self.rows) / _MOST_SLICES
         for serial, (row_id, row) in enumerate(self.rows.items(), self.stored - len(self.rows) + 1):
             encodings.append(encoded := encode_row(row))
-            self.entries.append((row.slot, row_id))
-            values += (row_id, row.slot, serial, row.ended_s)
+            self.entries.append((row.key_hash, row_id))
+            values += (row_id, row.key_hash, serial, row.ended_s)
             values += (self.file, self.end, len(encoded), checksum(encoded))
             if row.records:
                 values += (row.failed, row.job_id, row.tenant, row.created_at)
@@ -163,11 +164,11 @@ class Writer:
                     rows[run.shard << INDEX_BITS | last] = row
             archived[run.shard] = held.plus(run.after, run.through)
         # A job in a gap may have been deleted since, and the page's source may not know that yet.
-        if old := {i: row.slot for i, row in rows.items() if _is_in_gap(i, self.archived)}:
-            in_hex = catalog.as_json([slot.hex() for slot in old.values()])
+        if old := {i: row.key_hash for i, row in rows.items() if _is_in_gap(i, self.archived)}:
+            in_hex = catalog.as_json([key_hash.hex() for key_hash in old.values()])
             deleted_at = dict(self._database.query(catalog.LAST_DELETIONS, in_hex))
-            for row_id, slot in old.items():
-                if deleted_at.get(slot, 0) > row_id:
+            for row_id, key_hash in old.items():
+                if deleted_at.get(key_hash, 0) > row_id:
                     del rows[row_id]
         return archived, rows
 
@@ -210,9 +211,13 @@ class Writer:
         extras.add(database, batch.rows)
         entries = self.recent.due(batch.entries, batch.buckets)
         # A deletion finds what it erases through the table.
-        if deleted := {batch.rows[row_id].slot for row_id in batch.deletions}:
+        if deleted := {batch.rows[row_id].key_hash for row_id in batch.deletions}:
             entries += [entry for entry in batch.entries if entry[0] in deleted]
-            entries += [(slot, row_id) for slot in deleted for row_id in self.recent.row_ids(slot)]
+            entries += [
+                (key_hash, row_id)
+                for key_hash in deleted
+                for row_id in self.recent.row_ids(key_hash)
+            ]
         live = (entry for entry in entries if catalog.is_kept(entry[1], expired))
         database.insert("slots", 2, list(chain.from_iterable(sorted(live))))
         shards = [(n, coverage.through, expired.get(n, 0)) for n, coverage in archived.items()]
@@ -250,7 +255,7 @@ class Writer:
         end = database.execute(
             catalog.SWEEP_END, state.sweep_from, database.changes() * _SWEPT_A_ROW
         )
-        database.execute(catalog.SWEEP, state.sweep_from, end[0][0] if end else _AFTER_EVERY_SLOT)
+        database.execute(catalog.SWEEP, state.sweep_from, end[0][0] if end else _AFTER_EVERY_HASH)
         return replace(state, sweep_from=end[0][0] if end else b"")
 
     def _live_files(self) -> set[int]:
@@ -259,7 +264,7 @@ class Writer:
     def _newest_rows(
         self, shard: int, after: int, through: int
     ) -> Iterator[tuple[int, bytes, int]]:
-        """The serial, slot and id of the range's rows that may not be in `slots` yet."""
+        """The serial, key hash and id of the range's rows that may not be in `key_hashes` yet."""
         first, last = shard << INDEX_BITS | after, shard << INDEX_BITS | through
         while rows := self._database.query(catalog.NEWEST_FIRST, first, last, _RELOAD_ROWS):
             for row in rows:

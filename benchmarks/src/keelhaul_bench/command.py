@@ -1,0 +1,16 @@
+"""`keelhaul bench`: the benchmarks."""
+
+import click
+
+from keelhaul_bench.cluster.command import command as cluster
+from keelhaul_bench.routing.command import routing, tune
+
+
+@click.group()
+def command() -> None:
+    """Measure keelhaul against its rivals."""
+
+
+command.add_command(routing)
+command.add_command(tune)
+command.add_command(cluster)

@@ -1,0 +1,83 @@
+"""What reports count of ended jobs, and the sums that they are made from."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+
+from keelhaul.jobs.records import Facts, Verdict
+from keelhaul.jobs.row import Row
+
+# Jobs are summed by the tick in which they ended, on their shard's clock.
+TICK_S = 10
+# Each bin of durations is this many times as wide as the one before.
+_BIN_RATIO = 1.04
+_SHORTEST_S = 0.001
+
+Dimension = Literal["trial", "workflow", "tenant"]
+# A shard's tick, a tenant, a workflow and a trial. The last two are "" for none.
+Group = tuple[int, str, str, str]
+# By measure: `ended`, `on_time`, `labelled`, `correct`, `seconds`, "tokens MODEL" and "bin NUMBER".
+Sums = dict[str, float]
+
+
+class ReportRow(msgspec.Struct):
+    # The trial, workflow or tenant. Null for the jobs that have none.
+    name: str | None
+    ended: int
+    on_time: int
+    labelled: int
+    correct: int
+    mean_s: float
+    p99_s: float
+    # Committed output, by model.
+    tokens: dict[str, int]
+
+
+def aggregate(rows: Iterable[Row]) -> dict[Group, Sums]:
+    """A verdict counts in the tick in which its job ended."""
+    groups: dict[Group, Sums] = defaultdict(lambda: defaultdict(float))
+    for row in rows:
+        facts = row.facts
+        if isinstance(facts, Facts):
+            sums = groups[int(row.ended_s // TICK_S), row.tenant, facts.workflow, facts.trial]
+            sums["ended"] += 1
+            sums["on_time"] += facts.on_time
+            sums["seconds"] += facts.milliseconds / 1000
+            sums[f"bin {int(math.log(max(facts.milliseconds, 1), _BIN_RATIO))}"] += 1
+            for model, tokens in facts.tokens.items():
+                sums[f"tokens {model}"] += tokens
+        elif isinstance(facts, Verdict) and facts.ended_s is not None:
+            sums = groups[int(facts.ended_s // TICK_S), row.tenant, facts.workflow, facts.trial]
+            sums["labelled"] += 1
+            sums["correct"] += facts.correct
+    return groups
+
+
+def merged(parts: Iterable[tuple[str, Sums]]) -> dict[str, Sums]:
+    by_name: dict[str, Sums] = {}
+    for name, sums in parts:
+        totals = by_name.setdefault(name, {})
+        for measure, amount in sums.items():
+            totals[measure] = totals.get(measure, 0) + amount
+    return by_name
+
+
+def report_row(name: str, sums: Sums) -> ReportRow:
+    """For a group in which some job ended."""
+    ended = int(sums["ended"])
+    bins = sorted(((int(key[4:]), n) for key, n in sums.items() if key[:4] == "bin "), reverse=True)
+    slower = 0.0
+    slowest = next(number for number, count in bins if (slower := slower + count) > ended / 100)
+    return ReportRow(
+        name or None,
+        ended,
+        int(sums["on_time"]),
+        int(sums.get("labelled", 0)),
+        int(sums.get("correct", 0)),
+        mean_s=round(sums["seconds"] / ended, 3),
+        p99_s=round(_SHORTEST_S * _BIN_RATIO ** (slowest + 0.5), 3),
+        tokens={key[7:]: int(n) for key, n in sorted(sums.items()) if key[:7] == "tokens "},
+    )

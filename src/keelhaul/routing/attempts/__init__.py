@@ -1,0 +1,1 @@
+"""Sends, watches, checks and retries attempts, whatever the policy."""

@@ -1,0 +1,319 @@
+"""Moves steps into queues and onto servers, and their outputs toward a commit."""
+
+import heapq
+import itertools
+
+from keelhaul.routing.attempts import record, requests, vetting
+from keelhaul.routing.attempts.side_requests import SideRequests
+from keelhaul.routing.interface import Commit, Fail
+from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Run, Step, Ticket
+from keelhaul.routing.server_choice import fitting, placement
+from keelhaul.routing.server_choice.fitting import MaxTokens
+from keelhaul.routing.server_health.canaries import Canaries
+from keelhaul.routing.state import RouterState
+
+# Once a step has an output, no attempt is made after this many.
+MAX_ATTEMPTS_TO_IMPROVE = 8
+REROUTED_PER_TICK = 200
+REROUTED_PER_EVENT = 8
+QUEUE_LOOKAHEAD = 8
+# A waiting step's model is chosen again after twice its predicted wait, or this part of its time.
+RECONSIDER = 0.3
+TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
+
+
+class Dispatcher:
+    def __init__(self, state: RouterState, policy: Policy) -> None:
+        self._state = state
+        self._policy = policy
+        self.economizes = False
+        self.canaries = Canaries()
+        self.sides = SideRequests(state)
+        self._postponed: list[tuple[float, int, Ticket]] = []
+        # Models whose free slots a waiting step has declined since the last tick.
+        self._spurned: set[ModelState] = set()
+        self._order = itertools.count()
+
+    def choices(self, step: Step, limits: MaxTokens) -> list[Choice]:
+        predictor, job = self._state.predictor, step.job
+        if step.prospects.keys() != limits.keys():
+            step.prospects = predictor.quality.prospects(job.forecast, step.index, limits)
+        choices = []
+        for model, limit in limits.items():
+            stretch = predictor.lengths.stretch(job.forecast, model)
+            tokens = step.tokens * stretch if step.tokens * stretch < limit else limit
+            cached = stall_s = 0.0
+            if job.prefix is not None:
+                cached = job.prefix.most_cached(model)
+                stall_s = placement.stall_s(step, model, cached)
+            seconds = model.speed.seconds(step.prompt_chars, tokens, cached) + job.extra_s
+            prospect = step.prospects[model]
+            choices.append(Choice(model, prospect, stretch, tokens, seconds, limit, stall_s))
+        return choices
+
+    def start(self, now: float, step: Step) -> None:
+        """Route a step, unless every slot is taken and its model is better chosen later."""
+        shared_queue = self._state.shared_queue
+        if self._policy.reconsiders and (shared_queue.places or self._is_full()):
+            self.withdraw(step)
+            step.ticket = Ticket(step)
+            step.priority = self._policy.priority(now, step)
+            shared_queue.join(step, step.priority)
+            self.sides.make_way(now)
+            self._call_from_lobby(now)
+        else:
+            self.route(now, step)
+
+    def route(self, now: float, step: Step) -> None:
+        """Find the step a place, from wherever it is waiting."""
+        self.withdraw(step)
+        if step.drafts:
+            self.review(now, step)
+            return
+        if isinstance(streaming := step.job.task.streaming, Run):
+            if not streaming.live or streaming.host.down_at is not None:
+                self.end_live_step(now, step, "attempts_exhausted", "Its server stopped answering.")
+            return
+        allowed = fitting.suitable(step, self._state.models)
+        if not allowed:
+            self.give_up(now, step, *(step.problem or TOO_LONG))
+            return
+        choices = self.choices(step, _usable(now, step, allowed))
+        choice = self._policy.choose(now, step, choices) if choices else None
+        if not step.options:
+            step.options = tuple(map(record.option, choices))
+        if server := self.canaries.take(now, step, allowed, choice):
+            step.reason = "trial"
+            (canary,) = self.choices(step, {server.model: allowed[server.model]})
+            requests.send(self._state, now, step, canary, server)
+        elif choice is None:
+            self._state.stranded[step] = None
+            self._park(step)
+            if not step.setbacks:
+                step.job.task.obstacle = _lack_of_servers(allowed)
+        else:
+            self._place(now, step, choice)
+
+    def review(self, now: float, step: Step) -> None:
+        """Commit the best of the step's outputs, unless the policy wants another."""
+        choice = None
+        may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and self._may_repeat(step)
+        if may_improve and step.sides and (until := self.sides.awaited_until(now, step)):
+            self.postpone(step, until)
+            return
+        if may_improve and not self._policy.is_content(step):
+            usable = _usable(now, step, fitting.suitable(step, self._state.models))
+            if choices := self.choices(step, usable):
+                choice = self._policy.try_again(now, step, choices)
+        if choice is None:
+            self._commit(now, step, self._policy.best_draft(step))
+        else:
+            step.reason = "disagreement" if step.is_polled else "low_score"
+            self._place(now, step, choice)
+
+    def end_side(self, now: float, run: Run, draft: Draft | None) -> None:
+        """A side request has been released. Its step may have been waiting for it."""
+        step = self.sides.note_end(run, draft)
+        if step.drafts and not step.runs:
+            self.route(now, step)
+        self.refill(now, run.choice.model)
+
+    def postpone(self, step: Step, until: float) -> None:
+        self.withdraw(step)
+        heapq.heappush(self._postponed, (until, next(self._order), self._park(step)))
+
+    def _park(self, step: Step) -> Ticket:
+        self._state.backlog.park(step.job)
+        step.ticket = Ticket(step)
+        return step.ticket
+
+    def withdraw(self, step: Step) -> None:
+        ticket, step.ticket = step.ticket, None
+        if ticket is not None:
+            if ticket.choice is None:
+                self._state.stranded.pop(step, None)
+                self._state.backlog.unpark(step.job)
+                self._state.shared_queue.leave(step)
+            else:
+                ticket.choice.model.withdraw(step)
+
+    def fill(self, now: float, model: ModelState) -> None:
+        """Give the model's free slots to the steps that wait for it."""
+        while model.open and model.waiting:
+            for step in model.queue.front(QUEUE_LOOKAHEAD):
+                choice = model.waiting[step]
+                server = self._policy.pick_server(now, step, choice)
+                if server is not None:
+                    self.withdraw(step)
+                    self._send(now, step, choice, server)
+                    break
+            else:
+                return
+
+    def refill(self, now: float, model: ModelState) -> None:
+        """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
+        self.fill(now, model)
+        if self._state.shared_queue.places:
+            self._call_from_lobby(now)
+        if model.open and self._policy.reconsiders and model not in self._spurned:
+            self._offer_to_others(now, model)
+
+    def _is_full(self) -> bool:
+        for model in self._state.models:
+            # A step may decline a free slot, and `fill` lets others pass a few such steps.
+            if model.open and len(model.waiting) < QUEUE_LOOKAHEAD:
+                return False
+        return self._state.backlog.slots > 0
+
+    def _call_from_lobby(self, now: float, most: int = REROUTED_PER_EVENT) -> None:
+        shared_queue = self._state.shared_queue
+        for _ in range(most):
+            if not shared_queue.places or self._is_full():
+                return
+            self.route(now, shared_queue.front(1)[0])
+
+    def _offer_to_others(self, now: float, model: ModelState) -> None:
+        for other in self._state.models:
+            for _ in range(REROUTED_PER_EVENT):
+                if not other.waiting or not model.open or model.waiting:
+                    break
+                step = other.queue.back()
+                self.route(now, step)
+                if step in other.waiting:
+                    self._spurned.add(model)
+                    break
+
+    def tick(self, now: float) -> None:
+        requests.free_closed_slots(self._state, now)
+        self._spurned.clear()
+        postponed = self._postponed
+        for _ in range(REROUTED_PER_TICK):
+            if not postponed or postponed[0][0] > now:
+                break
+            ticket = heapq.heappop(postponed)[2]
+            if ticket.step.ticket is ticket:
+                self.route(now, ticket.step)
+        for model in self._state.models:
+            if model.slots:
+                self.refill(now, model)
+            elif model.waiting:
+                for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
+                    self._reroute(now, step)
+        self._call_from_lobby(now, REROUTED_PER_TICK)
+        self._retry_stranded(now)
+
+    def _retry_stranded(self, now: float) -> None:
+        stranded, misses = self._state.stranded, 0
+        for step in list(itertools.islice(stranded, REROUTED_PER_TICK)):
+            # One that is still stranded goes to the back.
+            self._reroute(now, step)
+            misses += step in stranded
+            if misses >= QUEUE_LOOKAHEAD:
+                return
+
+    def _reroute(self, now: float, step: Step) -> None:
+        """Steps that get servers back come in their thousands, and must not all pick one model."""
+        if step.ticket is None:
+            return
+        allowed = fitting.allowed_models(step, self._state.models)
+        if step.drafts or step.avoided or not any(model.slots for model in allowed):
+            self.route(now, step)
+        else:
+            self.start(now, step)
+
+    def give_up(self, now: float, step: Step, code: str, message: str) -> None:
+        """Nothing more can be tried, so settle for what there is."""
+        if step.drafts:
+            self._commit(now, step, self._policy.best_draft(step))
+        elif step.runs:
+            self.withdraw(step)
+        else:
+            self.forget(now, step.job)
+            message = f"Step {step.index + 1}: {message}"
+            self._state.actions.append(Fail(step.job.task, code, message))
+
+    def end_live_step(self, now: float, step: Step, code: str, cause: str) -> None:
+        """The attempt whose text a client has been sent gave no answer, and no other can."""
+        for run in step.runs[:]:
+            requests.close(self._state, now, run)
+        self.give_up(now, step, code, f"It failed after its text had begun to stream. {cause}")
+
+    def forget(self, now: float, job: Job) -> None:
+        if job.step is not None:
+            self.sides.cancel(now, job.task)
+            self.stop(now, job.step)
+        self._state.backlog.leave(job)
+
+    def stop(self, now: float, step: Step) -> None:
+        self.withdraw(step)
+        for run in step.runs[:]:
+            requests.close(self._state, now, run)
+        step.job.step = None
+
+    def _commit(self, now: float, step: Step, best: Draft) -> None:
+        self.stop(now, step)
+        job, best = step.job, vetting.whole_first(step, best)
+        self._state.backlog.note_commit(len(step.drafts))
+        job.last_server = best.run.host
+        self._state.predictor.judge.commit(step, best)
+        self._state.actions.append(Commit(job.task, record.result(now, step, best)))
+        self.sides.settle(now, step)
+        # Runs point back at their step, so this frees them without the cycle collector.
+        step.drafts.clear()
+        step.best = None
+
+    def _place(self, now: float, step: Step, choice: Choice) -> None:
+        model = choice.model
+        if model.open and not model.waiting:
+            server = self._policy.pick_server(now, step, choice)
+            if server is not None:
+                self._send(now, step, choice, server)
+                return
+        if step.priority is None:
+            step.priority = self._policy.priority(now, step)
+        wait_s = model.wait_s(step.priority)
+        step.ticket = Ticket(step, choice)
+        model.enqueue(step, choice, step.priority)
+        if self._policy.reconsiders:
+            until = now + max(2 * wait_s, RECONSIDER * choice.seconds, 0.2)
+            heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
+        self.fill(now, model)
+        self.sides.make_way(now)
+
+    def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
+        requests.send(self._state, now, step, choice, server)
+        choice.model.allowance.earn()
+        if step.companions and step.attempts == 1 and self._may_repeat(step):
+            self.sides.accompany(now, step)
+
+    def _may_repeat(self, step: Step) -> bool:
+        """Whether more than one output may be made, for the sake of quality."""
+        return not (self.economizes or step.job.task.is_live)
+
+
+def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
+    """Those with a healthy server, and if possible those that have not let this step down."""
+    usable = {model: limit for model, limit in allowed.items() if model.slots}
+    if not step.avoided:
+        return usable
+    models = [
+        model
+        for model in usable
+        if any(server.counted_slots and server.may_host(now, step) for server in model.servers)
+    ]
+    models = [model for model in models if model.has_server_for(now, step)] or models
+    failed = [server.model for server in step.avoided]
+    models = [model for model in models if failed.count(model) < TRIES_PER_MODEL] or models
+    return {model: usable[model] for model in models}
+
+
+def _lack_of_servers(allowed: MaxTokens) -> str:
+    """Why a step cannot start. A server's words about a request may be another tenant's secret."""
+    for model in allowed:
+        for server in model.servers:
+            if server.down_at is None and server.cause and server.breaker.turns_work_away:
+                return f"Model {model.name} said: {server.cause}"
+    return f"No server of {' or '.join(model.name for model in allowed)} was working."

@@ -1,0 +1,70 @@
+"""The account of a step that is kept with its output. It is replicated, so it is kept short."""
+
+from msgspec.structs import replace
+
+from keelhaul.jobs.result import Decision, Option, StepResult
+from keelhaul.routing.pool.work import Choice, Draft, Run, Step
+
+RECORDED_SETBACKS = 8
+
+
+def option(choice: Choice) -> Option:
+    confidence, seconds = _round(choice.prospect.chance), _round(choice.seconds, 100)
+    price = _round(choice.price, 100_000)
+    return Option(choice.model.name, confidence, int(choice.tokens), seconds, price)
+
+
+def note_setback(now: float, run: Run, outcome: str) -> None:
+    """Record an attempt that gave no usable output."""
+    ended = run.step.ended
+    ended.append(_decision(run, now, outcome, None))
+    # The first says where the step began; the latest say how it ended.
+    del ended[1 : 1 - RECORDED_SETBACKS]
+
+
+def result(now: float, step: Step, best: Draft) -> StepResult:
+    drafts, routing = step.drafts or [best], step.ended[:]
+    for draft in drafts:
+        outcome = "committed" if draft is best else "outscored"
+        score = draft.completion.quality_score
+        routing.append(_decision(draft.run, draft.ended_at, outcome, score, draft.group))
+    if step.ended:
+        routing.sort(key=lambda decision: decision.started_s)
+    queued_s = _round(routing[0].started_s - _round(step.ready_at - step.job.task.accepted_at))
+    routing[0] = replace(routing[0], options=step.options, queued_s=queued_s)
+    if now > (ended_at := max([draft.ended_at for draft in drafts])):
+        routing[-1] = replace(routing[-1], held_s=_round(now - ended_at))
+    completion = best.completion
+    return StepResult(
+        completion.text,
+        best.run.model,
+        completion.quality_score,
+        completion.output_tokens,
+        completion.finish_reason,
+        step.attempts,
+        tuple(routing),
+        completion.tool_calls,
+        completion.prompt_tokens,
+    )
+
+
+def _decision(
+    run: Run, ended_at: float, outcome: str, score: float | None, answer: int = 0
+) -> Decision:
+    accepted_at = run.task.accepted_at
+    return Decision(
+        run.model,
+        run.server,
+        run.reason,
+        outcome,
+        _round(run.started_at - accepted_at),
+        _round(ended_at - accepted_at),
+        run.job_remaining_tokens,
+        score,
+        answer=answer,
+    )
+
+
+def _round(value: float, parts: int = 1000) -> float:
+    # Given a number of digits, `round` goes by way of text and takes several times as long.
+    return round(value * parts) / parts

@@ -1,0 +1,89 @@
+"""Opens and closes requests. Only this module takes and frees slots."""
+
+import math
+
+from keelhaul.routing.attempts import record
+from keelhaul.routing.interface import Close, Send
+from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import REVISION_CHARS, SILENCE_S, Choice, Run, Step
+from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.state import RouterState
+
+# The time that a server is given to notice a closed connection, before its slot is used again.
+CLOSING_S = 0.05
+
+
+def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> None:
+    model, job = choice.model, step.job
+    run = Run(
+        job.task,
+        model.name,
+        server.url,
+        fitting.max_tokens_on(server, step, choice),
+        # Stopping a loop early only asks for another attempt, which a live step cannot have.
+        stop_loops=step.stop_loops and not job.task.is_live,
+        step=step,
+        choice=choice,
+        host=server,
+        reason=step.reason,
+        started_at=now,
+        job_remaining_tokens=int(job.remaining_tokens),
+        spread=state.predictor.lengths.spread(job.forecast),
+        predicted_rest=choice.tokens,
+        revise_at_chars=REVISION_CHARS * choice.tokens,
+    )
+    if job.prefix is not None:
+        _note_prefill(now, run, job.prefix)
+    step.attempts, step.awaited = step.attempts + 1, None
+    step.runs.append(run)
+    server.runs[run] = None
+    if now < server.awaited_at:
+        server.awaited_at = now
+    server.reserved_tokens += choice.tokens
+    model.note_start(run)
+    model.recount(server)
+    state.actions.append(Send(run))
+
+
+def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
+    server, step = run.host, run.step
+    run.cached_chars, run.matched_chars, run.match_age = prefix.match(server)
+    new_chars = max(step.prompt_chars - run.cached_chars, 0.0)
+    server.chars_read += new_chars
+    prefill_s = new_chars * server.model.speed.prefill.char_s
+    server.reading_until = max(server.reading_until, now) + prefill_s
+    prefix.note_read(server, step.prompt_chars - len(step.request.instruction))
+
+
+def release(now: float, run: Run) -> None:
+    """The request has ended, for whatever reason."""
+    server, model, rest = run.host, run.choice.model, run.reserved_tokens
+    run.live = False
+    run.step.runs.remove(run)
+    del server.runs[run]
+    server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
+    if not server.runs and now - server.awaited_at < SILENCE_S:
+        server.awaited_at = math.inf
+    model.note_end(run)
+    server.model.recount(server)
+
+
+def abandon(state: RouterState, now: float, run: Run) -> None:
+    run.host.closing += 1
+    state.closing.append((now + CLOSING_S, run.host))
+    release(now, run)
+    state.actions.append(Close(run))
+
+
+def free_closed_slots(state: RouterState, now: float) -> None:
+    while state.closing and state.closing[0][0] <= now:
+        server = state.closing.popleft()[1]
+        server.closing -= 1
+        server.model.recount(server)
+
+
+def close(state: RouterState, now: float, run: Run) -> None:
+    """End a request that is no longer needed."""
+    abandon(state, now, run)
+    record.note_setback(now, run, "closed")

@@ -1,0 +1,168 @@
+"""What a failed attempt means for its step: another attempt, a wait, or the end of its job."""
+
+import math
+
+from keelhaul.routing.attempts import record, requests
+from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
+from keelhaul.routing.interface import Failure, Fault, SpendRetry
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, ISOLATING_CRASHES, MAX_CRASHES, is_poison
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Run, Step
+from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.server_health import blame
+from keelhaul.routing.state import RouterState
+
+MAX_FAILURES = 8
+FIRST_BACKOFF_S = 0.1
+LONGEST_BACKOFF_S = 4.0
+# For this long, failures on servers that fail every job are not held against a step.
+OUTAGE_GRACE_S = 30.0
+SHUN_S = 5.0
+# Time for a probe to show whether the server that broke a request has crashed.
+VERDICT_S = 0.5
+MESSAGE_CHARS = 300
+
+# The faults that count toward MAX_FAILURES, with the code that the job then fails with.
+_CODES = {
+    Fault.BROKEN: "attempts_exhausted",
+    Fault.DISCONNECTED: "attempts_exhausted",
+    Fault.DENIED: "server_denied",
+    Fault.REJECTED: "rejected",
+    Fault.UNUSABLE: "unusable_output",
+    Fault.LOOPING: "unusable_output",
+    Fault.WRONG_MODEL: "unusable_output",
+}
+# The server ran or judged the request, so asking it again later would change little.
+_CONSIDERED = (Fault.REJECTED, Fault.UNUSABLE, Fault.LOOPING, Fault.WRONG_MODEL)
+
+
+class Retries:
+    def __init__(self, state: RouterState, dispatcher: Dispatcher) -> None:
+        self._state = state
+        self._dispatcher = dispatcher
+
+    def failed(self, now: float, run: Run, failure: Failure) -> None:
+        """`run` has been released already."""
+        if fitting.is_momentary(now, run, failure):
+            failure = Failure(Fault.OVERLOADED, failure.message, failure.status)
+        step, fault = run.step, failure.fault
+        said = _note(now, run, failure)
+        if run is run.task.streaming:
+            if fault is not Fault.CONTEXT:
+                blame.note_failure(self._state, now, run, failure)
+            self._dispatcher.end_live_step(now, step, _code(failure), said)
+            return
+        if fault is Fault.CONTEXT:
+            fitting.note_overflow(run, failure, self._state.models)
+            step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
+            self._dispatcher.route(now, step)
+            return
+        if fault is Fault.REJECTED and fitting.guess_at_limit(run):
+            self._dispatcher.route(now, step)
+            return
+        was_failing = run.host.breaker.tripped
+        blame.note_failure(self._state, now, run, failure)
+        _note_setback(now, run, is_considered=fault in _CONSIDERED)
+        if fault is Fault.LOOPING:
+            step.stop_loops = False
+        elif fault in _CONSIDERED:
+            _doubt_model(step, run.choice.model)
+        has_grace = fault not in _CONSIDERED and now - step.first_setback_at < OUTAGE_GRACE_S
+        is_excused = has_grace and was_failing
+        if fault is Fault.WRONG_MODEL:
+            is_excused = _has_untried_server(step, run.choice.model)
+        if fault in _CODES and not is_excused:
+            step.spent += 1
+            step.problem = (_code(failure), f"Gave up after {step.spent} failed attempts. {said}")
+            self._state.actions.append(SpendRetry(run.task))
+            # When an outage begins, servers are found to be failing only after the fact.
+            refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
+            if step.spent - refunded >= MAX_FAILURES:
+                self._dispatcher.give_up(now, step, *step.problem)
+                return
+        self._retry(now, step)
+
+    def fell_silent(self, now: float, run: Run) -> None:
+        """`run` was closed for silence. It may only have been slow, so this is not counted."""
+        failure = blame.silence(now, run)
+        _note(now, run, failure)
+        run.host.strike(now, run, failure, self._state.rng)
+        _note_setback(now, run, is_considered=False)
+        self._retry(now, run.step)
+
+    def crashed(self, now: float, server: Server, probed_at: float) -> None:
+        for step in blame.note_crash(now, server, probed_at):
+            if is_poison(step.crashes):
+                self._stop(now, step)
+
+    def _stop(self, now: float, step: Step) -> None:
+        for run in step.runs[:]:
+            requests.close(self._state, now, run)
+        message = f"{len(step.crashes)} servers crashed while running it, so it is not sent again."
+        self._dispatcher.give_up(now, step, _CODES[Fault.DISCONNECTED], message)
+
+    def _retry(self, now: float, step: Step) -> None:
+        if step.ticket is not None or any(not other.stalled for other in step.runs):
+            return
+        until = now if step.setbacks == 1 or step.drafts else self._backoff_until(now, step)
+        until = max(until, _verdicts_at(now, step))
+        if until > now:
+            self._dispatcher.postpone(step, until)
+        else:
+            self._dispatcher.route(now, step)
+
+    def _backoff_until(self, now: float, step: Step) -> float:
+        """The time since the first failure doubles, so a slow attempt has done its own waiting."""
+        due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
+        backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
+        return now + backoff_s * self._state.rng.uniform(0.5, 1.5)
+
+
+def _code(failure: Failure) -> str:
+    if failure.fault is Fault.CONTEXT:
+        return TOO_LONG[0]
+    # Text that was broken off is no answer, whatever broke it off.
+    return _CODES.get(Fault.UNUSABLE if failure.cut_text else failure.fault, _CODES[Fault.BROKEN])
+
+
+def _note(now: float, run: Run, failure: Failure) -> str:
+    record.note_setback(now, run, "failed")
+    run.step.reason = "retry"
+    run.task.obstacle = f"Model {run.model} said: {failure.message[:MESSAGE_CHARS]}"
+    return run.task.obstacle
+
+
+def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
+    step = run.step
+    step.setbacks += 1
+    step.first_setback_at = min(step.first_setback_at, now)
+    step.avoided[run.host] = math.inf if is_considered else now + SHUN_S
+    step.awaits_recovery = not is_considered
+
+
+def _doubt_model(step: Step, model: ModelState) -> None:
+    """Give up on a model once all of its servers have failed the step, and a lone one twice."""
+    step.tries[model] = step.tries.get(model, 0) + 1
+    if step.tries[model] >= TRIES_PER_MODEL and not _has_untried_server(step, model):
+        step.barred.add(model)
+
+
+def _has_untried_server(step: Step, model: ModelState) -> bool:
+    return any(
+        server.slots
+        and server.down_at is None
+        and not (server.breaker.tripped and model.slots)
+        and server not in step.avoided
+        for server in model.servers
+    )
+
+
+def _verdicts_at(now: float, step: Step) -> float:
+    """A step that may be crashing servers waits to see what became of those that broke it off."""
+    lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
+    pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
+    losses = len(pending) + len(step.crashes)
+    if not pending or losses < ISOLATING_CRASHES:
+        return now
+    return max(pending) + CRASH_WINDOW_S if losses >= MAX_CRASHES else now + VERDICT_S

@@ -1,0 +1,103 @@
+"""Side requests: audits, exploration and agreement drafts, which run beside a step's real attempt.
+
+Each runs on a stand-in for its step, so that nothing that befalls it can delay or fail the job. It
+reserves tokens like any request, starts only on a spare slot, and is closed when a step needs that.
+"""
+
+from dataclasses import replace
+
+from keelhaul.routing.attempts import requests
+from keelhaul.routing.interface import Task
+from keelhaul.routing.pool.work import AGREEMENT, Draft, Run, Step
+from keelhaul.routing.server_choice import placement
+from keelhaul.routing.state import RouterState
+
+# An agreement draft is awaited for this many times its predicted time, or else for this part of
+# the time that the real attempt took.
+PATIENCE = 1.6
+GRACE = 0.25
+
+
+class SideRequests:
+    def __init__(self, state: RouterState) -> None:
+        self._state = state
+
+    def accompany(self, now: float, step: Step) -> None:
+        """The step's first attempt has just been sent."""
+        companions, step.companions = step.companions, ()
+        for choice, reason in companions:
+            model = choice.model
+            if not model.has_spare_slot or self._state.shared_queue.places:
+                continue
+            stand_in = _stand_in(step, reason)
+            if server := placement.pick(now, stand_in, choice, self._state.rng):
+                requests.send(self._state, now, stand_in, choice, server)
+                model.sides[stand_in.runs[0]] = None
+                step.sides += stand_in.runs
+                if reason == AGREEMENT:
+                    model.allowance.earn()
+                else:
+                    model.allowance.spend()
+
+    def awaited_until(self, now: float, step: Step) -> float | None:
+        """Until when a step that has one answer should wait for another to compare it with."""
+        for run in step.sides:
+            if run.reason == AGREEMENT and len(step.voters) == 1:
+                took_s = step.voters[0].ended_at - run.started_at
+                until = run.started_at + max(PATIENCE * run.choice.seconds, (1 + GRACE) * took_s)
+                return until if now < until < step.job.due_at else None
+        return None
+
+    def note_end(self, run: Run, draft: Draft | None = None) -> Step:
+        """Call once a side request has been released. Returns the step that it ran beside."""
+        step = run.step.original
+        assert step is not None
+        del run.choice.model.sides[run]
+        step.sides.remove(run)
+        if draft is not None and draft.vote is not None:
+            step.voters.append(draft)
+            self._state.predictor.voting.count(step)
+        if not step.sides and step.job.step is not step:
+            self._state.predictor.voting.conclude(step)
+        return step
+
+    def close(self, now: float, run: Run) -> None:
+        requests.abandon(self._state, now, run)
+        self.note_end(run)
+
+    def settle(self, now: float, step: Step) -> None:
+        """The step is over. Audits and exploration run on, for what they will teach."""
+        if not step.sides:
+            self._state.predictor.voting.conclude(step)
+        for run in step.sides[:]:
+            if run.reason == AGREEMENT:
+                self.close(now, run)
+
+    def make_way(self, now: float) -> None:
+        """Free a slot for each step that waits for one. The newest requests have least to lose."""
+        for model in self._state.models:
+            if model.sides and (steps := len(model.waiting) + len(self._state.shared_queue.places)):
+                steps -= sum([server.closing for server in model.servers])
+                for run in list(reversed(model.sides))[: max(steps, 0)]:
+                    self.close(now, run)
+
+    def cancel(self, now: float, task: Task) -> None:
+        for model in self._state.models:
+            for run in [run for run in model.sides if run.task is task]:
+                self.close(now, run)
+
+
+def _stand_in(step: Step, reason: str) -> Step:
+    job = replace(step.job, forecast=step.job.forecast.copy(), step=None)
+    return Step(
+        job,
+        step.index,
+        step.request,
+        step.ready_at,
+        step.prompt_chars,
+        step.tokens,
+        spent=0,
+        reason=reason,
+        comparison=step.comparison,
+        original=step,
+    )

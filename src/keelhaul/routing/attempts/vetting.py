@@ -1,0 +1,67 @@
+"""The parts of the output check that need more than one reply. The rest is in the backends."""
+
+from collections.abc import Sequence
+
+from keelhaul.routing.interface import Completion, Failure, Fault
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.work import Draft, Run, Step
+from keelhaul.routing.server_choice import fitting
+
+# An output has reached a limit if it has this part of the tokens, by the server's count.
+COUNTED_SHARE = 0.98
+# Without a count there is only the text, in which a token may be as short as one character.
+ESTIMATED_SHARE = 0.2
+
+
+def check(run: Run, completion: Completion, models: Sequence[ModelState]) -> Failure | None:
+    """Why the output is no answer, if it is not. Also notes what it shows of its server."""
+    if completion.model_id is not None and not _accepts_id(run, completion.model_id, models):
+        return Failure(Fault.WRONG_MODEL, "the reply is from another model than before")
+    fitting.note_accepted(run, completion)
+    return _check_cut(run, completion) if completion.finish_reason == "length" else None
+
+
+def whole_first(step: Step, best: Draft) -> Draft:
+    """An output that was cut never beats a whole one, whatever their scores."""
+    if best.completion.finish_reason != "length":
+        return best
+    whole = [draft for draft in step.drafts if draft.completion.finish_reason != "length"]
+    return max(whole, key=lambda draft: draft.confidence, default=best)
+
+
+def _check_cut(run: Run, completion: Completion) -> Failure | None:
+    """Only the step's own `max_tokens` may cut an answer."""
+    tokens, prompt_tokens = completion.output_tokens, completion.prompt_tokens
+    share = ESTIMATED_SHARE if prompt_tokens is None else COUNTED_SHARE
+    has_reached_limit = tokens + 1 >= share * run.max_tokens
+    if has_reached_limit and run.max_tokens == run.step.request.max_tokens:
+        return None
+    # Some servers stop where their context ends, and do not refuse a request that asks for more.
+    model = run.choice.model
+    context = min(model.config.context_tokens, model.profiles[run.server].context_tokens)
+    has_filled_context = (prompt_tokens or 0) + tokens >= COUNTED_SHARE * context
+    if not has_reached_limit and not has_filled_context:
+        message = f"the server cut the output short at {tokens} of {run.max_tokens} tokens"
+        return Failure(Fault.UNUSABLE, message)
+    cut_tokens = run.max_tokens if has_reached_limit else tokens
+    message = f"the output was cut at {cut_tokens} tokens, which was all the room that it had"
+    return Failure(Fault.CONTEXT, message, prompt_tokens=prompt_tokens, cut_tokens=cut_tokens)
+
+
+def _accepts_id(run: Run, model_id: str, models: Sequence[ModelState]) -> bool:
+    """A server's first id is its name for the model. Another means that the model has changed."""
+    model = run.choice.model
+    profile = model.profiles[run.server]
+    profile.latest_id = model_id
+    if profile.first_id is None:
+        profile.first_id = profile.accepted_id = model_id
+    if model_id in (profile.first_id, profile.accepted_id):
+        return True
+    other_ids = {other.config.model or other.name for other in models}
+    other_ids.remove(model.config.model or model.name)
+    live = [server for server in model.servers if server.slots and server.down_at is None]
+    if model_id in other_ids or any(model.profiles[s.url].latest_id != model_id for s in live):
+        return False
+    for each in (profile, *[model.profiles[server.url] for server in live]):
+        each.accepted_id = model_id
+    return True

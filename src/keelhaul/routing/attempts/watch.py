@@ -1,0 +1,216 @@
+"""Inspects each server in turn: its signs of life, its silent requests and its predicted work."""
+
+import math
+
+from keelhaul.routing.attempts import requests
+from keelhaul.routing.attempts.dispatch import Dispatcher
+from keelhaul.routing.attempts.retries import Retries
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.server_health import blame
+from keelhaul.routing.state import RouterState
+
+TICKS_PER_ROUND = 4
+# While all its requests stream, a server's are inspected only every other round.
+CALM_INSPECTION_S = 0.7
+SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
+# Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
+QUIET_S = (1.4, 2.0)
+IDLE_FADE = 0.9
+# A gap between calls that means this process was not running.
+OWN_STALL_S = 1.0
+# A server that ignores probes may still run steps, so one is tried now and then.
+SILENT_CANARY_S = 10.0
+UNMEASURED_PREFILL_S = 12.0
+MAX_LIVE_ATTEMPTS = 3
+SECOND_PATIENCE = 3
+# A request is closed for silence only after this many times its patience. A live server gets
+# longer, because it may be thinking unseen or held up by a neighbour's prefill.
+ABANDON_FACTOR = 10
+ABANDON_LIVE_S = 120.0
+ABANDON_THINKING_S = 300.0
+
+
+class Watch:
+    def __init__(self, state: RouterState, dispatcher: Dispatcher, retries: Retries) -> None:
+        self._state = state
+        self._dispatcher = dispatcher
+        self._retries = retries
+        self._turn = 0
+        self._groups: list[list[Server]] = [[]] * TICKS_PER_ROUND
+        self._awake_at = math.inf
+        # Silence before this time is no evidence against a server.
+        self.woke_at = -math.inf
+
+    def regroup(self) -> None:
+        servers = [*self._state.servers.values(), *self._state.leaving.values()]
+        self._groups = [servers[turn::TICKS_PER_ROUND] for turn in range(TICKS_PER_ROUND)]
+        self._dispatcher.canaries.servers.clear()
+
+    def notice_own_stall(self, now: float) -> None:
+        if now - self._awake_at > OWN_STALL_S:
+            self.woke_at = now
+        self._awake_at = now
+
+    def tick(self, now: float) -> None:
+        self.notice_own_stall(now)
+        self._turn = (self._turn + 1) % TICKS_PER_ROUND
+        canaries = self._dispatcher.canaries.servers
+        for server in self._groups[self._turn]:
+            is_due = now >= server.inspect_at or now >= server.probe_at or not server.healthy
+            if server.runs and is_due:
+                self._inspect_runs(now, server)
+            if now >= server.probe_at:
+                self._probe(now, server)
+            if not server.healthy:
+                self._offer_canary(now, server)
+            elif canaries:
+                canaries.pop(server, None)
+
+    def probed(self, now: float, server: Server, alive: bool) -> None:
+        self.notice_own_stall(now)
+        sent_at, server.probed_at = server.probed_at, None
+        if sent_at is None:
+            return
+        server.probe_at = now + self._state.rng.uniform(*QUIET_S)
+        if alive:
+            # It is idle, perhaps for having been slow, and only a request can tell if it still is.
+            server.slowness **= IDLE_FADE
+            server.show_life(now)
+            server.survive(sent_at - CRASH_WINDOW_S)
+            if server.lost:
+                # A crashing process may go on answering probes for a moment.
+                server.probe_at = now
+            return
+        if sent_at < self.woke_at:
+            server.probe_at = now
+            return
+        heard_at = max(server.alive_at, server.last_output_at())
+        if heard_at > sent_at:
+            server.probe_at = heard_at + QUIET_S[0]
+            return
+        if server.down_at is None:
+            server.down_at = now
+            server.breaker.canary_at = now + SILENT_CANARY_S
+            server.model.recount(server)
+            self._retries.crashed(now, server, sent_at)
+            self._inspect_runs(now, server)
+        if now - sent_at < 1.0:
+            # It was refused, not ignored, so a step would be refused too.
+            server.breaker.canary_at = now + SILENT_CANARY_S
+
+    def _probe(self, now: float, server: Server) -> None:
+        if server.url not in self._state.servers:
+            server.probe_at = now + QUIET_S[1]
+        elif now - server.alive_at < QUIET_S[0] and not (server.breaker.strikes or server.lost):
+            server.probe_at = server.alive_at + self._state.rng.uniform(*QUIET_S)
+        else:
+            blame.probe(self._state, now, server)
+
+    def _offer_canary(self, now: float, server: Server) -> None:
+        breaker = server.breaker
+        server.end_throttling(now)
+        self._dispatcher.canaries.servers[server] = None
+        is_out = breaker.tripped or server.down_at is not None
+        if is_out and breaker.canary_at == math.inf and not server.runs:
+            # The last canary ended with no verdict.
+            breaker.canary_at = now + (SILENCE_S if server.down_at is None else SILENT_CANARY_S)
+
+    def _inspect_runs(self, now: float, server: Server) -> None:
+        speed, last_heard_at, quiet = server.model.speed, -math.inf, []
+        has_changed = False
+        for run in server.runs:
+            if run.streamed_chars >= run.revise_at_chars:
+                run.revise()
+            has_changed |= run.reserved_tokens != run.predicted_rest
+            heard_at = run.last_heard_at
+            if heard_at is None:
+                heard_at = run.started_at
+            else:
+                if heard_at > last_heard_at:
+                    last_heard_at = heard_at
+                is_pause = heard_at > self.woke_at and not run.is_being_judged
+                if is_pause and now - heard_at > run.longest_pause_s:
+                    run.longest_pause_s = now - heard_at
+            if now - heard_at >= SUSPECT_S or run.stalled or server.down_at is not None:
+                quiet.append(run)
+        server.inspect_at = now + CALM_INSPECTION_S if speed.samples and not quiet else now
+        server.hear(last_heard_at)
+        if has_changed or quiet or now - server.alive_at >= SUSPECT_S:
+            server.reserve(now)
+        if not speed.samples and server.runs:
+            oldest = next(iter(server.runs))
+            started_at = max(oldest.started_at, self.woke_at)
+            first_at = oldest.first_heard_at or started_at
+            decode_s = (oldest.last_heard_at or first_at) - first_at
+            speed.observe_unfinished(
+                now - started_at, first_at - started_at, decode_s, oldest.streamed_chars
+            )
+        for run in quiet:
+            if run.live and not run.is_being_judged:
+                self._inspect_silence(now, run)
+
+    def _inspect_silence(self, now: float, run: Run) -> None:
+        step, server = run.step, run.host
+        silent_s = min(run.silent_s(now), now - self.woke_at)
+        patience_s = _patience_s(run)
+        if server.down_at is not None:
+            patience_s = SILENCE_S if run.reason == "trial" else 0.0
+        elif run.reason == "stalled" and run.last_heard_at is None and len(step.runs) > 1:
+            # Two servers are silent on the same prompt, so it is probably just a long one.
+            patience_s *= SECOND_PATIENCE
+        if silent_s < patience_s:
+            if run.stalled and run.silent_s(now) < SILENCE_S:
+                self._resume(now, run)
+        elif step.original is not None:
+            self._dispatcher.sides.close(now, run)
+        elif not run.stalled:
+            run.stalled = True
+            step.avoided[server] = math.inf
+            others_stalled = all(other.stalled for other in step.runs)
+            if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
+                step.reason = "stalled"
+                self._dispatcher.route(now, step)
+        elif silent_s > _abandon_s(run):
+            step.silences += run is step.runs[0]
+            requests.abandon(self._state, now, run)
+            self._retries.fell_silent(now, run)
+
+    def _resume(self, now: float, run: Run) -> None:
+        """A stalled request is streaming again, so a second one that has not begun is needless."""
+        run.stalled = False
+        run.choice.model.speed.observe_pause(run.longest_pause_s)
+        self._dispatcher.withdraw(run.step)
+        for other in run.step.runs[:]:
+            if other is not run and other.last_heard_at is None:
+                requests.close(self._state, now, other)
+
+
+def _patience_s(run: Run) -> float:
+    """The silence after which a second attempt starts."""
+    speed = run.choice.model.speed
+    if run.last_heard_at is not None:
+        usual_s = 4 * (speed.pause_s if speed.samples else max(speed.pause_s, speed.prefill_s))
+    elif speed.samples:
+        usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
+    else:
+        usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
+    if run.last_heard_at is None:
+        usual_s += 1.5 * run.step.job.extra_prefill_s
+    return max(usual_s, SILENCE_S)
+
+
+def _abandon_s(run: Run) -> float:
+    """The silence after which a request is closed, to free its slot for another attempt."""
+    step, server, least_s = run.step, run.host, 0.0
+    if server.down_at is None:
+        is_oldest = run is step.runs[0]
+        if is_oldest and (len(step.runs) > 1 or step.ticket is None):
+            # Later attempts cover the case that it is lost, and it is the nearest to an answer.
+            return math.inf
+        if run.last_heard_at is None:
+            least_s = ABANDON_THINKING_S if is_oldest else ABANDON_LIVE_S
+        elif is_oldest and server.model.config.slots > 1:
+            least_s = ABANDON_LIVE_S
+    return max(ABANDON_FACTOR * _patience_s(run), least_s) * 2.0 ** min(step.silences, 10)

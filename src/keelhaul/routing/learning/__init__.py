@@ -1,1 +1,0 @@
-"""What outputs teach about lengths, quality and speed."""

@@ -1,0 +1,1 @@
+"""Which model a step gets, and when it gets another attempt or a second opinion."""

@@ -1,0 +1,85 @@
+"""What a job is worth from its current step on: its chance of ending right and on time.
+
+The later steps are taken to be as hard as this one, and to run on the model that the job last used.
+"""
+
+import math
+from collections.abc import Sequence
+
+from keelhaul.routing.pool.work import Choice, Plan, Step
+from keelhaul.routing.prediction.lengths import Lengths
+from keelhaul.routing.queueing import preferences
+
+# What any further request must gain, for the work that it causes outside the model server.
+LEAST_GAIN = 0.004
+# Later steps can still switch to the fastest model, so only this part of their extra time counts.
+COMMITMENT = 0.6
+# The share of later mistakes that second attempts will leave.
+UNMENDED = 0.85
+# Added to the variance of the logarithm of a job's length, for all else that changes its time.
+TIME_VARIANCE = 0.05
+
+
+class ExpectedUtility:
+    def __init__(
+        self, now: float, step: Step, choices: Sequence[Choice], lengths: Lengths, time_cost: float
+    ) -> None:
+        job = step.job
+        later = len(job.task.request.steps) - step.index - 1
+        unseen = lengths.variances.step * (0.3 if step.drafts else 1.0)
+        variance = job.forecast.size.variance + unseen / (1 + 0.7 * later)
+        self.time_cost = time_cost
+        self._if_late = preferences.late_worth(job) * job.weight
+        self._for_punctuality = job.weight - self._if_late
+        # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
+        self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
+        self._slack_s = (job.due_at - now) * math.exp(variance / 2)
+        # The job's chance of ending right if this step is wrong, and how much higher if it is not.
+        self.if_wrong, self.stake = job.forecast.stakes(step.index)
+        self.later_s = 0.0
+        if later:
+            plan = step.plan = step.plan or _plan(step, later, choices)
+            self.later_s = plan.fixed_s + max(job.remaining_tokens - step.tokens, 0) * plan.token_s
+            self.if_wrong = plan.mended + plan.kept * self.if_wrong
+            self.stake *= plan.kept
+
+    def if_right(self, seconds: float) -> float:
+        """The worth of a right answer, if this step is predicted to take this many seconds."""
+        seconds += self.later_s
+        if seconds >= 100 * self._slack_s:
+            return self._if_late
+        odds_of_late: float = (seconds / self._slack_s) ** self._steepness
+        return self._if_late + self._for_punctuality / (1 + odds_of_late)
+
+    def right(self, confidence: float) -> float:
+        return self.if_wrong + self.stake * confidence
+
+    def haste(self, confidence: float, seconds: float) -> float:
+        """What a second's delay would cost the job."""
+        delay_s = 0.1 * (seconds + self.later_s) + 1e-6
+        lost = self.if_right(seconds) - self.if_right(seconds + delay_s)
+        return self.right(confidence) * lost / delay_s + self.time_cost
+
+
+def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
+    last = step.job.last_server and step.job.last_server.model
+    usual, fastest = choices[len(choices) // 2], choices[0]
+    for choice in choices:
+        if choice.model is last:
+            usual = choice
+        if choice.seconds + choice.wait_s < fastest.seconds + fastest.wait_s:
+            fastest = choice
+    # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
+    wrong = (1 - usual.prospect.chance) * math.pow(later, -usual.prospect.persistent)
+    wrong *= UNMENDED if usual.model.scale.separation else 1.0
+    plan = Plan(mended=0.0, kept=1.0)
+    for harm, repair in step.job.forecast.consequences[step.index + 1 :]:
+        mending = repair * (1 - wrong)
+        keeping = 1 - harm * wrong - mending
+        plan.mended, plan.kept = mending + keeping * plan.mended, keeping * plan.kept
+    for choice, share in (usual, COMMITMENT), (fastest, 1 - COMMITMENT):
+        token_s = choice.model.speed.token_s
+        fixed_s = choice.seconds - choice.tokens * token_s + choice.model.wait_s()
+        plan.fixed_s += share * later * fixed_s
+        plan.token_s += share * choice.stretch * token_s
+    return plan

@@ -1,0 +1,152 @@
+"""The policy: do what most raises the job's chance of ending right and on time, less its price."""
+
+import math
+from collections.abc import Sequence
+
+from keelhaul.routing.model_choice.expected_utility import LEAST_GAIN, ExpectedUtility
+from keelhaul.routing.model_choice.opinions import Opinions
+from keelhaul.routing.pool.work import Choice, Draft, Step
+from keelhaul.routing.queueing.pacing import Pacing
+from keelhaul.routing.state import RouterState
+from keelhaul.routing.statistics import probability
+
+MAX_DRAFTS = 5
+LEAST_DOUBT = 0.04
+# An output with no score is looked at again only if what it shows by itself is this bad.
+TELLING_EVIDENCE = 0.6
+# A second output also tells more about the first, which the arithmetic leaves out.
+SECOND_OPINION = 0.2
+# The option of a second attempt is seldom worth more than this share of the first one's risk.
+MOST_MENDED = 0.55
+# Second attempts are ranked as if about this part of the needless ones were made.
+FALSE_ALARMS = 0.3
+# The part of a job's spare time that one step may lose on a slow server.
+SLOW_SERVER_SHARE = 0.3
+
+
+class Planner(Pacing):
+    def __init__(self, state: RouterState) -> None:
+        super().__init__(state)
+        self._opinions = Opinions(state)
+
+    def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
+        self.note_step(step)
+        if not step.options:
+            step.comparison = self.state.predictor.agreement.comparison(
+                step.job.forecast, step.index
+            )
+        utility, comparison = self._look(now, step, choices), step.comparison
+        hopes = []
+        for choice in choices:
+            chance = choice.prospect.chance
+            if_right = utility.if_right(choice.seconds + choice.wait_s)
+            worth = utility.right(chance) * if_right - choice.cost
+            hope = worth + MOST_MENDED * utility.stake * if_right * (1 - chance)
+            hopes.append((hope, choice.model.rank, worth, if_right, choice))
+        best, most, partner = choices[0], -math.inf, None
+        for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
+            if hope <= most:
+                break
+            gain = harmless_doubt = 0.0
+            if choice.model.scale.separation:
+                gain, harmless_doubt = _second_chance(choice, choices, utility, if_right)
+            second = None
+            if comparison is not None and comparison.is_trusted and not step.attempts:
+                by_opinion, second = self._opinions.second_opinion(
+                    comparison, choice, choices, utility
+                )
+                gain, second = (by_opinion, second) if by_opinion > gain else (gain, None)
+            if worth + gain > most:
+                best, most, partner = choice, worth + gain, second
+                step.harmless_doubt = harmless_doubt
+        step.companions = self._opinions.companions(step, best, partner, choices)
+        seconds = best.seconds + best.wait_s
+        step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - utility.later_s)
+        if not step.options:
+            self.prices.note_haste(
+                best.model, utility.haste(best.confidence, seconds), best.seconds
+            )
+        return best
+
+    def is_content(self, step: Step) -> bool:
+        draft = self.best_draft(step)
+        # An output that came out shorter than predicted is also cheaper to try again.
+        shortness = min(draft.completion.output_tokens / draft.run.choice.tokens, 1.0)
+        return (
+            1 - draft.confidence < max(step.harmless_doubt * shortness, LEAST_DOUBT)
+            or len(step.drafts) >= MAX_DRAFTS
+            or not (step.is_polled or draft.evidence < TELLING_EVIDENCE or _has_score(draft))
+        )
+
+    def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
+        draft, utility = self.best_draft(step), self._look(now, step, choices)
+        confidence, model = draft.confidence, draft.run.choice.model
+        best, most = None, utility.right(confidence) * utility.if_right(0.0) + LEAST_GAIN
+        by_votes = [0.0] * len(choices)
+        if draft.vote is not None and step.comparison is not None and step.comparison.is_trusted:
+            by_votes = self.state.predictor.voting.worths(step, choices)
+        for choice, by_vote in zip(choices, by_votes, strict=True):
+            if choice.cost + LEAST_GAIN > utility.stake * (1 - confidence):
+                continue
+            if_wrong, if_right = probability.second_chances(
+                draft.prospect, choice.prospect, choice.model is model
+            )
+            won, lost = (1 - confidence) * if_wrong, confidence * (1 - if_right)
+            separation = choice.model.scale.separation
+            gain = probability.worth_of_looking(won, lost, separation)
+            gain *= 1 + SECOND_OPINION * min(separation / 2, 1.0) ** 2
+            worth = utility.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))
+            worth = worth * utility.if_right(choice.seconds + choice.wait_s) - choice.cost
+            if worth > most:
+                best, most = choice, worth
+        return best
+
+    def _look(self, now: float, step: Step, choices: Sequence[Choice]) -> ExpectedUtility:
+        """Fill in each choice's price and wait, and plan the rest of the job on those terms."""
+        for choice in choices:
+            model = choice.model
+            choice.price = self.prices.quote(model)
+            if model.waiting and step.priority is None:
+                step.priority = self.priority(now, step)
+            choice.wait_s = model.wait_s(step.priority or 0.0)
+        utility = ExpectedUtility(
+            now, step, choices, self.state.predictor.lengths, self.time_cost(step.job)
+        )
+        for choice in choices:
+            choice.cost = choice.price * (choice.seconds + choice.stall_s)
+            choice.cost += utility.time_cost * (choice.seconds + choice.wait_s)
+        return utility
+
+
+def _has_score(draft: Draft) -> bool:
+    return (
+        draft.completion.quality_score is not None and draft.run.choice.model.scale.separation > 0
+    )
+
+
+def _second_chance(
+    first: Choice, choices: Sequence[Choice], utility: ExpectedUtility, if_right: float
+) -> tuple[float, float]:
+    """The worth of being able to see this attempt's score and then make another.
+
+    Also gives the doubt in its output below which no other attempt could pay.
+    """
+    prospect, stake = first.prospect, utility.stake * if_right
+    noise, doubt = probability.adverse_noise(prospect.margin), 1 - prospect.chance
+    best, most, harmless_doubt = None, 0.0, 1.0
+    for second in reversed(choices):
+        cost = second.cost + LEAST_GAIN
+        if cost >= stake:
+            continue
+        correlation = prospect.correlation(second.prospect, second is first)
+        gain = stake * probability.rescue(noise, second.prospect.margin, correlation)
+        if cost < harmless_doubt * gain:
+            harmless_doubt = cost / gain
+        if (gain - cost) * doubt > most:
+            seconds = first.seconds + first.wait_s + second.seconds + second.wait_s
+            cost += utility.right(prospect.chance) * (if_right - utility.if_right(seconds))
+            won, lost = (gain - cost) * doubt, cost * (1 - doubt)
+            if won > 0 and (promise := won * won / (won + FALSE_ALARMS * lost)) > most:
+                best, most = (won, lost), promise
+    looking = probability.worth_of_looking(*best, first.model.scale.separation) if best else 0.0
+    return looking, harmless_doubt / (1 + SECOND_OPINION)

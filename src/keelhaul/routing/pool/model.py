@@ -1,0 +1,161 @@
+"""One model within a router: its servers, and the steps that wait for one of their slots."""
+
+import math
+from collections import defaultdict
+
+from keelhaul.config.schema import Model
+from keelhaul.routing.pool.allowance import Allowance
+from keelhaul.routing.pool.degradation import Degradation
+from keelhaul.routing.pool.limits import Profile
+from keelhaul.routing.pool.prefixes import PrefixIndex
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.speed import Speed
+from keelhaul.routing.pool.step_queue import StepQueue
+from keelhaul.routing.pool.work import Choice, Run, Step
+from keelhaul.routing.statistics.sampler import Sampler
+from keelhaul.routing.statistics.score_scale import Scale
+
+# Side requests start only below this load, so that few have to be closed for real steps.
+SPARE_BELOW = 0.9
+# The usual request's predicted length is a mean over about this many.
+USUAL_REQUESTS = 300
+
+
+class ModelState:
+    def __init__(self, model: Model, position: int) -> None:
+        self.config = model
+        self.name = model.name
+        # Where its weights are in the predictor's table.
+        self.position = position
+        # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
+        self.rank = 0
+        self.margin = 0.0
+        self.scale = Scale()
+        self.scored = False
+        self.compared = False
+        # The log-odds that an unscored output loses for each unit of overrun.
+        self.length_slope = 0.0
+        self.degradation = Degradation()
+        self.allowance = Allowance()
+        # Its side requests, oldest first.
+        self.sides: dict[Run, None] = {}
+        self.speed = Speed()
+        self.sampler = Sampler()
+        self.servers: list[Server] = []
+        # By URL, so that they outlast the slots here.
+        self.profiles = defaultdict[str, Profile](Profile)
+        # The largest `max_tokens` and the longest prompt that its servers have taken.
+        self.most_accepted_tokens = self.most_accepted_chars = 0
+        # Slots on healthy servers, and those servers that have one free.
+        self.slots = 0
+        self.open: list[Server] = []
+        # Its requests, and those of them that take up one of these slots. The others are on
+        # servers that are down, or whose slots have moved to another router.
+        self.running = 0
+        self.taken = 0
+        self.waiting: dict[Step, Choice] = {}
+        self.waiting_tokens = 0.0
+        self.running_tokens = 0.0
+        # The sum of `Run.occupancy` over its requests.
+        self._occupancy = 0.0
+        self._usual_tokens = self.speed.tokens
+        self._started = 0
+        self.queue = StepQueue()
+        self.prefixes = PrefixIndex()
+
+    @property
+    def tokens_in_flight(self) -> float:
+        """Predicted tokens still to come from the running and the waiting steps."""
+        return max(self.running_tokens + self.waiting_tokens, 0.0)
+
+    @property
+    def load(self) -> float:
+        """The running and the waiting steps, each weighed by its predicted tokens.
+
+        A usual step counts as 1. One that is about to end counts as 0, and an endless one as 2,
+        since it can hold no more than its own slot.
+        """
+        load = self.taken * self._occupancy / self.running if self.running else 0.0
+        if waiting := len(self.waiting):
+            load += waiting * self._chance_of_outlasting(self.waiting_tokens / waiting)
+        return 2 * load
+
+    @property
+    def has_spare_slot(self) -> bool:
+        """Whether it would take a side request."""
+        is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
+        return is_quiet and self.config.side_requests and bool(self.open)
+
+    def recount(self, server: Server) -> None:
+        """Call after any change to a server's health, slots or runs."""
+        slots = server.slots if server.healthy else 0
+        self.slots += slots - server.counted_slots
+        server.counted_slots = slots
+        taken = len(server.runs) if len(server.runs) < slots else slots
+        self.taken += taken - server.counted_runs
+        server.counted_runs = taken
+        is_open = slots > 0 and server.has_free_slot
+        if is_open != server.is_open:
+            server.is_open = is_open
+            if is_open:
+                self.open.append(server)
+            else:
+                self.open.remove(server)
+
+    def note_start(self, run: Run) -> None:
+        self.running += 1
+        self._started += self._started < USUAL_REQUESTS
+        self._usual_tokens += (run.predicted_rest - self._usual_tokens) / self._started
+        self.reserve(run, run.predicted_rest)
+
+    def reserve(self, run: Run, tokens: float) -> None:
+        """Revise what a request has still to write. A silent one counts as a usual one."""
+        occupancy = self._chance_of_outlasting(tokens or self._usual_tokens)
+        self._occupancy += occupancy - run.occupancy
+        self.running_tokens += tokens - run.reserved_tokens
+        run.occupancy, run.reserved_tokens = occupancy, tokens
+
+    def note_end(self, run: Run) -> None:
+        self.running -= 1
+        self._occupancy = self._occupancy - run.occupancy if self.running else 0.0
+        self.running_tokens = self.running_tokens - run.reserved_tokens if self.running else 0.0
+
+    def has_server_for(self, now: float, step: Step) -> bool:
+        """Whether it has a healthy server that has not lately let this step down."""
+        shunned = [s for s, until in step.avoided.items() if until > now and s.model is self]
+        return self.slots > sum(server.counted_slots for server in shunned)
+
+    def enqueue(self, step: Step, choice: Choice, priority: float) -> None:
+        self.waiting[step] = choice
+        self.waiting_tokens += choice.tokens
+        self.queue.join(step, priority)
+
+    def withdraw(self, step: Step) -> None:
+        self.queue.leave(step)
+        tokens = self.waiting.pop(step).tokens
+        self.waiting_tokens = self.waiting_tokens - tokens if self.waiting else 0.0
+
+    def wait_s(self, priority: float = math.inf) -> float:
+        """The predicted wait for a slot, by default from the back of the queue."""
+        if self.open and not self.waiting:
+            return 0.0
+        # The first steps in line get the slots of the running requests, as those end. The steps
+        # after them get the slots of those first steps.
+        place, speed = self.queue.ahead_of(priority) + 1, self.speed
+        tokens = min(place, self.slots) * self._typical_rest()
+        if place > self.slots:
+            tokens += (place - self.slots) * self.waiting_tokens / len(self.waiting)
+        return (tokens * speed.token_s + place * speed.prefill_s) / self.slots
+
+    def _chance_of_outlasting(self, tokens: float) -> float:
+        """That a request outlasts a usual one, if both lengths are exponentially distributed."""
+        return tokens / (tokens + self._usual_tokens)
+
+    def _typical_rest(self) -> float:
+        """The tokens that would free slots as fast as now, if every request had that many left.
+
+        It is not the mean, because one endless request does not delay the other slots.
+        """
+        if not self.running:
+            return self._usual_tokens
+        return self._usual_tokens * self._occupancy / (self.running - self._occupancy)

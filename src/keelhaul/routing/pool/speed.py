@@ -1,0 +1,86 @@
+"""How fast one model's servers are, as measured from here."""
+
+import msgspec
+
+from keelhaul.routing.pool.prefill import Prefill
+
+MEMORY = 50
+# A measure from this many requests is half trusted, where trusting it would refuse a job.
+HALF_TRUSTED = 5
+# A first request may also be waiting on a new connection or on a busy process.
+SETTING_UP_S = 0.5
+
+
+class Speed(msgspec.Struct):
+    """Running means over about the last `MEMORY` requests."""
+
+    samples: int = 0
+    # Until a model has been measured, it is taken to be quick, so that it gets tried.
+    tokens: float = 100.0
+    decode_s: float = 0.5
+    # While none has finished: the longest that one has run.
+    longest_unfinished_s: float = 0.0
+    prefill_s: float = 0.0
+    prefill: Prefill = msgspec.field(default_factory=Prefill)
+    # The longest pause within a stream.
+    pause_s: float = 0.0
+    output_chars: float = 400.0
+    prompt_chars_per_token: float = 4.0
+    # Requests that finished, by how much each says about the usual one.
+    experience: float = 0.0
+
+    @property
+    def step_s(self) -> float:
+        return self.prefill_s + self.decode_s
+
+    @property
+    def least_step_s(self) -> float:
+        """A step's time as far as it is certain. It is 0 if nothing is known."""
+        if self.samples:
+            return self.step_s * self.samples / (self.samples + HALF_TRUSTED)
+        return max(self.longest_unfinished_s - SETTING_UP_S, 0.0)
+
+    @property
+    def token_s(self) -> float:
+        return self.decode_s / self.tokens
+
+    @property
+    def chars_per_token(self) -> float:
+        return max(self.output_chars / self.tokens, 1.0)
+
+    def first_token_s(self, prompt_chars: int, cached_chars: float = 0.0) -> float:
+        return self.prefill.seconds(prompt_chars, cached_chars) if self.samples else self.prefill_s
+
+    def seconds(self, prompt_chars: int, tokens: float, cached_chars: float = 0.0) -> float:
+        return self.first_token_s(prompt_chars, cached_chars) + tokens * self.decode_s / self.tokens
+
+    def observe(
+        self, prefill_s: float, tokens: int, chars: int, decode_s: float, pause_s: float
+    ) -> None:
+        self.samples += 1
+        rate = 1 / min(self.samples, MEMORY)
+        self.tokens += rate * (max(tokens, 1) - self.tokens)
+        self.output_chars += rate * (chars - self.output_chars)
+        self.decode_s += rate * (max(decode_s, 1e-6) - self.decode_s)
+        self.prefill_s += rate * (prefill_s - self.prefill_s)
+        self.pause_s += rate * (pause_s - self.pause_s)
+
+    def observe_unfinished(
+        self, age_s: float, prefill_s: float, decode_s: float, chars: int
+    ) -> None:
+        """Before any request has finished, the oldest stream shows the speed."""
+        if age_s > self.longest_unfinished_s:
+            self.longest_unfinished_s = age_s
+            self.prefill_s = max(self.prefill_s, prefill_s)
+            if chars and decode_s > SETTING_UP_S:
+                self.decode_s = decode_s * self.output_chars / chars
+
+    def observe_pause(self, pause_s: float) -> None:
+        """A stream went on after a long pause, which on a very slow server is the usual thing."""
+        self.pause_s += max(pause_s - self.pause_s, 0.0) / min(self.samples + 1, MEMORY)
+
+    def observe_prompt(self, chars: int, tokens: int) -> None:
+        # In a short prompt the chat template's own tokens would hide the ratio.
+        if tokens >= 200 and chars:
+            rate = 1 / min(self.samples + 1, 10)
+            self.prompt_chars_per_token += rate * (chars / tokens - self.prompt_chars_per_token)

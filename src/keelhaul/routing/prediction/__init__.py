@@ -1,0 +1,1 @@
+"""Predicts a step's length, its speed, its chance of being right and how much that matters."""

@@ -1,0 +1,147 @@
+"""Predicts how long steps will be. Lengths are log-normal, and a job's steps share a factor."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, Draft
+from keelhaul.routing.statistics.effects import Effect
+from keelhaul.routing.statistics.features import Features
+from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import bounded
+from keelhaul.routing.statistics.regression import Regression
+from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, Positions, Table
+
+GUESSED_LOG_TOKENS = math.log(100)
+STEP_RATE = 0.02
+JOB_RATE = 0.005
+LEAST_VARIANCE = 0.02
+MOST_VARIANCE = 3.0
+MOST_RESIDUAL = 6.0
+
+
+class Variances(msgspec.Struct):
+    """Of log length: between the steps of a job, between jobs, and between models on one job."""
+
+    step: float = 0.4
+    job: float = 0.4
+    model: float = 0.03
+
+
+class Lengths:
+    def __init__(self, table: Table) -> None:
+        self.regression = Regression(LENGTH_PRIOR, table)
+        self.variances = Variances()
+
+    def size(self, features: Features) -> Effect:
+        mean = self.regression.job_mean(features.words)
+        return Effect(mean, self.variances.job, self.variances.model)
+
+    def conclude(self, words: Positions, size: Effect) -> None:
+        variances = self.variances
+        self.regression.conclude(words, size)
+        if size.own:
+            variances.job = _follow(variances.job, size.mean - size.prior_mean, size.variance)
+        for mean, variance in size.own_parts():
+            variances.model = _follow(variances.model, mean, variance)
+
+    def spread(self, forecast: Forecast) -> float:
+        return math.sqrt(self.variances.step + forecast.size.variance + forecast.size.own_variance)
+
+    def step_tokens(
+        self, forecast: Forecast, steps: Sequence[StepRequest], first: int
+    ) -> list[float]:
+        """The mean length, on a typical model, of each step from `first` on."""
+        weights, labels, tokens = self.regression.weights, forecast.features.steps, []
+        log_mean = GUESSED_LOG_TOKENS + forecast.size.mean + self.spread(forecast) ** 2 / 2
+        for index in range(first, len(steps)):
+            overall, kind, detail = labels[index]
+            mean = 1 + math.exp(log_mean + weights[overall] + weights[kind] + weights[detail])
+            limit = steps[index].max_tokens or DEFAULT_MAX_TOKENS
+            tokens.append(mean if mean < limit else limit)
+        return tokens
+
+    def bulks(self, features: Features) -> list[float]:
+        weights = self.regression.weights
+        logs = [weights[kind] + weights[detail] for _, kind, detail in features.steps]
+        mean = sum(logs) / len(logs)
+        return [log - mean for log in logs]
+
+    def verbosity(self, model: ModelState) -> float:
+        return math.exp(self.regression.weights[model.position])
+
+    def stretch(self, forecast: Forecast, model: ModelState) -> float:
+        """The model's verbosity on this job. One model may ramble where another is brief."""
+        position = model.position
+        return math.exp(self.regression.weights[position] + forecast.wordiness.get(position, 0.0))
+
+    def learn(
+        self, forecast: Forecast, index: int, model: ModelState, completion: Completion
+    ) -> float:
+        """From a step's first output. Returns its log-error over that error's variance."""
+        position = model.position
+        residual, unknown = self._residual(forecast, index, position, completion.output_tokens)
+        # An output that was cut short shows only that the step is at least this long.
+        if residual < 0 and completion.finish_reason == "length":
+            return 0.0
+        variance = self.variances.step
+        positions = *forecast.features.steps[index], position
+        spread = self.regression.observe(positions, residual, variance + unknown)
+        surprise = min(residual * residual / spread, 9.0) - 1
+        variance *= 1 + STEP_RATE * surprise * variance / spread
+        self.variances.step = max(variance, LEAST_VARIANCE)
+        _observe(forecast, position, residual, spread)
+        return residual / spread
+
+    def recall(self, forecast: Forecast, index: int, model: ModelState, tokens: int) -> float:
+        """As `learn`, for a recorded output, which tells only about its own job this time."""
+        residual, unknown = self._residual(forecast, index, model.position, tokens)
+        spread = self.variances.step + unknown
+        _observe(forecast, model.position, residual, spread)
+        return residual / spread
+
+    def _residual(
+        self, forecast: Forecast, index: int, model: int, tokens: int
+    ) -> tuple[float, float]:
+        """The error in a predicted log length, and the variance of the job's part in it."""
+        weights = self.regression.weights
+        overall, kind, detail = forecast.features.steps[index]
+        mean, shared, own = forecast.size.on(model)
+        mean += weights[overall] + weights[kind] + weights[detail] + weights[model]
+        return bounded(_log(tokens) - GUESSED_LOG_TOKENS - mean, MOST_RESIDUAL), shared + own
+
+    def compare(
+        self, forecast: Forecast, model: ModelState, completion: Completion, earlier: Draft
+    ) -> float:
+        """From a further output. Returns how far it overran the earlier one, as a logarithm."""
+        other, weights, size = earlier.run.choice.model, self.regression.weights, forecast.size
+        residual = _log(completion.output_tokens) - _log(earlier.completion.output_tokens)
+        if model is not other:
+            mean, shared, own = size.on(model.position)
+            residual -= mean + weights[model.position]
+            residual += size.on(other.position)[0] + weights[other.position]
+            spread = self.variances.step + shared + own
+            _observe(forecast, model.position, bounded(residual, MOST_RESIDUAL), spread)
+        return residual
+
+
+def _observe(forecast: Forecast, model: int, residual: float, spread: float) -> None:
+    size = forecast.size
+    size.observe(model, residual / spread, 1 / spread)
+    mean, shared, own = size.on(model)
+    narrowing = shared + own - size.variance - size.own_variance
+    forecast.wordiness[model] = mean - size.mean + narrowing / 2
+
+
+def _follow(variance: float, mean: float, left: float) -> float:
+    """Move a learned variance toward that of one effect, of which `left` is still unknown."""
+    variance += JOB_RATE * (mean * mean + left - variance)
+    return min(max(variance, LEAST_VARIANCE), MOST_VARIANCE)
+
+
+def _log(tokens: int) -> float:
+    return math.log(tokens) if tokens > 1 else 0.0

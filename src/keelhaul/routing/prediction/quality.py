@@ -1,0 +1,164 @@
+"""Predicts whether a model will get a step right.
+
+An attempt is right if its margin outweighs its noise. The margin is the model's place in the
+configured order, plus what has been learned of the model, of the step's labels and of the job. Luck
+has a variance of 1, split between the job, the step and the attempt, and between the models.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.statistics import probability
+from keelhaul.routing.statistics.effects import Effect, Lesson, Limits, Slope
+from keelhaul.routing.statistics.features import FeatureReader, Features
+from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import Prospect
+from keelhaul.routing.statistics.regression import Regression
+from keelhaul.routing.statistics.weight_table import (
+    DETAILS,
+    GROUPS,
+    KINDS,
+    MARGIN_PRIOR,
+    MODELS,
+    OVERALL,
+    PAIRS,
+    TOPICS,
+    WORDS,
+    Table,
+)
+
+# Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
+WEAKEST_MARGIN = 0.55
+MARGIN_RANGE = 1.3
+MOST_MARGIN = 3.2
+# The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
+SHARED_NOISE = 0.5
+# Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
+SIZE_SLOPE = -0.18
+# Steps whose log lengths vary less than this within a job are taken to be one task, repeated.
+REPEATED_VARIANCE = 0.05
+
+
+class Bounds(NamedTuple):
+    lasting_noise: Limits
+    job_spread: Limits
+    random_effect_spread: Limits
+
+
+def _bounds(lasting_noise: float, job_spread: float, random_effect_spread: float) -> Bounds:
+    return Bounds(
+        Limits(0.1, lasting_noise, 1000.0),
+        Limits(math.log(0.3), math.log(job_spread), 300.0),
+        Limits(math.log(0.02), math.log(random_effect_spread), 300.0),
+    )
+
+
+# A job's scores share noise as well as rightness, so they overstate how alike its attempts are.
+USUAL_BOUNDS = _bounds(0.7, 0.6, 0.3)
+REPEATED_BOUNDS = _bounds(0.95, 9.0, 9.0)
+
+
+def _slope(value: float, precision: float) -> Slope:
+    return msgspec.field(default_factory=lambda: Slope(value, precision))
+
+
+class Traits(msgspec.Struct):
+    """What holds across all jobs."""
+
+    # An output tends to be wrong if it is longer than predicted, or than another at the same step.
+    overrun: Slope = _slope(-0.15, 30.0)
+    excess: Slope = _slope(-1.0, 0.3)
+    # The part of a step's noise that a second attempt on the same model has again.
+    lasting_noise: Slope = _slope(0.7, 30.0)
+    # How much jobs vary, and models on one job, against the steps of a job. Logarithms of variance.
+    job_spread: Slope = _slope(math.log(0.4), 3.0)
+    random_effect_spread: Slope = _slope(math.log(0.1), 1.0)
+
+
+def ordered_margin(rank: int, models: int) -> float:
+    return WEAKEST_MARGIN + MARGIN_RANGE * (rank / (models - 1) if models > 1 else 0.5)
+
+
+class Quality:
+    def __init__(self, table: Table, reader: FeatureReader) -> None:
+        self.regression = Regression(MARGIN_PRIOR, table)
+        self._pairs = reader.pairs
+        self.traits = Traits()
+        self.bounds = USUAL_BOUNDS
+
+    def follow_lengths(self, step_variance: float) -> None:
+        self.bounds = REPEATED_BOUNDS if step_variance < REPEATED_VARIANCE else USUAL_BOUNDS
+
+    def ease(self, features: Features) -> Effect:
+        job, random_effect = (
+            math.exp(s.value) for s in (self.traits.job_spread, self.traits.random_effect_spread)
+        )
+        total = 1 + job + random_effect
+        return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
+
+    def forget_scores(self) -> None:
+        """Scores have proved useless, so what they taught is noise."""
+        taught = [OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS, TOPICS]
+        self.regression.forget(np.concatenate([r.start + np.arange(r.size) for r in taught]))
+        self.traits = Traits()
+
+    def noise(self, forecast: Forecast) -> Effect:
+        """Of a new step, as far as another attempt would share it."""
+        return Effect(0.0, *self._split_noise(forecast)[:2])
+
+    def _split_noise(self, forecast: Forecast) -> tuple[float, float, float]:
+        """A step's variance: what all models share, what one repeats, and what is new each time."""
+        variance, lasting = forecast.step_variance, self.traits.lasting_noise.value
+        shared = SHARED_NOISE if lasting > SHARED_NOISE else lasting
+        return variance * shared, variance * (lasting - shared), variance * (1 - lasting)
+
+    def prospects(
+        self, forecast: Forecast, index: int, models: Iterable[ModelState]
+    ) -> dict[ModelState, Prospect]:
+        weights, workflow = self.regression.weights, forecast.features.workflow
+        overall, kind, detail = forecast.features.steps[index]
+        base = weights[overall] + weights[kind] + weights[detail]
+        base += SIZE_SLOPE * (forecast.size.mean + forecast.bulks[index])
+        ease, noise, step_mean = forecast.ease, forecast.noise, 0.0
+        step_shared, step_own, fresh = self._split_noise(forecast)
+        prospects = {}
+        for model in models:
+            position = model.position
+            by_kind, by_workflow = self._pairs(kind, workflow, position)
+            learned = base + weights[position] + weights[by_kind] + weights[by_workflow]
+            learned += forecast.topics.get(position, 0.0)
+            job_mean, job_shared, job_own = ease.on(position)
+            if noise is not None:
+                step_mean, step_shared, step_own = noise.on(position)
+            total = job_shared + job_own + step_shared + step_own + fresh
+            deviation = math.sqrt(total)
+            margin = (model.margin + learned + job_mean + step_mean) / deviation
+            margin = probability.bounded(margin, MOST_MARGIN)
+            prospects[model] = Prospect(
+                margin,
+                probability.chance(margin),
+                (learned + ease.prior_mean) / deviation,
+                deviation,
+                (job_shared + job_own) / total,
+                (job_shared + step_shared) / total,
+                1 - fresh / total,
+            )
+        return prospects
+
+    def learn(self, forecast: Forecast, index: int, model: ModelState, lesson: Lesson) -> None:
+        """Teach the model's weights and the step's what an output showed of its margin."""
+        labels = forecast.features.steps[index]
+        pairs = self._pairs(labels[1], forecast.features.workflow, model.position)
+        self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
+
+    def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
+        """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""
+        self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, self.bounds.job_spread)
+        self.traits.random_effect_spread.learn(
+            ease.on(model.position)[0] - ease.mean, lesson, self.bounds.random_effect_spread
+        )

@@ -1,0 +1,63 @@
+"""Which steps matter. A wrong step may spoil a sound job, and a right one mend a spoiled job."""
+
+from functools import lru_cache
+
+from keelhaul.routing.statistics.effects import Lesson
+from keelhaul.routing.statistics.features import CACHED, Features
+from keelhaul.routing.statistics.regression import Regression
+from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
+
+# Until labels say otherwise: the chances of harm and of repair.
+HARM = 0.75
+REPAIR = 0.08
+# A job's longer steps are taken to carry more of its answer.
+BULK_HARM = 0.3
+LEAST_HARM = 0.05
+MOST_REPAIR = 0.9
+# Each chance's change for a weight of 1.
+HARM_UNIT = 1.0
+REPAIR_UNIT = 0.6
+
+# Weights for the step's kind, and for its being the job's last or not.
+_Positions = tuple[int, int]
+
+
+class Stakes:
+    def __init__(self, table: Table, regression: Regression) -> None:
+        self._table = table
+        self._regression = regression
+        self._positions = lru_cache(CACHED)(self._locate)
+        table.on_eviction.append(self._positions.cache_clear)
+
+    def predict(self, features: Features, bulks: list[float]) -> list[tuple[float, float]]:
+        """Each step's chances of harm and of repair."""
+        weights, last, chances = self._regression.weights, len(bulks) - 1, []
+        for index, bulk in enumerate(bulks):
+            harms, repairs = self._positions(features.steps[index][1], index == last)
+            harm = HARM + BULK_HARM * bulk
+            harm = 0.3 if harm < 0.3 else 1.0 if harm > 1 else harm
+            harm += HARM_UNIT * (weights[harms[0]] + weights[harms[1]])
+            repair = REPAIR + REPAIR_UNIT * (weights[repairs[0]] + weights[repairs[1]])
+            harm = LEAST_HARM if harm < LEAST_HARM else 1.0 if harm > 1 else harm
+            repair = 0.0 if repair < 0 else MOST_REPAIR if repair > MOST_REPAIR else repair
+            chances.append((harm, repair))
+        return chances
+
+    def learn(
+        self, kind: int, is_last: bool, chances: tuple[float, float], lessons: tuple[Lesson, Lesson]
+    ) -> None:
+        """`lessons` are for the step's harm and its repair, which were predicted as `chances`."""
+        ranges = (LEAST_HARM, 1.0, HARM_UNIT), (0.0, MOST_REPAIR, REPAIR_UNIT)
+        parts = zip(self._positions(kind, is_last), chances, lessons, ranges, strict=True)
+        for positions, chance, lesson, (least, most, unit) in parts:
+            # A chance that is at its limit must not wind up further.
+            if chance < most if lesson[0] > 0 else chance > least:
+                self._regression.learn(positions, unit, lesson)
+
+    def _locate(self, kind: int, is_last: bool) -> tuple[_Positions, _Positions]:
+        derived = self._table.derived
+        harms, repairs = (
+            (derived(CORRECTIONS, name, kind), derived(CORRECTIONS, (name, is_last)))
+            for name in ("harm", "repair")
+        )
+        return harms, repairs

@@ -1,0 +1,69 @@
+"""What a finished request shows of the speed of its model, its server and its job."""
+
+import math
+
+from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
+from keelhaul.routing.interface import Completion
+from keelhaul.routing.pool.server import MOST_SLOWNESS
+from keelhaul.routing.pool.work import Run
+
+SLOWNESS_RATE = 0.15
+# A request that takes this many times the usual suggests that its job's others will be slow too.
+UNUSUAL = 2.0
+LEAST_USUAL_S = 0.02
+
+
+def measure(now: float, run: Run, completion: Completion, woke_at: float, teaches: bool) -> None:
+    speed, prompt_chars = run.choice.model.speed, run.step.prompt_chars
+    if teaches and completion.prompt_tokens is not None:
+        speed.observe_prompt(prompt_chars, completion.prompt_tokens)
+    cached: float = run.cached_chars
+    if completion.cached_tokens is not None and completion.prompt_tokens:
+        cached = prompt_chars * min(completion.cached_tokens / completion.prompt_tokens, 1.0)
+        run.host.chars_read += run.cached_chars - cached
+    if speed.samples:
+        if run.started_at < woke_at:
+            # This process was stalled for some of that time.
+            return
+        usual_s = speed.seconds(prompt_chars, completion.output_tokens, cached)
+        _compare(now, run, usual_s if usual_s > LEAST_USUAL_S else LEAST_USUAL_S)
+    if teaches:
+        prefill_s, chars = _prefill_s(now, run), max(run.streamed_chars, len(completion.text))
+        decode_s, tokens = now - run.started_at - prefill_s, completion.output_tokens
+        speed.observe(prefill_s, tokens, chars, decode_s, run.longest_pause_s)
+        _learn_cache(run, cached, prefill_s, is_reported=completion.cached_tokens is not None)
+
+
+def _learn_cache(run: Run, cached: float, prefill_s: float, *, is_reported: bool) -> None:
+    prefill, chars = run.choice.model.speed.prefill, run.step.prompt_chars
+    if run.matched_chars >= SHORTEST_PREFIX_CHARS:
+        share: float | None = min(cached / run.matched_chars, 1.0)
+        if not is_reported:
+            share = prefill.timed_share(chars, run.matched_chars, prefill_s)
+        if share is not None:
+            prefill.observe_hit(run.match_age, share)
+    elif cached >= SHORTEST_PREFIX_CHARS and not prefill.is_cached:
+        # The server has begun to cache, and what was learned no longer holds.
+        prefill.expect_hits()
+    prefill.observe(chars, cached, prefill_s)
+
+
+def _prefill_s(now: float, run: Run) -> float:
+    first_at = now if run.first_heard_at is None else min(run.first_heard_at, now)
+    return max(first_at - run.started_at, 0.0)
+
+
+def _compare(now: float, run: Run, usual_s: float) -> None:
+    model, server, job, took_s = run.choice.model, run.host, run.step.job, now - run.started_at
+    job.extra_s = job.extra_prefill_s = 0.0
+    if took_s > UNUSUAL * usual_s:
+        # Only what the server is known to add is no sign of things to come.
+        best = min([other.slowness for other in model.servers if other.counted_slots], default=1.0)
+        excuse = min(server.slowness / best, UNUSUAL * 2) if server.slowness > UNUSUAL else 1.0
+        if took_s > UNUSUAL * usual_s * excuse:
+            job.extra_s = took_s - usual_s
+            job.extra_prefill_s = max(
+                _prefill_s(now, run) - model.speed.first_token_s(run.step.prompt_chars), 0.0
+            )
+    ratio = min(max(took_s / usual_s, 0.2), MOST_SLOWNESS)
+    server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)

@@ -1,0 +1,187 @@
+"""What a router has learned about lengths, quality and scores, and how it is shared and kept."""
+
+from collections import deque
+from collections.abc import Sequence
+
+import msgspec
+
+from keelhaul.routing.interface import Completion, Task
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.speed import Speed
+from keelhaul.routing.pool.work import Draft, Run
+from keelhaul.routing.prediction import timing
+from keelhaul.routing.prediction.lengths import Lengths, Variances
+from keelhaul.routing.prediction.quality import Quality, Traits
+from keelhaul.routing.prediction.stakes import Stakes
+from keelhaul.routing.quality_signals.agreement import Agreement
+from keelhaul.routing.quality_signals.calibration import Calibration
+from keelhaul.routing.quality_signals.decline import Declines
+from keelhaul.routing.quality_signals.judging import Judge
+from keelhaul.routing.quality_signals.labels import Labels
+from keelhaul.routing.quality_signals.validity import SequentialTest, Traces, Validity
+from keelhaul.routing.quality_signals.voting import Voting
+from keelhaul.routing.statistics import score_scale
+from keelhaul.routing.statistics.features import FeatureReader
+from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.regression import SavedRegression
+from keelhaul.routing.statistics.weight_table import MODELS, Table
+
+FORMAT = 6
+# Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
+CONCLUDED_JOBS = 8
+CONCLUDING_TICKS = 5
+
+
+class _Shared(msgspec.Struct, array_like=True):
+    format: int
+    lengths: bytes
+    quality: bytes
+    scales: dict[str, score_scale.News]
+    traces: Traces
+
+
+class _Saved(msgspec.Struct):
+    format: int
+    lengths: SavedRegression
+    quality: SavedRegression
+    models: dict[str, tuple[Speed, score_scale.Histogram]]
+    grants: dict[str, int]
+    test: SequentialTest
+    traits: Traits
+    variances: Variances
+
+
+class Predictor:
+    def __init__(self, models: Sequence[ModelState]) -> None:
+        self._models = models
+        self._table = Table()
+        self._reader = FeatureReader(self._table)
+        self.lengths = Lengths(self._table)
+        self.quality = Quality(self._table, self._reader)
+        regression = self.quality.regression
+        self.agreement = Agreement(models, self._table, regression)
+        self._calibration = Calibration(self._table, regression)
+        self._declines = Declines(models, regression)
+        self._validity = Validity(models)
+        self._stakes = Stakes(self._table, regression)
+        self.judge = Judge(self.quality, self._declines, self._validity)
+        self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
+        self._labels = Labels(
+            self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
+        )
+        self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
+        self._ticks = 0
+
+    def position(self, model: str) -> int:
+        return self._table.position(MODELS, model)
+
+    def forecast(self, task: Task) -> Forecast:
+        features = self._reader.read(task.request)
+        size, ease = self.lengths.size(features), self.quality.ease(features)
+        bulks = self.lengths.bulks(features)
+        topics = self.quality.regression.topics(features.words, [t.position for t in self._models])
+        return Forecast(features, size, ease, bulks, self._stakes.predict(features, bulks), topics)
+
+    def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
+        """Learn from an output, and say how likely it is to be right."""
+        step, model, forecast = run.step, run.choice.model, run.step.job.forecast
+        weight = model.sampler.draw()
+        model.scored = completion.quality_score is not None
+        timing.measure(now, run, completion, woke_at, weight > 0)
+        if step.best is None:
+            overrun = self.lengths.learn(forecast, step.index, model, completion)
+        else:
+            overrun = self.lengths.compare(forecast, model, completion, step.best)
+        draft = Draft(run, completion, now, run.choice.prospect)
+        self.judge.weigh(draft, overrun, weight)
+        self.voting.read(draft, weight > 0)
+        return draft
+
+    def note_end(self, forecast: Forecast) -> None:
+        self._ended.append(forecast)
+
+    def feedback(self, task: Task, correct: bool) -> None:
+        if not self._labels.is_telling(task.request.tenant, correct):
+            return
+        forecast, models = self.forecast(task), {model.name: model for model in self._models}
+        self._labels.learn(forecast, task.results, models, correct)
+        self.quality.regression.conclude(forecast.features.words, forecast.ease, forecast.topics)
+
+    def tick(self, now: float) -> None:
+        self._ticks += 1
+        self._table.make_room([model.position for model in self._models])
+        for model in self._models:
+            model.sampler.tick()
+        # The two are the longest things that a router does, so they never share a tick.
+        if self._ticks % CONCLUDING_TICKS:
+            self._calibrate()
+            return
+        self._declines.tick(now)
+        is_vouched_for = self._calibration.has_measured_scores or any(
+            model.scale.is_clear for model in self._models
+        )
+        if self._validity.review(is_vouched_for):
+            self.quality.forget_scores()
+            self._declines.forget()
+        while self._ended:
+            self._conclude(self._ended.popleft())
+
+    def _conclude(self, forecast: Forecast) -> None:
+        words = forecast.features.words
+        self.lengths.conclude(words, forecast.size)
+        # A long job may end after the scores that it read were found to be useless.
+        if not forecast.favour or any(model.scale.separation for model in self._models):
+            self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+
+    def _calibrate(self) -> None:
+        score_scale.calibrate([model.scale for model in self._models])
+        self.quality.follow_lengths(self.lengths.variances.step)
+        for model in self._models:
+            self._calibration.correct(model, self._validity.test.is_lost)
+
+    def share(self) -> bytes | None:
+        lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
+        news = {model.name: news for model in self._models if (news := model.scale.share())}
+        traces = self._validity.share()
+        if lengths or quality or news or traces.count:
+            return msgspec.msgpack.encode(_Shared(FORMAT, lengths, quality, news, traces))
+        return None
+
+    def absorb(self, data: bytes) -> None:
+        shared = msgspec.msgpack.decode(data, type=_Shared)
+        if shared.format != FORMAT:
+            return
+        self.lengths.regression.absorb(shared.lengths)
+        self.quality.regression.absorb(shared.quality)
+        self._validity.absorb(shared.traces)
+        for model in self._models:
+            if model.name in shared.scales:
+                model.scale.absorb(shared.scales[model.name])
+
+    def save(self) -> bytes:
+        saved = _Saved(
+            FORMAT,
+            self.lengths.regression.save(),
+            self.quality.regression.save(),
+            {model.name: (model.speed, model.scale.save()) for model in self._models},
+            {model.name: model.allowance.grant for model in self._models},
+            self._validity.test,
+            self.quality.traits,
+            self.lengths.variances,
+        )
+        return msgspec.msgpack.encode(saved)
+
+    def restore(self, data: bytes) -> None:
+        saved = msgspec.msgpack.decode(data, type=_Saved)
+        if saved.format != FORMAT:
+            raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")
+        self.lengths.regression.restore(saved.lengths)
+        self.lengths.variances = saved.variances
+        self.quality.regression.restore(saved.quality)
+        self.quality.traits, self._validity.test = saved.traits, saved.test
+        for model in self._models:
+            if model.name in saved.models:
+                model.speed, histogram = saved.models[model.name]
+                model.scale.restore(histogram)
+                model.allowance.grant = min(model.allowance.grant, saved.grants[model.name])
+                self._calibrate()

@@ -1,0 +1,179 @@
+"""Judges outputs by their scores and lengths, keeps a step's best, and learns from each."""
+
+import math
+
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.work import Draft, Signals, Step
+from keelhaul.routing.prediction.quality import Quality
+from keelhaul.routing.quality_signals.decline import Declines
+from keelhaul.routing.quality_signals.validity import Validity
+from keelhaul.routing.statistics import probability
+from keelhaul.routing.statistics.effects import Effect, Lesson, Limits
+from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import Prospect
+from keelhaul.routing.statistics.score_scale import Scale
+
+OVERRUN = Limits(-0.6, 0.6, 3000.0)
+EXCESS = Limits(-5.0, 5.0, 10.0)
+MOST_OVERRUN = 8.0
+MOST_EXCESS = 1.0
+# A score that moves an output's chance of being right by this much.
+SURPRISE = 0.35
+
+
+class Judge:
+    def __init__(self, quality: Quality, declines: Declines, validity: Validity) -> None:
+        self._validity = validity
+        self._declines = declines
+        self._quality = quality
+
+    def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
+        """Set the draft's evidence, and learn from it as from `weight` outputs.
+
+        `overrun` is what `Lengths` made of the output.
+        """
+        step, model, score = draft.run.step, draft.run.choice.model, draft.completion.quality_score
+        best, prior, traits = step.best, draft.prospect.chance, self._quality.traits
+        if best is not None:
+            same_model = best.run.choice.model is model
+            draft.beside_best = probability.second_chances(
+                best.prospect, draft.prospect, same_model
+            )
+        if score is not None and weight:
+            expected = prior if best is None else _chance_beside(best, draft)
+            # A model that is given the hard steps will score low, and its scale allows for that.
+            model.scale.add(
+                score, probability.chance(probability.probit(expected) - draft.prospect.learned)
+            )
+        # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
+        rank = model.scale.rank(score) if best is None else None
+        if rank is not None:
+            self._validity.note(step.job.forecast, model, rank, draft.prospect.learned)
+        if score is None or not model.scale.separation:
+            length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
+            draft.signals = Signals(rank, length)
+            draft.evidence = math.exp(model.length_slope * length)
+            return
+        draft.signals = Signals(rank)
+        slope, most, limits = traits.overrun, MOST_OVERRUN, OVERRUN
+        if best is not None:
+            slope, most, limits = traits.excess, MOST_EXCESS, EXCESS
+        length = probability.bounded(overrun, most)
+        by_length = math.exp(slope.value * length)
+        if best is not None:
+            best.evidence /= by_length
+            prior = _chance_beside(best, draft)
+        unscored = probability.judged(prior, by_length)
+        by_score, scored = _read_score(score, model.scale, step.job.forecast, unscored)
+        draft.evidence = by_length * by_score
+        if best is None or model is not best.run.choice.model:
+            self._declines.note_score(draft.run.host, unscored, scored)
+        # Surprises are few and say the most, so none is passed over and each stands for itself.
+        if abs(scored - unscored) > SURPRISE:
+            weight = 1
+        if weight:
+            gradient, curvature = probability.lesson(unscored, by_score, model.scale.separation)
+            lesson = weight * gradient, weight * curvature
+            slope.learn(length, lesson, limits)
+            self._learn(step, model, in_margin(lesson, prior, draft.prospect))
+
+    def keep(self, step: Step, draft: Draft) -> None:
+        """Add an output to the step's. Of two, the loser lives on only as news of the step."""
+        step.drafts.append(draft)
+        best, forecast = step.best, step.job.forecast
+        if draft.vote is not None:
+            step.voters.append(draft)
+        if best is None:
+            step.best = draft
+            return
+        if step.is_polled:
+            return
+        if_wrong, if_right = draft.beside_best
+        gain = (1 - best.prospect.chance) * if_wrong * draft.evidence
+        if gain > best.prospect.chance * (1 - if_right) * best.evidence:
+            best, draft = draft, best
+        self._lose(forecast, draft.run.choice.model, draft.prospect, draft.evidence)
+        model = best.run.choice.model
+        step.prospects = self._quality.prospects(forecast, step.index, [model])
+        step.best, best.prospect = best, step.prospects[model]
+
+    def commit(self, step: Step, draft: Draft) -> None:
+        forecast = step.job.forecast
+        if not step.is_polled:
+            absorb(draft.run.choice.model, draft.prospect, draft.evidence, forecast.ease)
+        forecast.advance(step.index, draft.confidence)
+
+    def recall(
+        self,
+        forecast: Forecast,
+        model: ModelState,
+        prospect: Prospect,
+        score: float | None,
+        overrun: float,
+    ) -> tuple[Signals, float]:
+        """The signals and the evidence of a recorded output, which teaches nothing this time."""
+        rank, length = model.scale.rank(score), probability.bounded(overrun, MOST_OVERRUN)
+        if score is None or not model.scale.separation:
+            return Signals(rank, length), math.exp(model.length_slope * length)
+        by_length = math.exp(self._quality.traits.overrun.value * length)
+        unscored = probability.judged(prospect.chance, by_length)
+        return Signals(rank), by_length * _read_score(score, model.scale, forecast, unscored)[0]
+
+    def recall_loser(
+        self, forecast: Forecast, index: int, model: ModelState, score: float | None
+    ) -> None:
+        prospect = self._quality.prospects(forecast, index, [model])[model]
+        self._lose(forecast, model, prospect, self.recall(forecast, model, prospect, score, 0.0)[1])
+
+    def _lose(
+        self, forecast: Forecast, model: ModelState, prospect: Prospect, evidence: float
+    ) -> None:
+        forecast.noise = forecast.noise or self._quality.noise(forecast)
+        absorb(model, prospect, evidence, forecast.ease, forecast.noise)
+
+    def _learn(self, step: Step, model: ModelState, lesson: Lesson) -> None:
+        best, forecast = step.best, step.job.forecast
+        if best is None or model is not best.run.choice.model:
+            self._quality.learn(forecast, step.index, model, lesson)
+        elif len(step.drafts) == 1:
+            noise = probability.surprise(best.prospect, best.evidence) / best.prospect.deviation
+            lasting_noise = self._quality.traits.lasting_noise
+            lasting_noise.learn(
+                noise * forecast.step_variance, lesson, self._quality.bounds.lasting_noise
+            )
+        if best is None:
+            self._quality.learn_spreads(forecast.ease, model, lesson)
+
+
+def _chance_beside(best: Draft, other: Draft) -> float:
+    """The other's chance of being right, from what the best has shown."""
+    if_wrong, if_right = other.beside_best
+    return min(max(if_wrong + best.confidence * (if_right - if_wrong), 0.001), 0.999)
+
+
+def _read_score(
+    score: float, scale: Scale, forecast: Forecast, prior: float
+) -> tuple[float, float]:
+    """Its evidence, less the favour that the job's scores have, and the chance after that."""
+    evidence = scale.odds(score) * math.exp(-scale.separation * forecast.favour)
+    chance = probability.judged(prior, evidence)
+    noise = math.log(evidence) / scale.separation - scale.separation * (chance - 0.5)
+    forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)
+    forecast.favour_variance /= 1 + 0.8 * forecast.favour_variance
+    return evidence, chance
+
+
+def in_margin(lesson: Lesson, prior: float, prospect: Prospect) -> Lesson:
+    """Turn a lesson for the log-odds into one for the margin."""
+    steepness = probability.density(probability.probit(prior)) / (
+        prior * (1 - prior) * prospect.deviation
+    )
+    return lesson[0] * steepness, lesson[1] * steepness * steepness
+
+
+def absorb(model: ModelState, prospect: Prospect, evidence: float, *effects: Effect) -> None:
+    if evidence != 1:
+        gradient = probability.surprise(prospect, evidence)
+        curvature = max(gradient * (gradient + prospect.margin), 0.0) / prospect.deviation**2
+        for effect in effects:
+            effect.observe(model.position, gradient / prospect.deviation, curvature)

@@ -1,0 +1,260 @@
+"""Which models can run a step, and with what `max_tokens`.
+
+The router sees characters, not tokens. So the room in a context is an estimate, which a server's
+refusal or its count of the prompt corrects.
+"""
+
+import math
+from collections.abc import Sequence
+
+from keelhaul.config.permitted import permitted_ranks
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Completion, Failure
+from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import Choice, Run, Step
+
+TEMPLATE_TOKENS = 32
+# How much too low an estimate of a prompt's tokens often is.
+ESTIMATE_ERROR = 0.1
+# No tokenizer packs ordinary text tighter, so a prompt this long is not even tried.
+MOST_CHARS_PER_TOKEN = 12
+# An output is unlikely to pass this many times its predicted length.
+ROOM_MARGIN = 4
+# An output that was cut is made again only with this many times the room, or more.
+LEAST_GROWTH = 1.1
+# The default limit grows by this factor when it has cut an output, up to about the largest output.
+DEFAULT_GROWTH = 4
+MOST_DEFAULT_TOKENS = 1 << 18
+MAX_RESTARTS = 3
+# A request that is rejected for no stated limit is tried with less, down to this `max_tokens`.
+LEAST_GUESSED_TOKENS = 256
+# A cache that stays full for this long with nothing else of ours in it is too small for the step.
+FULL_CACHE_S = 10.0
+# A server whose cache was full may run this many more requests at once for each that it finishes.
+RUNNING_GROWTH = 0.125
+
+# Models, weakest first, each with the `max_tokens` to ask of it.
+MaxTokens = dict[ModelState, int]
+
+
+def room(step: Step, model: ModelState) -> int:
+    """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
+    if model in step.fits:
+        return step.fits[model].room
+    return model.config.context_tokens - _estimated_prompt_tokens(step, model)
+
+
+def _estimated_prompt_tokens(step: Step, model: ModelState) -> int:
+    return int(step.prompt_chars / model.speed.prompt_chars_per_token) + TEMPLATE_TOKENS
+
+
+def _ample_prompt_tokens(step: Step, model: ModelState) -> int:
+    return int((1 + ESTIMATE_ERROR) * _estimated_prompt_tokens(step, model)) + TEMPLATE_TOKENS
+
+
+def permitted_models(request: StepRequest, models: Sequence[ModelState]) -> Sequence[ModelState]:
+    """The models that the step's own fields leave it."""
+    if not request.is_restricted:
+        return models
+    return [models[rank] for rank in permitted_ranks(request, [model.config for model in models])]
+
+
+def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]:
+    """The models that might run the step, whatever the state of their servers."""
+    least_context = step.prompt_chars / MOST_CHARS_PER_TOKEN
+    return [
+        model
+        for model in permitted_models(step.request, models)
+        if model.config.context_tokens > least_context and model not in step.barred
+    ]
+
+
+def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
+    """The allowed models that are unlikely to cut the output short, or else the roomiest."""
+    allowed, wanted, limits = allowed_models(step, models), step.wanted_tokens, {}
+    for model in allowed:
+        tokens = room(step, model)
+        if tokens >= wanted:
+            limits[model] = wanted
+        elif tokens >= ROOM_MARGIN * step.tokens:
+            limits[model] = tokens
+    if limits or not allowed:
+        return limits
+    largest = max(model.config.context_tokens for model in allowed)
+    # An estimate of no room at all may be wrong, so the server gets the last word.
+    last_resort = min(max(largest // 16, 1), wanted)
+    return {
+        model: tokens if (tokens := room(step, model)) >= 1 else last_resort
+        for model in allowed
+        if model.config.context_tokens == largest
+    }
+
+
+def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
+    """The model's `max_tokens`, within the limits that this server has shown to earlier steps.
+
+    If those leave the step too little room, it asks regardless, and the server has the last word.
+    """
+    model = choice.model
+    profile = model.profiles[server.url]
+    if profile.room(0) == math.inf or model in step.fits:
+        return choice.max_tokens
+    tokens = profile.room(_ample_prompt_tokens(step, model))
+    return int(tokens) if 1 <= tokens < choice.max_tokens else choice.max_tokens
+
+
+def note_accepted(run: Run, completion: Completion) -> None:
+    """A server ran the request, so its limits are at least that large."""
+    model, prompt_tokens = run.choice.model, completion.prompt_tokens
+    profile, fit = model.profiles[run.server], run.step.fits.get(model)
+    run.host.most_running += RUNNING_GROWTH
+    if not _is_within_accepted(run):
+        model.most_accepted_tokens = max(model.most_accepted_tokens, run.max_tokens)
+        model.most_accepted_chars = max(model.most_accepted_chars, run.step.prompt_chars)
+    if run.max_tokens > profile.room(prompt_tokens or 0):
+        profile.context_tokens = profile.most_output_tokens = math.inf
+    if fit is None:
+        return
+    prompt_tokens = prompt_tokens or _ample_prompt_tokens(run.step, model)
+    if prompt_tokens + fit.refused_tokens < model.config.context_tokens:
+        for refuser in fit.unexplained:
+            refuser.context_tokens = prompt_tokens + run.max_tokens
+    if fit.is_guessed:
+        # The rejections were our fault, and one model's servers are usually set up alike.
+        run.step.rejections.clear()
+        for url in model.config.servers:
+            model.profiles[url].most_output_tokens = run.max_tokens
+
+
+def _is_within_accepted(run: Run) -> bool:
+    model = run.choice.model
+    return (
+        run.max_tokens <= model.most_accepted_tokens
+        and run.step.prompt_chars <= model.most_accepted_chars
+    )
+
+
+def guess_at_limit(run: Run) -> bool:
+    """The request was rejected with no word of a limit. Returns whether to try it with less.
+
+    Our own `max_tokens` is suspect if no server of the model has taken so large a request, and
+    the first rejection was not just one server's. A step searches in this way only once.
+    """
+    step, model = run.step, run.choice.model
+    fit = step.fits.get(model)
+    if fit is None or not fit.is_guessed:
+        if step.has_guessed_limit or model not in step.tries or _is_within_accepted(run):
+            return False
+        fit = step.fits.setdefault(model, Fit(run.max_tokens))
+        step.has_guessed_limit = fit.is_guessed = True
+    if run.max_tokens <= LEAST_GUESSED_TOKENS and not fit.cut_tokens:
+        del step.fits[model]
+        return False
+    fit.refusals += 1
+    fit.refused_tokens = run.max_tokens
+    if fit.cut_tokens:
+        fit.room = (fit.cut_tokens + run.max_tokens) // 2
+    else:
+        fit.room = run.max_tokens // (2 if fit.refusals == 1 else 4)
+    if fit.room <= LEAST_GROWTH * fit.cut_tokens:
+        step.barred.add(model)
+    return True
+
+
+def is_momentary(now: float, run: Run, failure: Failure) -> bool:
+    """Whether other requests had filled the cache. If so, the server is given fewer at once."""
+    step, model = run.step, run.choice.model
+    if not failure.cache_was_full or room(step, model) < 1:
+        return False
+    profile = model.profiles[run.server]
+    if run.host.runs:
+        # All of them fail together, so trying again with as many would never end.
+        profile.crowded_at, run.host.most_running = now, len(run.host.runs)
+        model.recount(run.host)
+    step.first_full_cache_at = min(step.first_full_cache_at, now)
+    return now - max(step.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
+
+
+def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> None:
+    """The request was too large for its server, or its output for the request. Choose the next."""
+    step, model = run.step, run.choice.model
+    fit = step.fits.setdefault(model, Fit(run.max_tokens))
+    if failure.cut_tokens is None:
+        _ask_for_less(run, failure, fit)
+    else:
+        _ask_for_more(run, failure.cut_tokens, failure.prompt_tokens, fit)
+    if min(fit.room, step.wanted_tokens) <= LEAST_GROWTH * fit.cut_tokens:
+        _give_up_on_server(run, fit)
+    if not fit.cut_tokens and model.profiles[run.server].room(0) >= model.config.context_tokens:
+        _share_refusal(step, fit, model.config.context_tokens, models)
+
+
+def _share_refusal(step: Step, fit: Fit, context_tokens: int, models: Sequence[ModelState]) -> None:
+    """The prompt is longer than was thought, so no model as small need repeat the search."""
+    for model in models:
+        if model.config.context_tokens <= context_tokens:
+            other = step.fits.setdefault(model, Fit(room(step, model)))
+            if not other.cut_tokens:
+                other.room = min(other.room, max(fit.room, 1))
+                other.refusals = max(other.refusals, fit.refusals)
+
+
+def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
+    step, model = run.step, run.choice.model
+    profile = model.profiles[run.server]
+    profile.context_tokens = failure.context_tokens or profile.context_tokens
+    profile.most_output_tokens = failure.most_output_tokens or profile.most_output_tokens
+    fit.refusals += 1
+    fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
+    if failure.context_tokens and failure.prompt_tokens:
+        # SGLang wants one token to spare.
+        stated: float = failure.context_tokens - failure.prompt_tokens - 1
+    elif failure.context_tokens:
+        # An estimate of no room at all may be wrong.
+        stated = max(profile.room(_ample_prompt_tokens(step, model)), failure.context_tokens // 16)
+    else:
+        stated = failure.most_output_tokens or math.inf
+    if stated < run.max_tokens:
+        fit.room = int(stated)
+        return
+    if stated == math.inf:
+        fit.unexplained.append(profile)
+    if fit.cut_tokens:
+        fit.room = (fit.cut_tokens + run.max_tokens) // 2
+    elif fit.refusals == 1:
+        # Most often the estimate was only a little low.
+        error = _ample_prompt_tokens(step, model) - _estimated_prompt_tokens(step, model)
+        fit.room = max(run.max_tokens - error, run.max_tokens // 2)
+    else:
+        fit.room = run.max_tokens // 2 ** min(fit.refusals - 1, 3)
+
+
+def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit) -> None:
+    step, model = run.step, run.choice.model
+    step.reason, step.tokens = "more_room", max(step.tokens, cut_tokens)
+    fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
+    if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.default_tokens:
+        step.default_tokens = min(DEFAULT_GROWTH * step.default_tokens, MOST_DEFAULT_TOKENS)
+    if cut_tokens < run.max_tokens:
+        fit.room = 0  # the server stopped at the end of its context
+        return
+    least_prompt_tokens = prompt_tokens or step.prompt_chars // MOST_CHARS_PER_TOKEN
+    fit.room = model.config.context_tokens - least_prompt_tokens
+    if fit.room >= fit.refused_tokens:
+        fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2
+
+
+def _give_up_on_server(run: Run, fit: Fit) -> None:
+    """And on its model too, unless the server has less room than the model's others may have."""
+    step, model = run.step, run.choice.model
+    shown = model.profiles[run.server].room(0)
+    no_larger = [server for server in model.servers if model.profiles[server.url].room(0) <= shown]
+    has_other = model.slots > sum(server.counted_slots for server in no_larger)
+    if has_other and shown < model.config.context_tokens and fit.restarts < MAX_RESTARTS:
+        step.avoided.update(dict.fromkeys(no_larger, math.inf))
+        del step.fits[model]
+        step.fits[model] = Fit(room(step, model), restarts=fit.restarts + 1)
+    else:
+        step.barred.add(model)

@@ -1,0 +1,95 @@
+"""What failures show about servers: does this server fail everyone, or this job everywhere?"""
+
+import math
+
+from keelhaul.routing.interface import Failure, Fault, Probe
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, Loss
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import SILENCE_S, Run, Step
+from keelhaul.routing.state import RouterState
+
+LOST_PROBE_S = 6.0
+LONGEST_RETRY_AFTER_S = 300.0
+# The server may be dying, perhaps of this very request.
+_LOSSES = (Fault.BROKEN, Fault.DISCONNECTED)
+
+
+def probe(state: RouterState, now: float, server: Server) -> None:
+    server.probed_at, server.probe_at = now, now + LOST_PROBE_S
+    state.actions.append(Probe(server.model.name, server.url))
+
+
+def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> None:
+    """Weigh a failure against its server."""
+    step, server, fault = run.step, run.host, failure.fault
+    if fault in _LOSSES and server.down_at is None:
+        _note_loss(state, now, run)
+    elif fault is Fault.UNREACHABLE and server.probed_at is None:
+        server.probe_at = now
+    if fault is Fault.OVERLOADED and failure.retry_after_s:
+        server.throttle(now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S), failure)
+    if fault in (Fault.OVERLOADED, Fault.UNREACHABLE, Fault.WRONG_MODEL):
+        # These say nothing of the request, so one job may bear witness again and again.
+        server.strike(now, run, failure, state.rng, witness=object())
+    elif server.breaker.worked_at > step.first_setback_at and not run.has_crashed:
+        # The server has served another request since this step began to fail.
+        step.fails_everywhere = True
+        for other in step.avoided:
+            other.forgive(step.job)
+    elif fault is Fault.REJECTED:
+        step.rejections[server] = (now, failure)
+    elif not step.fails_everywhere:
+        is_serving = fault in _LOSSES and now - server.heard_at < SILENCE_S
+        if not (step.setbacks and is_serving):
+            server.strike(now, run, failure, state.rng)
+
+
+def note_answer(state: RouterState, now: float, run: Run) -> None:
+    """The step can be done, so the servers that rejected it or fell silent on it were at fault."""
+    step = run.step
+    run.host.succeed(now, run)
+    for server, (rejected_at, failure) in step.rejections.items():
+        if server.breaker.worked_at < rejected_at:
+            server.strike(now, run, failure, state.rng)
+    step.rejections.clear()
+    for other in step.runs:
+        if other.stalled and other.host.down_at is None and now - other.host.heard_at > SILENCE_S:
+            other.host.strike(now, other, silence(now, other), state.rng)
+
+
+def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
+    """The server has gone down. Returns the steps that are suspected of causing that."""
+    losses = {s: loss for s, loss in server.lost.items() if probed_at - loss.at < CRASH_WINDOW_S}
+    server.lost.clear()
+    for run in server.runs:
+        if not run.has_crashed:
+            run.has_crashed = True
+            losses[run.step.original or run.step] = _loss(run, run.last_heard_at or run.started_at)
+    suspects = [step for step in losses if step.job.step is step]
+    is_alone = sum(bool(step.crashes) for step in suspects) <= 1
+    for step in suspects:
+        losses[step].alone = is_alone
+        step.crashes.append(losses[step])
+        step.suspected_until = math.inf
+        step.avoided.setdefault(server, now)
+    return suspects
+
+
+def silence(now: float, run: Run) -> Failure:
+    return Failure(Fault.BROKEN, f"nothing, for {run.silent_s(now):.0f} s")
+
+
+def _note_loss(state: RouterState, now: float, run: Run) -> None:
+    # A side request carries its step's prompt, and can crash a server just as well.
+    step, server = run.step.original or run.step, run.host
+    if run.has_crashed or server.url not in state.servers:
+        return
+    if not server.lost and server.probed_at is None:
+        probe(state, now, server)
+    server.lost[step] = _loss(run, now)
+    step.avoided.setdefault(server, now)
+    step.suspected_until = max(step.suspected_until, now + CRASH_WINDOW_S)
+
+
+def _loss(run: Run, at: float) -> Loss:
+    return Loss(at, at - run.started_at, run.streamed_chars)

@@ -1,0 +1,50 @@
+"""Which steps try the servers that are out of service, so that those can show they are well."""
+
+import math
+from collections.abc import Collection
+
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import Choice, Step
+
+
+class Canaries:
+    def __init__(self) -> None:
+        # The servers that are out of service and may be tried, as the watch last saw them.
+        self.servers: dict[Server, None] = {}
+
+    def take(
+        self, now: float, step: Step, allowed: Collection[ModelState], choice: Choice | None
+    ) -> Server | None:
+        """A server for this step to try. `choice` is where it would go otherwise, if anywhere."""
+        if choice is None:
+            # The watch may not yet have seen the latest to fail.
+            servers = [
+                server for model in allowed for server in model.servers if not server.healthy
+            ]
+            servers.sort(key=lambda server: (server in step.avoided, len(server.runs)))
+        elif self.servers and not (step.setbacks or step.runs):
+            models = [model for model in allowed if model is choice.model or not model.slots]
+            servers = [server for server in self.servers if server.model in models]
+        else:
+            return None
+        for server in servers:
+            is_resting = server.throttled_until or server.degraded_until
+            if is_resting or not server.has_free_slot or not server.may_host(now, step):
+                continue
+            if now >= server.breaker.canary_at and not server.healthy:
+                server.breaker.canary_at = math.inf
+                return server
+            if server.down_at is None and _may_try_early(step, server, choice):
+                return server
+        return None
+
+
+def _may_try_early(step: Step, server: Server, choice: Choice | None) -> bool:
+    """Bad jobs can make a good server look bad, and other jobs must not wait for that."""
+    breaker = server.breaker
+    if not breaker.tripped or step.runs:
+        return False
+    if breaker.is_untested_by(step.job.tenant) and (choice is None or not server.runs):
+        return True
+    return choice is None and not step.awaits_recovery and not breaker.turns_work_away

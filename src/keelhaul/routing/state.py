@@ -1,0 +1,72 @@
+"""Everything that one router knows. A policy reads it; the mechanics change it."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+from random import Random
+
+from keelhaul.config.schema import Model
+from keelhaul.routing.backlog import Backlog
+from keelhaul.routing.interface import Action
+from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.step_queue import StepQueue
+from keelhaul.routing.pool.work import Step
+from keelhaul.routing.prediction.quality import ordered_margin
+from keelhaul.routing.predictor import Predictor
+
+FIRST_PROBES_S = 2.0
+
+
+class RouterState:
+    def __init__(self, seed: int) -> None:
+        self.rng = Random(seed)
+        # Weakest first.
+        self.models: list[ModelState] = []
+        self.servers: dict[str, Server] = {}
+        # Servers that are no longer held but still run something from here.
+        self.leaving: dict[str, Server] = {}
+        self.predictor = Predictor(self.models)
+        # Steps that wait for any model, while every slot is taken.
+        self.shared_queue = StepQueue()
+        self.backlog = Backlog(self.models, self.shared_queue, self.predictor)
+        # Steps that no healthy server may run.
+        self.stranded: dict[Step, None] = {}
+        self.closing: deque[tuple[float, Server]] = deque()
+        self.actions: list[Action] = []
+
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        old_models = {model.name: model for model in self.models}
+        old_servers = self.leaving | self.servers
+        self.models.clear()
+        self.servers = {}
+        for rank, config in enumerate(models):
+            model = old_models.get(config.name) or ModelState(
+                config, self.predictor.position(config.name)
+            )
+            if model.config is not config:
+                # A reload is how the operator says that servers have changed.
+                model.profiles.clear()
+                model.most_accepted_tokens = model.most_accepted_chars = 0
+            model.config, model.rank, model.servers = config, rank, []
+            model.margin = ordered_margin(rank, len(models))
+            self.models.append(model)
+            for url in config.servers:
+                if url not in slots:
+                    continue
+                server = old_servers.pop(url, None)
+                if server is None:
+                    server = Server(url, model, now + self.rng.uniform(0, FIRST_PROBES_S))
+                elif server.model is not model:
+                    # It moves with its requests, which still take up its slots.
+                    server.slots = 0
+                    server.model.recount(server)
+                    server.model = model
+                server.draining = url in config.draining
+                server.slots = 0 if server.draining else slots[url]
+                self.servers[url] = server
+                model.servers.append(server)
+                model.recount(server)
+        for server in old_servers.values():
+            server.slots = 0
+            server.model.recount(server)
+        self.leaving = {url: server for url, server in old_servers.items() if server.runs}

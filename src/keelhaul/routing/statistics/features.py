@@ -1,0 +1,78 @@
+"""Turns a job's labels and text into positions in the table of weights."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+from zlib import crc32
+
+import numpy as np
+
+from keelhaul.jobs.request import JobRequest
+from keelhaul.routing.statistics.weight_table import (
+    DETAILS,
+    GROUPS,
+    KINDS,
+    OVERALL,
+    PAIRS,
+    WORDS,
+    Positions,
+    Table,
+)
+
+HEAD_CHARS = 1200
+TAIL_CHARS = 400
+INSTRUCTION_CHARS = 200
+CACHED = 4096
+_WORD_BYTES = bytes(
+    byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)
+).lower()
+
+
+@dataclass(slots=True)
+class Features:
+    # The words and labels of the whole job.
+    words: Positions
+    workflow: int
+    # For each step: the overall weight, its kind, and its place in this workflow.
+    steps: list[tuple[int, int, int]]
+
+
+class FeatureReader:
+    def __init__(self, table: Table) -> None:
+        self._table = table
+        self._groups = lru_cache(CACHED)(self._locate_groups)
+        self._step = lru_cache(CACHED)(self._locate_step)
+        self.pairs = lru_cache(CACHED)(self._locate_pairs)
+        table.on_eviction += [cache.cache_clear for cache in (self._groups, self._step, self.pairs)]
+
+    def read(self, request: JobRequest) -> Features:
+        """Only the two ends of a long input are read."""
+        text = request.input_text
+        size_band = (request.input_chars**2).bit_length()
+        if len(text) > HEAD_CHARS + TAIL_CHARS:
+            text = f"{text[:HEAD_CHARS]} {text[-TAIL_CHARS:]}"
+        # Not a set, whose order differs between processes, and with it the rounding of every sum.
+        words = dict.fromkeys(text.encode(errors="replace").translate(_WORD_BYTES).split())
+        start, size = WORDS.start, WORDS.size
+        positions = [start + code % size for code in map(crc32, words)]
+        deadline_band = int((request.deadline_s or 0) ** 2).bit_length()
+        groups = self._groups(request.workflow, request.tenant, size_band, deadline_band)
+        steps = [
+            self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
+            for step in request.steps
+        ]
+        return Features(np.array(positions + groups), groups[0], steps)
+
+    def _locate_groups(
+        self, workflow: str | None, tenant: str | None, size: int, deadline: int
+    ) -> list[int]:
+        labels = {"workflow": workflow, "tenant": tenant, "size": size, "deadline": deadline}
+        return [self._table.position(GROUPS, *label) for label in labels.items()]
+
+    def _locate_step(self, workflow: str | None, kind: str, text: str) -> tuple[int, int, int]:
+        position = self._table.position
+        return OVERALL.start, position(KINDS, kind), position(DETAILS, workflow, kind, text)
+
+    def _locate_pairs(self, kind: int, workflow: int, model: int) -> tuple[int, int]:
+        """How one model differs on this kind of step, and on this workflow."""
+        derived = self._table.derived
+        return derived(PAIRS, "kind", kind, model), derived(PAIRS, "workflow", workflow, model)

@@ -1,0 +1,50 @@
+"""What is believed about one job."""
+
+from dataclasses import dataclass, field, replace
+
+from keelhaul.routing.statistics.effects import Effect
+from keelhaul.routing.statistics.features import Features
+
+
+@dataclass(slots=True)
+class Forecast:
+    features: Features
+    # How much longer its steps are than the usual (a logarithm), and how much easier (a margin).
+    size: Effect
+    ease: Effect
+    # How much longer each step is than the job's others, again as a logarithm.
+    bulks: list[float]
+    # For each step: the chance that being wrong spoils a sound job, and that being right mends one.
+    consequences: list[tuple[float, float]]
+    # By model: how much better than usual it does on jobs with these words, as a margin.
+    topics: dict[int, float]
+    # How much wordier than usual each model has been on this job, also as a logarithm.
+    wordiness: dict[int, float] = field(default_factory=dict)
+    # How kindly its outputs are scored, whether right or wrong, in deviations of a score's noise.
+    favour: float = 0.0
+    favour_variance: float = 0.09
+    # Its last first score, as a standard normal.
+    last_rank: float = 0.0
+    # The noise of the current step, once one of its outputs has lost to another.
+    noise: Effect | None = None
+    # The chance that the steps committed so far leave it on course for a right answer.
+    sound: float = 1.0
+
+    def copy(self) -> "Forecast":
+        size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
+        return replace(self, size=size, ease=ease, wordiness=wordiness, noise=None)
+
+    @property
+    def step_variance(self) -> float:
+        """The part of an attempt's noise that does not belong to the job."""
+        return 1 - self.ease.prior_variance - self.ease.own_variance
+
+    def stakes(self, index: int) -> tuple[float, float]:
+        """What `sound` becomes if this step is wrong, and how much higher if it is right."""
+        harm, repair = self.consequences[index]
+        return self.sound * (1 - harm), self.sound * harm + (1 - self.sound) * repair
+
+    def advance(self, index: int, confidence: float) -> None:
+        """The step is committed, with this chance of being right."""
+        if_wrong, stake = self.stakes(index)
+        self.sound, self.noise = if_wrong + stake * confidence, None

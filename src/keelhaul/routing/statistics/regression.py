@@ -1,0 +1,196 @@
+"""An online Bayesian regression: a step's value is its labels' weights plus its job's own effect.
+
+Each weight is an independent Gaussian. A job's effect starts from its text, tenant and workflow,
+follows what its steps show, and teaches those weights when the job ends.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from keelhaul.routing.statistics.effects import Effect, Lesson
+from keelhaul.routing.statistics.weight_table import CEILING, TABLE_SIZE, TOPICS, Positions, Table
+
+# By model: what a job's words predicted for that model alone.
+Topics = dict[int, float]
+
+MAX_SHARED_WEIGHTS = 512
+# A weight is worth sharing once its unshared evidence is this part of all that is known of it.
+SHARED_EVIDENCE = 0.05
+# One word or label of a job in this many is taken to tell, with that many times the usual variance.
+SPARSITY = 10.0
+LEVEL_RATE = 0.02
+
+_EVIDENCE = np.dtype([("key", "<u8"), ("precision", "<f4"), ("pull", "<f4")])
+
+
+class SavedRegression(msgspec.Struct):
+    evidence: bytes
+
+
+class Regression:
+    def __init__(self, prior: np.ndarray, table: Table) -> None:
+        self._prior = prior
+        self._table = table
+        table.weights.append(self)
+        self._means = np.zeros(TABLE_SIZE)
+        self.precisions = self._prior.copy()
+        self._sparse_means = np.zeros(TABLE_SIZE)
+        self._sparse_variances = 1 / self._prior
+        self._unshared_precisions = np.zeros(TABLE_SIZE)
+        self._unshared_pulls = np.zeros(TABLE_SIZE)
+        self._has_news = self._knows_topics = False
+        self._levels = defaultdict[int, float](float)
+        # Views give plain floats, which are several times faster than numpy's one at a time.
+        self.weights, *self._views = [
+            array.data.cast("B").cast("d")
+            for array in (
+                self._means,
+                self.precisions,
+                CEILING,
+                self._unshared_precisions,
+                self._unshared_pulls,
+            )
+        ]
+
+    def job_mean(self, positions: Positions) -> float:
+        return float(self._sparse_means.take(positions).sum())
+
+    def topics(self, positions: Positions, models: Sequence[int]) -> Topics:
+        if not self._knows_topics:
+            return dict.fromkeys(models, 0.0)
+        sums = self._sparse_means[self._table.topics(positions, models)].sum(axis=1)
+        return dict(zip(models, sums.tolist(), strict=True))
+
+    def observe(self, positions: Sequence[int], residual: float, noise: float) -> float:
+        """Move the weights toward one step's value. Returns the residual's expected variance."""
+        weights = self.weights
+        precisions, ceilings, unshared_precisions, unshared_pulls = self._views
+        spread = noise
+        for at in positions:
+            spread += 1 / precisions[at]
+        for at in positions:
+            precision, weight = precisions[at], weights[at]
+            gained = 1 / (spread - 1 / precision)
+            unshared_precisions[at] += gained
+            unshared_pulls[at] += gained * (weight + residual)
+            weights[at] = weight + residual / (precision * spread)
+            if precision < ceilings[at]:
+                precisions[at] = precision + gained
+        self._has_news = True
+        return spread
+
+    def learn(self, positions: Sequence[int], slope: float, lesson: Lesson) -> None:
+        """`lesson` is for a quantity that rises by `slope` for each unit of these weights."""
+        gradient, curvature = lesson[0] * slope, lesson[1] * slope * slope
+        if curvature > 1e-9:
+            self.observe(positions, gradient / curvature, 1 / curvature)
+
+    def reopen(self, position: int, precision: float) -> None:
+        """What the weight stands for has changed, so let it move quickly again."""
+        self.precisions[position] = min(self.precisions[position], precision)
+
+    def conclude(self, positions: Positions, effect: Effect, topics: Topics | None = None) -> None:
+        """Credit what a job's steps showed, if anything, to its words and labels.
+
+        With `topics`, what each model showed of its own goes to the words' weights for that model.
+        """
+        if not effect.own:
+            return
+        # For each set of weights: whose they are, their prediction, and a mean and two variances.
+        change = effect.mean - effect.prior_mean
+        rows = [(-1, effect.prior_mean, change, effect.variance, effect.prior_variance)]
+        for model, (mean, variance) in zip(effect.own, effect.own_parts(), strict=True):
+            if topics and model in topics:
+                rows.append((model, topics[model], mean, variance, effect.own_variance))
+        if models := [row[0] for row in rows[1:]]:
+            positions = np.concatenate((positions[None], self._table.topics(positions, models)))
+        else:
+            positions = positions[None]
+        means, variances = self._sparse_means[positions], self._sparse_variances[positions]
+        lessons = []
+        for (level, predicted, change, variance, prior), sum_ in zip(
+            rows, means.sum(axis=1).tolist(), strict=True
+        ):
+            curvature = max(1 - variance / prior, 0.0) / prior
+            # The level of all jobs is the steps' to learn. If both tried, they would drift apart.
+            gradient = change / prior + curvature * (predicted - sum_) - self._levels[level]
+            self._levels[level] += LEVEL_RATE * gradient
+            lessons.append((gradient, curvature))
+        gradients, curvatures = np.array(lessons).T[:, :, None]
+        share = 1 / (1 + curvatures * (variances.sum(axis=1, keepdims=True) - variances))
+        gained, pulls = curvatures * share, (gradients + curvatures * means) * share
+        self._unshared_precisions[positions] += gained
+        self._unshared_pulls[positions] += pulls
+        self._add(positions, gained, pulls)
+
+    def share(self) -> bytes:
+        if not self._has_news:
+            return b""
+        news = self._unshared_precisions / self.precisions
+        positions = np.flatnonzero(news > SHARED_EVIDENCE)
+        self._has_news = len(positions) > MAX_SHARED_WEIGHTS
+        if self._has_news:
+            largest = np.argpartition(news[positions], -MAX_SHARED_WEIGHTS)
+            positions = positions[largest[-MAX_SHARED_WEIGHTS:]]
+        packed = self._pack(positions, self._unshared_precisions, self._unshared_pulls)
+        self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
+        return packed
+
+    def absorb(self, shared: bytes) -> None:
+        """Other routers' evidence only fills a weight up to its ceiling.
+
+        Past that it would not settle the weight but move it. Every router corrects the same error
+        in the same second, on every word at once, and together they would overshoot ever further.
+        """
+        if shared:
+            positions, gained, pulls = self._unpack(shared)
+            room = np.maximum(CEILING[positions] - self.precisions[positions], 0)
+            part = np.minimum(room / (gained + 1e-9), 1)
+            self._add(positions, part * gained, part * pulls)
+
+    def save(self) -> SavedRegression:
+        gained = self.precisions - self._prior
+        packed = self._pack(np.flatnonzero(gained), gained, self._means * self.precisions)
+        return SavedRegression(packed)
+
+    def restore(self, saved: SavedRegression) -> None:
+        self._add(*self._unpack(saved.evidence))
+
+    def forget(self, positions: Positions) -> None:
+        self.precisions[positions] = self._prior[positions]
+        self._sparse_variances[positions] = 1 / self._prior[positions]
+        self._means[positions] = self._sparse_means[positions] = 0
+        self._unshared_precisions[positions] = self._unshared_pulls[positions] = 0
+
+    def _add(self, positions: Positions, gained: np.ndarray, pulls: np.ndarray) -> None:
+        self._knows_topics = self._knows_topics or bool((positions >= TOPICS.start).any())
+        before, prior = self.precisions[positions], self._prior[positions]
+        after = before + gained
+        self._means[positions] = means = (self._means[positions] * before + pulls) / after
+        self.precisions[positions] = after = np.minimum(after, CEILING[positions])
+        # Most words mean nothing and a few mean much. So each is weighed under both beliefs.
+        pulls, evidence = means * after, after - prior
+        idle, telling = 1 / (evidence + prior * SPARSITY), 1 / (evidence + prior / SPARSITY)
+        gap = telling - idle
+        doubt = (SPARSITY - 1) * SPARSITY * np.sqrt(idle / telling) * np.exp(-(pulls**2) * gap / 2)
+        belief = 1 / (1 + doubt)
+        variances = idle + belief * gap
+        self._sparse_means[positions] = pulls * variances
+        self._sparse_variances[positions] = variances + doubt * (belief * pulls * gap) ** 2
+
+    def _pack(self, positions: Positions, precisions: np.ndarray, pulls: np.ndarray) -> bytes:
+        packed = np.empty(len(positions), _EVIDENCE)
+        packed["key"] = self._table.keys[positions]
+        packed["precision"] = precisions[positions]
+        packed["pull"] = pulls[positions]
+        return packed.tobytes()
+
+    def _unpack(self, packed: bytes) -> tuple[Positions, np.ndarray, np.ndarray]:
+        evidence = np.frombuffer(packed, _EVIDENCE)
+        gained, pulls = evidence["precision"], evidence["pull"]
+        if not ((gained >= 0) & np.isfinite(gained + pulls)).all():
+            raise ValueError("The learned weights are damaged.")
+        return self._table.locate(evidence["key"]), gained, pulls

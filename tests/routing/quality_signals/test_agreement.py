@@ -1,0 +1,230 @@
+"""Quality without scores: final answers, their agreement, and the side requests that get them."""
+
+import itertools
+import random
+
+import pytest
+from support.quiz_pool import QuizPool, quiz_models, reasons
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.quality_signals.final_answer import final_answer
+from keelhaul.routing.quality_signals.vote_posterior import VotePosterior
+from keelhaul.sim.world.text import write_filler
+
+WORKING = "There is a fair amount of working to show before we reach the end of this. " * 8
+SIDE = ("agreement", "audit", "explore")
+
+
+@pytest.mark.parametrize(
+    "alike",
+    [
+        ["1200", "The answer is $1,200.00.", r"So \boxed{1200}", "#### 1200", '{"answer": 1200}'],
+        [f"{WORKING}She has 3 * 400 = 1,200 eggs.", "**Final answer:** 1200 eggs"],
+        ["B", "(b)", f"{WORKING}The answer is (B).", f"Answer: B\n{WORKING}", "B) Paris"],
+        ["The answer is (B). The answer is rounded to 7.", "<answer>b</answer>"],
+        ["The Nile.", "nile", f'```json\n{{"why": "{WORKING}", "answer": "Nile"}}\n```'],
+        [f"Yes. {WORKING}", "YES", f"{WORKING}\nVerdict: yes"],
+        [f'{{"city": "Paris", "n": 2, "why": "{WORKING}"}}', '{"n": 2.0, "city": "paris"}'],
+    ],
+)
+def test_one_answer_is_known_in_any_wording(alike):
+    assert len({final_answer(text) for text in alike} - {None}) == 1
+    assert all(map(final_answer, alike))
+
+
+def test_different_answers_are_told_apart():
+    texts = ["12", "-12", "1.2", "120", "1/2", "A", "B", "yes", "no", "[1, 2]", "[2, 1]", "x + 1"]
+    assert len(set(map(final_answer, texts))) == len(texts)
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["", WORKING, f"```python\n{'x = f(x)  # step 1' * 9}\nreturn 3\n```", "[" * 9000, "{" * 10**6],
+    ids=["blank", "prose", "code", "deep", "huge"],
+)
+def test_text_with_no_final_answer(text):
+    assert final_answer(text) is None
+
+
+@pytest.mark.parametrize("habit", [None, (0, 0.6)])
+def test_a_polls_outcomes_add_up_to_certainty(habit):
+    two = [VotePosterior(0.3).after(0.5, 0).after(1.0, group) for group in (0, 1)]
+    three = [poll.after(1.5, g, habit) for poll in two for g in range(len(poll.sizes) + 1)]
+    assert sum(poll.likelihood for poll in three) == pytest.approx(1, abs=1e-5)
+    assert two[0].chances()[0] > 0.9 > 0.7 > two[1].chances()[1] > two[1].chances()[0]
+
+
+@pytest.mark.parametrize("repeats_itself", [False, True])
+def test_agreement_sends_the_doubtful_steps_to_the_strongest_model(repeats_itself):
+    wrong = {}
+    for side_requests in (False, True):
+        pool = QuizPool(quiz_models(side_requests=side_requests))
+        pool.repeats_itself = repeats_itself
+        pool.work(60)
+        tasks, requests = pool.work(200)
+        wrong[side_requests] = pool.share_wrong(tasks)
+        assert any(reasons(requests)[reason] for reason in SIDE) == side_requests
+    assert wrong[True] < 0.8 * wrong[False]
+    steps = [task.results[0] for task in tasks]
+    twins = [s for s in steps if s.attempts > 1 and s.routing[0].model == s.routing[1].model]
+    assert not repeats_itself or len(twins) < 0.02 * len(steps)
+    first, second, third = next(step.routing for step in steps if step.attempts == 3)
+    assert (second.reason, third.reason) == ("agreement", "disagreement")
+    assert first.answer != second.answer
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        lambda rng: write_filler(0, 400, rng.getrandbits(30)),
+        lambda rng: f"{WORKING}That leaves {rng.randrange(1000)} cases.",
+        lambda rng: "OK",
+    ],
+    ids=["filler", "numbers that mean nothing", "always the same"],
+)
+def test_text_that_cannot_be_compared_gets_no_second_drafts(text):
+    pool, rng = QuizPool(), random.Random(1)
+    pool.text = lambda attempt: text(rng)
+    tasks, requests = pool.work(100)
+    assert {task.results[0].attempts for task in tasks} == {1}
+    assert not reasons(requests)["agreement"]
+
+
+def test_a_warm_pool_spends_at_most_2_percent_of_any_models_requests_on_audits():
+    pool = QuizPool()
+    pool.work(60)
+    _, requests = pool.work(300)
+    assert reasons(requests)["audit"] > 20
+    for model in pool.models:
+        counts = reasons(request for request in requests if request.model == model.name)
+        assert counts["audit"] + counts["explore"] <= 0.02 * counts.total() + 1
+
+
+def test_side_requests_obey_the_steps_limits_on_models():
+    pool = QuizPool()
+    _, requests = pool.work(60, step=StepRequest(min_model="medium", max_model="medium"))
+    assert {request.model for request in requests} == {"medium"}
+    _, requests = pool.work(60, step=StepRequest(max_model="medium"))
+    assert reasons(requests)["agreement"] and "large" not in {r.model for r in requests}
+
+
+def test_a_new_pool_explores_beside_the_real_attempt():
+    pool = ScriptedPool(models(2, 16))
+    pool.run(200, 1)
+    assert reasons(pool.sent)["explore"] > 3
+    assert {(t.results[0].model, t.results[0].attempts) for t in pool.completed} == {("large", 1)}
+
+
+def job_with_a_side_request(pool):
+    pool.work(60)
+    for _ in range(100):
+        task = pool.submit()
+        sides = [run for run in pool.sent[-3:] if run.task is task and run.reason in SIDE]
+        if sides and sides[0].model == "small":
+            return task, sides[0]
+    raise AssertionError("no side request was made")
+
+
+def test_a_side_request_reserves_tokens_and_stops_on_a_cancel():
+    pool = QuizPool()
+    task, side = job_with_a_side_request(pool)
+    before = pool.load(side.server).reserved_tokens
+    pool.router.drop(pool.now, task)
+    pool.perform()
+    assert side in pool.closed
+    assert pool.load(side.server).reserved_tokens < before - 50
+    pool.run(20)
+    assert pool.is_idle()
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_side_requests_outlast_a_job_only_if_it_has_ended(is_open):
+    pool = ScriptedPool(models(2, 16))
+    pool.length = lambda attempt: 3000 if attempt.reason in SIDE else 100
+    pool.run(100, 1, open=is_open)
+    pool.run(40)
+    sides = [run for run in pool.sent if run.reason in SIDE]
+    assert sides
+    assert all(run in pool.closed for run in sides) == is_open
+
+
+def test_side_requests_yield_to_real_steps():
+    pool = QuizPool()
+    job_with_a_side_request(pool)
+    small = [server for server in pool.servers.values() if server.model.name == "small"]
+    real = sum(run.reason not in SIDE for server in small for run in server.streams)
+    for _ in range(64 - real):
+        pool.submit(step=StepRequest(max_model="small"))
+    pool.run(0.2)
+    running = [run for server in small for run in server.streams]
+    assert len(running) == 64 and not any(run.reason in SIDE for run in running)
+
+
+@pytest.mark.parametrize("trouble", ["dead", "hung", "stuck"])
+def test_trouble_with_a_side_request_costs_its_job_little(trouble):
+    pool = QuizPool()
+    task, side = job_with_a_side_request(pool)
+    setattr(pool.servers[side.server], trouble, True)
+    pool.run(30)
+    assert pool.ended_at[task] - task.accepted_at < 6 and not pool.spent[task]
+
+
+def test_a_model_that_gets_worse_is_named_until_it_recovers():
+    """On about one seed in eight, one of its two servers is named first."""
+    for seed in range(2):
+        pool = QuizPool(seed=seed)
+        pool.work(200)
+        assert pool.degraded() == []
+        pool.chances["medium"] = 0.3
+        if pool.work(120) and pool.degraded():
+            break
+    assert pool.degraded() == ["medium"]
+    pool.chances["medium"] = 0.8
+    assert any(pool.work(30) and not pool.degraded() for _ in range(30))
+
+
+def test_harder_jobs_seldom_blame_a_model():
+    def is_blamed(seed):
+        pool = QuizPool(seed=seed)
+        pool.work(150)
+        pool.chances = {"small": 0.45, "medium": 0.58, "large": 0.85}
+        return any(pool.work(10) and pool.degraded() for _ in range(12))
+
+    assert sum(map(is_blamed, range(3))) <= 1
+
+
+@pytest.mark.parametrize("models", [quiz_models(), quiz_models()[::2]], ids=["three", "two"])
+def test_a_server_with_worse_answers_than_its_peers_loses_its_traffic(models):
+    """It takes answers to compare, which about one seed in ten is too short of."""
+
+    def out_of_service():
+        return {url: state for url in pool.servers if (state := pool.load(url).state) != "up"}
+
+    for seed in range(2):
+        pool = QuizPool(models, seed)
+        pool.work(100)
+        pool.chances["small-2"] = 0.15
+        if any(pool.work(10) and out_of_service() for _ in range(30)):
+            break
+    assert out_of_service() == {"small-2": "degraded"} and pool.degraded() == []
+    assert "small-2" not in {request.server for request in pool.work(60)[1]}
+    del pool.chances["small-2"]
+    pool.work(250)
+    assert out_of_service() == {}
+
+
+def test_every_pattern_of_five_answers_has_a_best_one():
+    for answers in itertools.product(range(3), repeat=5):
+        poll, groups = VotePosterior(0.9), {}
+        for answer in answers:
+            poll = poll.after(3.2, groups.setdefault(answer, len(groups)), evidence=1e-3)
+        assert 0 < sum(poll.chances()) <= 1 + 1e-9
+
+
+def test_a_hopeless_model_does_not_hide_that_the_others_agree():
+    pool = QuizPool([*quiz_models()[:1], *models(4, 16, ["medium"]), *quiz_models()[2:]])
+    pool.chances = {"small": 0.0, "medium": 0.55, "large": 0.9}
+    pool.work(100)
+    _, requests = pool.work(60)
+    assert reasons(run for run in requests if run.model == "medium")["agreement"] > 200

@@ -1,0 +1,140 @@
+"""What labels teach, and how a score's worth is found with them and without."""
+
+import random
+
+import pytest
+from support.quiz_pool import QuizPool
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import Decision, StepResult
+from keelhaul.routing.interface import Task
+from keelhaul.routing.quality_signals import validity
+from keelhaul.routing.statistics.probability import chance
+
+KINDS = ("draft", "polish", "review")
+
+
+def recorded(model, score=None):
+    decision = Decision(model, "server", "first", "committed", 0.0, 1.0, quality_score=score)
+    return StepResult("text", model, score, 100, "stop", 1, (decision,))
+
+
+def job(text="A question.", kinds=KINDS, results=()):
+    steps = tuple(StepRequest("Do it.", kind) for kind in kinds)
+    return Task("job", JobRequest(text, steps), 0.0, list(results))
+
+
+def scored_pool(separation, seed=1):
+    """Jobs vary in difficulty, and their text shows it."""
+    pool, rng = ScriptedPool(models(4, 16), seed), random.Random(seed)
+    pool.right, pool.length = {}, lambda attempt: 20
+
+    def score(attempt):
+        margin = {"easy": 1.6, "hard": 0.0}[attempt.task.request.input]
+        is_right = rng.random() < chance(margin + 0.6 * (attempt.model == "large"))
+        value = chance((separation * (is_right - 0.5) + rng.gauss(0, 1)) / 2)
+        pool.right[attempt.task, value] = is_right
+        return value
+
+    def work(seconds):
+        pool.completed.clear()
+        for _ in range(10 * seconds):
+            for text in ("easy", "hard") * 3:
+                pool.submit(text=text)
+            pool.run(0.1)
+        return pool.completed[:]
+
+    pool.score, pool.work = score, work
+    return pool
+
+
+def separations(pool):
+    return [model.scale.separation for model in pool.router.state.models]
+
+
+@pytest.mark.parametrize("separation,is_read", [(0.0, False), (1.5, True)])
+def test_a_useless_score_is_found_out_with_no_labels(separation, is_read, monkeypatch):
+    monkeypatch.setattr(validity, "LEARNING", 1000)
+    monkeypatch.setattr(validity, "FEWEST", 3000)
+    pool = scored_pool(separation)
+    pool.work(150)
+    assert any(task.results[0].attempts > 1 for task in pool.work(10)) == is_read
+    restarted = scored_pool(separation)
+    restarted.router.restore(pool.router.save())
+    assert any(task.results[0].attempts > 1 for task in restarted.work(10)) == is_read
+
+
+@pytest.mark.parametrize(("servers", "is_lost"), [(10, True), (300, False)])
+def test_scores_are_not_judged_while_a_large_pool_fills(servers, is_lost):
+    test = validity.Validity(ScriptedPool(models(servers, 32)).router.state.models)
+    for _ in range(50):
+        test.absorb(validity.Traces(count=1000, total=-30))
+        test.review(is_vouched_for=False)
+    assert test.test.is_lost == is_lost
+
+
+@pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])
+def test_labels_measure_a_scores_worth(separation):
+    pool = scored_pool(separation)
+    for _ in range(60):
+        for task in pool.work(1):
+            pool.router.feedback(pool.now, task, pool.right[task, task.results[0].quality_score])
+    assert separations(pool)[-1] == pytest.approx(separation, abs=0.6)
+
+
+@pytest.mark.parametrize("separation", [0.0, 2.0])
+def test_agreement_measures_a_scores_worth(separation):
+    pool, scores = QuizPool(), {}
+
+    def text(attempt, write=pool.text):
+        is_right = pool.is_right(attempt.task, output := write(attempt))
+        scores[attempt] = chance((separation * (is_right - 0.5) + pool.rng.gauss(0, 1)) / 2)
+        return output
+
+    pool.text, pool.score = text, scores.pop
+    pool.work(300)
+    assert separations(pool)[0] == pytest.approx(separation, abs=0.7)
+
+
+def test_labels_teach_which_steps_matter():
+    pool, rng = ScriptedPool(), random.Random(1)
+    for _ in range(2500):
+        used = [rng.choice(("small", "large")) for _ in KINDS]
+        is_right = rng.random() < {"small": 0.6, "large": 0.95}[used[1]]
+        pool.router.feedback(pool.now, job(results=map(recorded, used)), is_right)
+    forecast = pool.router.state.predictor.forecast(job())
+    prospects = [
+        pool.router.state.predictor.quality.prospects(forecast, index, pool.router.state.models)
+        for index in range(len(KINDS))
+    ]
+    gains = [
+        harm * (large.chance - small.chance)
+        for (harm, _), (small, large) in zip(
+            forecast.consequences, map(dict.values, prospects), strict=True
+        )
+    ]
+    assert gains[1] > 3 * max(gains[0], gains[2])
+
+
+def test_labels_teach_each_models_good_topics():
+    pool, rng = ScriptedPool(), random.Random(1)
+    texts = {"small": "select join index query table", "large": "sonnet rhyme metre stanza verse"}
+    for _ in range(3000):
+        model, expert = rng.choice(list(texts)), rng.choice(list(texts))
+        task = job(texts[expert], ["solve"], [recorded(model)])
+        pool.router.feedback(pool.now, task, rng.random() < (0.95 if model == expert else 0.5))
+    for expert, text in texts.items():
+        task = pool.submit(text=text, step=StepRequest("Do it.", "solve"))
+        pool.run(5)
+        assert task.results[0].model == expert
+
+
+def test_a_tenant_that_reports_only_failures_does_not_condemn_the_models():
+    pool = ScriptedPool()
+    for _ in range(2000):
+        pool.router.feedback(pool.now, job(results=[recorded("large")] * 3), False)
+    task = pool.submit(step=StepRequest("Do it.", "draft"), tenant="other")
+    pool.run(5)
+    assert task.results[0].model == "large"
+    assert task.results[0].routing[0].options[-1].confidence > 0.8

@@ -1,0 +1,142 @@
+from statistics import mean
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+# 32 slots finish about 27 steps a second, and this mix has 3.6 steps a job.
+MIX = (1, 2, 8, 1, 2, 3, 1, 2, 8, 8)
+CAPACITY = 7.5
+
+
+def warm_pool():
+    pool = ScriptedPool(models(2, 8))
+    pool.run(30, 5, steps=3)
+    pool.run(5)
+    return pool
+
+
+def offer(pool, seconds, load=3.0, each_second=lambda: None, **job):
+    """The jobs that were offered, as their steps and their task, which is None if refused."""
+    offered = []
+    for _ in range(seconds):
+        each_second()
+        for _ in range(10):
+            pool.owed = getattr(pool, "owed", 0.0) + load * CAPACITY / 10
+            while pool.owed >= 1:
+                pool.owed -= 1
+                steps = MIX[len(offered) % len(MIX)]
+                offered.append((steps, pool.submit(steps=steps, **job)))
+            pool.run(0.1)
+    return offered
+
+
+def admitted_share(offered, *lengths):
+    return mean(task is not None for steps, task in offered if steps in lengths)
+
+
+def mean_s(pool, offered):
+    return mean(pool.ended_at[task] - task.accepted_at for _, task in offered if task)
+
+
+def was_shed(pool):
+    return [task for task, refusal in pool.refusals if "shorter jobs first" in refusal.cause]
+
+
+@pytest.mark.parametrize("deadline_s", [None, 60])
+def test_an_overload_that_lasts_takes_short_jobs_first_with_a_short_queue(deadline_s):
+    pool = warm_pool()
+    started_at = pool.now
+    early = offer(pool, 60, deadline_s=deadline_s)
+    offer(pool, 160, deadline_s=deadline_s)
+    late = offer(pool, 90, deadline_s=deadline_s)
+    pool.run(60)
+    assert was_shed(pool)[0].accepted_at > started_at + (35 if deadline_s else 60)
+    assert mean_s(pool, late) < 0.3 * mean_s(pool, early)
+    # Taking jobs of every length alike would admit a third.
+    assert admitted_share(late, *MIX) > 0.5
+    assert 0.01 < admitted_share(late, 8) < 0.15
+    assert sum(steps for steps, task in late if task) > 0.9 * 90 * 27
+
+
+def test_surges_of_under_a_minute_shed_no_job_that_has_no_deadline():
+    pool = warm_pool()
+    for _ in range(2):
+        offer(pool, 55)
+        offer(pool, 25, load=0.5)
+    assert pool.refusals
+    assert not was_shed(pool)
+
+
+def test_refusals_end_with_the_overload():
+    pool = warm_pool()
+    offer(pool, 150)
+    offer(pool, 10, load=0.8)
+    assert was_shed(pool)
+    pool.refusals.clear()
+    offer(pool, 20, load=0.8)
+    offer(pool, 8)
+    assert not pool.refusals
+
+
+def test_clients_that_wait_for_their_answers_are_never_shed():
+    pool = warm_pool()
+    running = []
+    for _ in range(150):
+        running = [task for task in running if task not in pool.ended_at]
+        running += [pool.submit(steps=MIX[n % len(MIX)]) for n in range(120 - len(running))]
+        pool.run(1)
+    assert not pool.refusals
+
+
+def test_a_tenant_within_its_part_keeps_even_its_long_jobs():
+    pool, light = warm_pool(), []
+
+    def submit_light():
+        light.append(pool.submit(steps=8, tenant="light", deadline_s=60))
+
+    offer(pool, 180, each_second=submit_light, tenant="hog", deadline_s=60)
+    pool.run(60)
+    assert was_shed(pool)
+    assert all(task and pool.ended_at[task] - task.accepted_at < 60 for task in light[30:])
+
+
+def test_a_flood_of_short_jobs_does_not_shut_out_a_tenant_that_floods_with_long_ones():
+    pool, long = warm_pool(), []
+    for _ in range(200):
+        long += [pool.submit(steps=8, tenant="long", deadline_s=60) for _ in range(4)]
+        pool.run(1, 60, tenant="short", deadline_s=60)
+    steps_per_s = 8 * sum(task is not None for task in long[-240:]) / 60
+    assert 0.12 * 27 < steps_per_s < 0.6 * 27
+
+
+def test_jobs_that_can_outwait_an_overload_are_admitted_and_get_no_urgent_one_refused():
+    pool, urgent = warm_pool(), []
+
+    def submit_urgent():
+        urgent.append(pool.submit(steps=8, deadline_s=30))
+
+    offer(pool, 150, load=27, each_second=submit_urgent, deadline_s=28_800, timeout_s=86_400)
+    assert not pool.refusals
+    assert len(pool.router.state.backlog.jobs) > 29_000
+    assert max(pool.ended_at[task] - task.accepted_at for task in urgent[:-30]) < 20
+
+
+def test_a_loose_deadline_is_admitted_while_others_are_shed():
+    pool, loose = warm_pool(), []
+    offer(
+        pool,
+        150,
+        each_second=lambda: loose.append(pool.submit(steps=8, deadline_s=28_800, timeout_s=86_400)),
+    )
+    assert was_shed(pool)
+    assert all(loose)
+
+
+def test_a_job_with_no_deadline_gets_in_at_last_however_long_it_is():
+    pool, admitted = warm_pool(), []
+    offer(pool, 120)
+    while not any(admitted) and len(admitted) < 1000:
+        admitted.append(pool.submit(steps=64))
+        pool.run(0.1, 30, steps=3)
+    assert any(admitted)
+    assert was_shed(pool)[-1].accepted_at > pool.now - 1
