@@ -1,6 +1,7 @@
 """The front door: takes the driver's events and hands each to the part that it concerns."""
 
 import contextlib
+import math
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
@@ -201,7 +202,7 @@ class PolicyRouter:
                 model.slots,
                 model.running,
                 len(model.waiting) + round(shared_queue * model.slots),
-                sum(server.reserve(now) for server in model.servers),
+                math.ceil(model.running_tokens),
                 self.policy.price(model),
                 1 / model.speed.token_s if model.speed.samples else 0.0,
                 model.scored,

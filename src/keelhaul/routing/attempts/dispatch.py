@@ -63,7 +63,7 @@ class Dispatcher:
             step.priority = self._policy.priority(now, step)
             shared_queue.join(step, step.priority)
             self.sides.make_way(now)
-            self._call_from_lobby(now)
+            self._serve_shared_queue(now)
         else:
             self.route(now, step)
 
@@ -157,7 +157,7 @@ class Dispatcher:
         """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
         self.fill(now, model)
         if self._state.shared_queue.places:
-            self._call_from_lobby(now)
+            self._serve_shared_queue(now)
         if model.open and self._policy.reconsiders and model not in self._spurned:
             self._offer_to_others(now, model)
 
@@ -168,7 +168,7 @@ class Dispatcher:
                 return False
         return self._state.backlog.slots > 0
 
-    def _call_from_lobby(self, now: float, most: int = REROUTED_PER_EVENT) -> None:
+    def _serve_shared_queue(self, now: float, most: int = REROUTED_PER_EVENT) -> None:
         shared_queue = self._state.shared_queue
         for _ in range(most):
             if not shared_queue.places or self._is_full():
@@ -202,7 +202,7 @@ class Dispatcher:
             elif model.waiting:
                 for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
                     self._reroute(now, step)
-        self._call_from_lobby(now, REROUTED_PER_TICK)
+        self._serve_shared_queue(now, REROUTED_PER_TICK)
         self._retry_stranded(now)
 
     def _retry_stranded(self, now: float) -> None:

@@ -9,9 +9,13 @@ RECORDED_SETBACKS = 8
 
 
 def option(choice: Choice) -> Option:
-    confidence, seconds = _round(choice.prospect.chance), _round(choice.seconds, 100)
-    price = _round(choice.price, 100_000)
-    return Option(choice.model.name, confidence, int(choice.tokens), seconds, price)
+    return Option(
+        choice.model.name,
+        round(choice.prospect.chance * 1000) / 1000,
+        int(choice.tokens),
+        round(choice.seconds * 100) / 100,
+        round(choice.price * 100_000) / 100_000,
+    )
 
 
 def note_setback(now: float, run: Run, outcome: str) -> None:
@@ -65,6 +69,6 @@ def _decision(
     )
 
 
-def _round(value: float, parts: int = 1000) -> float:
+def _round(value: float) -> float:
     # Given a number of digits, `round` goes by way of text and takes several times as long.
-    return round(value * parts) / parts
+    return round(value * 1000) / 1000

@@ -12,8 +12,8 @@ from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
 TICKS_PER_ROUND = 4
-# While all its requests stream, a server's are inspected only every other round.
-CALM_INSPECTION_S = 0.7
+# While all its requests stream, a server's are inspected only every third round.
+CALM_INSPECTION_S = 1.1
 SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
 # Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
 QUIET_S = (1.4, 2.0)
@@ -193,7 +193,7 @@ def _patience_s(run: Run) -> float:
     if run.last_heard_at is not None:
         usual_s = 4 * (speed.pause_s if speed.samples else max(speed.pause_s, speed.prefill_s))
     elif speed.samples:
-        usual_s = 4 * speed.first_token_s(run.step.prompt_chars)
+        usual_s = 4 * speed.seconds(run.step.prompt_chars)
     else:
         usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
     if run.last_heard_at is None:

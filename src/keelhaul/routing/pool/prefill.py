@@ -31,7 +31,8 @@ class Prefill(msgspec.Struct):
     cached_cached: float = 0.0
     new_time: float = 0.0
     cached_time: float = 0.0
-    # The fit: the time for a character, and how much of that is saved if it is cached.
+    # The fit: a fixed time, the time for a character, and how much of that a cache saves.
+    fixed_s: float = 0.0
     char_s: float = 0.0
     saved_s: float = 0.0
     # By age: the share of a prefix that was still cached. Caches are assumed until disproved.
@@ -45,8 +46,7 @@ class Prefill(msgspec.Struct):
         return self.usual_hit_rate > LEAST_HIT_RATE
 
     def seconds(self, chars: int, cached: float) -> float:
-        seconds = self.mean_s + self.char_s * (chars - self.new - self.cached)
-        seconds -= self.saved_s * (cached - self.cached)
+        seconds = self.fixed_s + self.char_s * chars - self.saved_s * cached
         return seconds if seconds > 0 else 0.0
 
     def observe(self, chars: int, cached: float, took_s: float) -> None:
@@ -97,3 +97,4 @@ class Prefill(msgspec.Struct):
         cached_s = (self.cached_time * new_new - new_time * self.new_cached) / determinant
         self.char_s = max(new_s, 0.0)
         self.saved_s = min(max(new_s - cached_s, 0.0), self.char_s)
+        self.fixed_s = self.mean_s - self.char_s * (chars - 1.0) + self.saved_s * self.cached

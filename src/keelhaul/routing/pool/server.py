@@ -116,7 +116,11 @@ class Server:
 
     def reserve(self, now: float) -> int:
         """Reserve each request's predicted rest, or nothing if it or the whole server is silent."""
-        tokens, output_at = 0.0, self.last_output_at()
+        if not self.runs:
+            return 0
+        tokens, output_at = 0.0, self.heard_at
+        if now - output_at >= SILENCE_S:
+            output_at = self.last_output_at()
         is_lifeless = (
             self.down_at is not None
             or now - max(self.awaited_at, output_at) >= SILENCE_S

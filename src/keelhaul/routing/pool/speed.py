@@ -48,11 +48,12 @@ class Speed(msgspec.Struct):
     def chars_per_token(self) -> float:
         return max(self.output_chars / self.tokens, 1.0)
 
-    def first_token_s(self, prompt_chars: int, cached_chars: float = 0.0) -> float:
-        return self.prefill.seconds(prompt_chars, cached_chars) if self.samples else self.prefill_s
-
-    def seconds(self, prompt_chars: int, tokens: float, cached_chars: float = 0.0) -> float:
-        return self.first_token_s(prompt_chars, cached_chars) + tokens * self.decode_s / self.tokens
+    def seconds(self, prompt_chars: int, tokens: float = 0, cached_chars: float = 0.0) -> float:
+        """With no `tokens`, the time until the first one."""
+        first_s = (
+            self.prefill.seconds(prompt_chars, cached_chars) if self.samples else self.prefill_s
+        )
+        return first_s + tokens * self.decode_s / self.tokens
 
     def observe(
         self, prefill_s: float, tokens: int, chars: int, decode_s: float, pause_s: float

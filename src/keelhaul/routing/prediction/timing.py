@@ -63,7 +63,7 @@ def _compare(now: float, run: Run, usual_s: float) -> None:
         if took_s > UNUSUAL * usual_s * excuse:
             job.extra_s = took_s - usual_s
             job.extra_prefill_s = max(
-                _prefill_s(now, run) - model.speed.first_token_s(run.step.prompt_chars), 0.0
+                _prefill_s(now, run) - model.speed.seconds(run.step.prompt_chars), 0.0
             )
     ratio = min(max(took_s / usual_s, 0.2), MOST_SLOWNESS)
     server.slowness *= math.pow(ratio / server.slowness, SLOWNESS_RATE)

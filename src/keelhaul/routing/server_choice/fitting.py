@@ -73,7 +73,16 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
 
 def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     """The allowed models that are unlikely to cut the output short, or else the roomiest."""
-    allowed, wanted, limits = allowed_models(step, models), step.wanted_tokens, {}
+    wanted, limits = step.wanted_tokens, {}
+    if not (step.fits or step.barred or step.request.is_restricted):
+        # Most steps fit every model, even if each character were a token.
+        most_tokens = step.prompt_chars + TEMPLATE_TOKENS + wanted
+        for model in models:
+            if model.config.context_tokens < most_tokens:
+                break
+        else:
+            return dict.fromkeys(models, wanted)
+    allowed = allowed_models(step, models)
     for model in allowed:
         tokens = room(step, model)
         if tokens >= wanted:
