@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import cached_property
 from operator import attrgetter
 
 import msgspec
@@ -23,7 +22,7 @@ _STUCK_FACTOR = 4
 _LARGE_BYTES = 512 << 10
 
 
-@dataclass
+@dataclass(slots=True)
 class Write:
     """Make `payload` durable, retrying until it is, then call `Replica.synced`."""
 
@@ -34,15 +33,18 @@ class Write:
     # Once this is durable, no earlier segment is needed.
     frees_older: bool
     tell: Iterable[int]
+    _payload: bytes = b""
 
     @property
     def durable(self) -> DurableState:
         return self.batch.durable
 
-    @cached_property
+    @property
     def payload(self) -> bytes:
         """Any thread may ask for this, since nothing in the batch changes."""
-        return encode_in_pieces(self.batch) if self.is_large else _encode(self.batch)
+        if not self._payload:
+            self._payload = encode_in_pieces(self.batch) if self.is_large else _encode(self.batch)
+        return self._payload
 
 
 class Writes:

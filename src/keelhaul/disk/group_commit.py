@@ -87,16 +87,17 @@ class GroupCommit:
         self._cycle_s = self._usual_cycle_s * (1 + shortage * (_MOST_STRETCH - 1))
 
     def schedule(self, now: float) -> None:
+        """Call after whatever may have given the replica something to write or to say."""
         replica = self._replica
         self.show_life(now)
-        can_write = replica.wants_write and self._writing_since is None
-        due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
+        can_write = self._writing_since is None and replica.wants_write
         if can_write and not replica.elections.led:
             # The leader's heartbeats set the pace, so a follower that waited would only add delay.
-            due_at = now
-        if due_at < self._timer_at and (replica.wants_heartbeat or can_write):
-            if self._timer is not None:
-                self._timer.cancel()
+            self._cycled_at, can_write = now, False
+            self._begin_write(now)
+        due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
+        if due_at < self._timer_at and (can_write or replica.wants_heartbeat):
+            self._cancel_timer()
             self._timer, self._timer_at = self._loop.call_at(due_at, self._cycle), due_at
 
     def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
@@ -127,29 +128,37 @@ class GroupCommit:
         cycle_s = self._cycle_s
         self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
         self._early_at = max(now + _EARLIEST * cycle_s, self._paced_at - _BURST * cycle_s)
-        if self._writing_since is None and (write := self._replica.take_write()) is not None:
-            # A follower's heartbeat waits for the fsync, to carry its ack. If that is slow, the
-            # next cycle sends. A leader's goes at once, so that all the disks work at the same
-            # time.
-            self._writing_since = now
-            self._start(write)
-            if self._replica.elections.led or write.is_large:
-                self._send_heartbeat(now)
-        else:
-            self._send_heartbeat(now)
+        self._send_heartbeat(now)
+        if self._writing_since is None:
+            self._begin_write(now)
         self._pump()
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer, self._timer_at = None, math.inf
 
     def _send_heartbeat(self, now: float) -> None:
         if (taken := self._replica.take_heartbeat(now)) is not None:
             self._mesh.send(taken[1], _encode(taken[0]))
             self._overdue_at = time.monotonic() + _OVERDUE_S
 
-    def _start(self, write: Write) -> None:
-        if not self._closed:
-            written = self._disk.run(partial(self._write, write))
-            written.add_done_callback(partial(self._written, write))
+    def _begin_write(self, now: float) -> None:
+        if (write := self._replica.take_write()) is not None:
+            self._writing_since = now
+            self._start(write)
 
-    def _write(self, write: Write) -> None:
+    def _start(self, write: Write) -> None:
+        if self._closed:
+            return
+        if write.is_large or write.starts_segment:
+            call = partial(self._write_large, write)
+        else:
+            # It is encoded here, where its entries are still in the processor's cache.
+            call = partial(self._wal.append, write.payload)
+        self._disk.start(call, partial(self._written, write))
+
+    def _write_large(self, write: Write) -> None:
         if write.starts_segment:
             self._wal.roll()
             write.starts_segment = False
@@ -161,10 +170,10 @@ class GroupCommit:
         except OSError as error:
             _log.warning("old log stays until the next compaction", extra={"cause": str(error)})
 
-    def _written(self, write: Write, outcome: asyncio.Future[None]) -> None:
-        try:
-            outcome.result()
-        except OSError as error:
+    def _written(self, write: Write, _: None, error: Exception | None) -> None:
+        if error is not None:
+            if not isinstance(error, OSError):
+                raise error
             if not self.failure:
                 _log.error("cannot write the log; retrying", extra={"cause": str(error)})
             self.failure = f"The log cannot be written: {error.strerror}."
@@ -181,5 +190,7 @@ class GroupCommit:
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
         if not self._replica.elections.led:
+            # A follower's heartbeat waits for the fsync, to carry its ack, or else for a cycle.
+            self._cancel_timer()
             self._send_heartbeat(now)
         self._pump()

@@ -3,27 +3,33 @@
 import asyncio
 import threading
 from collections.abc import Callable
+from functools import partial
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from keelhaul.eventloop.event_batching import end_batch_wait
 
 _T = TypeVar("_T")
+# It is given the call's result, or its error.
+_Done = Callable[[Any, Exception | None], None]
 
 
 class DiskThread:
     def __init__(self, name: str) -> None:
         self._loop = asyncio.get_running_loop()
-        self._calls: SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Any]] | None]
-        self._calls = SimpleQueue()
+        self._calls = SimpleQueue[tuple[Callable[[], Any], _Done] | None]()
         self._thread = threading.Thread(target=self._work, name=name, daemon=True)
         self._thread.start()
 
     def run(self, call: Callable[[], _T]) -> asyncio.Future[_T]:
         """Calls run one at a time, in order. One that is cancelled before its turn is skipped."""
         result: asyncio.Future[_T] = self._loop.create_future()
-        self._calls.put((result, call))
+        self.start(lambda: None if result.cancelled() else call(), partial(_settle, result))
         return result
+
+    def start(self, call: Callable[[], Any], done: _Done) -> None:
+        """As `run`, but `done` runs in the loop, one turn sooner than a future's callback would."""
+        self._calls.put((call, done))
 
     async def close(self) -> None:
         self._calls.put(None)
@@ -31,13 +37,11 @@ class DiskThread:
 
     def _work(self) -> None:
         while (item := self._calls.get()) is not None:
-            result, call = item
-            if result.cancelled():
-                continue
+            call, done = item
             try:
-                self._loop.call_soon_threadsafe(_settle, result, call(), None)
+                self._loop.call_soon_threadsafe(done, call(), None)
             except Exception as error:
-                self._loop.call_soon_threadsafe(_settle, result, None, error)
+                self._loop.call_soon_threadsafe(done, None, error)
             end_batch_wait()
 
 

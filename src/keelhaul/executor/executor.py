@@ -38,7 +38,10 @@ from keelhaul.routing.interface import (
     SpendRetry,
 )
 
-_STATUS_S = 0.5
+# Five ticks, even if the last comes a little early.
+_STATUS_S = 0.45
+# A router with no slots only digests what the others have learned.
+_STANDBY_TICK_S = 1.0
 _ASKED_AFTER_REFUSAL_S = 10.0
 # By then its jobs have long been handed to others, if there is a leader at all.
 _LEADERLESS_S = 20.0
@@ -79,7 +82,7 @@ class Executor:
         self._on_bug = on_bug
         self._requests: list[Request] = []
         self._status = Status()
-        self._status_at = self._led_at = now
+        self._status_at = self._led_at = self._standby_tick_at = now
         self._refused_at = -math.inf
         self._replace_router_at: float | None = None
         self._saved: bytes | None = None
@@ -167,7 +170,9 @@ class Executor:
         """Call every `routing.interface.TICK_S`."""
         if self._guard.router is None:
             self._replace_router(now)
-        self.router.tick(now)
+        if self.runs or self.assignment.hold.slots or now >= self._standby_tick_at:
+            self._standby_tick_at = now + _STANDBY_TICK_S
+            self.router.tick(now)
         if self.attachment.node is not None:
             self._led_at = now
         elif now - self._led_at > _LEADERLESS_S:

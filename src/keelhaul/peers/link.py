@@ -11,7 +11,8 @@ FORMAT = b"keelhaul-peer-2\n"
 # A quiet connection may have carried nothing for a second before its peer even stalls.
 SILENCE_S = 3.5
 ROUND_S = 0.25
-_PULSE_S = 0.5
+# Two rounds, even if the second comes a little early.
+_PULSE_S = 0.45
 _NONCE_BYTES = 16
 _PROOF_BYTES = 32
 _MAX_UNPROVEN_BYTES = 1 << 16

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from keelhaul.eventloop.sockets import bind
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.peers.link import ROUND_S, SILENCE_S, Link, framed
 
 _log = logging.getLogger(__name__)
@@ -88,7 +89,7 @@ class Mesh:
                         self._drop(peer)
                     for peer in wanted - dialling.keys():
                         dialling[peer] = tasks.create_task(self._keep_dialling(peer))
-                    await asyncio.sleep(ROUND_S)
+                    await next_tick(ROUND_S)
                     self.pulse()
                     for link in self._links:
                         link.listen()

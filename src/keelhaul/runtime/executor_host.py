@@ -11,6 +11,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor, Request
 from keelhaul.executor.usage import count_usage
@@ -88,7 +89,7 @@ class ExecutorHost:
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()
-                    await asyncio.sleep(TICK_S)
+                    await next_tick(TICK_S)
         finally:
             self._is_running = False
             await self._client.aclose()

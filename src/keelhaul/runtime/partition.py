@@ -21,6 +21,7 @@ from keelhaul.disk.group_commit import GroupCommit
 from keelhaul.disk.monitor import DiskMonitor
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.gateway.condition import Condition
 from keelhaul.jobs.problem import unavailable
 from keelhaul.leader.executors import LOCAL
@@ -223,7 +224,9 @@ class Partition:
         except Exception as error:
             # The caller may be an API handler, which would answer 500 and carry on.
             stop_process(error)
-        self._on_busy(now)
+        # A follower's events come one cycle apart, so waiting for more would only delay its ack.
+        if self.leader.shards:
+            self._on_busy(now)
 
     def _handle(self, now: float, event: Event) -> None:
         if not isinstance(event, Applied):
@@ -277,10 +280,11 @@ class Partition:
             replica.tick(now)
             self.path.tick()
             self._pump()
-            self.leader.tick(now, self._config().cluster.retention_s)
-            self._pump()
+            if self.leader.shards:
+                self.leader.tick(now, self._config().cluster.retention_s)
+                self._pump()
             ticked_at = now
-            await asyncio.sleep(limits.TICK_S)
+            await next_tick(limits.TICK_S)
 
     async def _tell_state(self) -> None:
         said = ""
@@ -290,7 +294,7 @@ class Partition:
             if (news := self._troubles.news(self._disk_monitor.trouble)) is not None:
                 self.peers.mesh.send(self.replica.detector.others, _encode(news))
             self.guests.tell_members(self.peers.members())
-            await asyncio.sleep(_REPORT_S)
+            await next_tick(_REPORT_S)
 
     async def _keep_learning(self) -> None:
         while True:

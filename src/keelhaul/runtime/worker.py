@@ -22,6 +22,7 @@ from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import ArchiveDamaged
 from keelhaul.disk.opening import open_worker_disk
 from keelhaul.eventloop.event_batching import EventBatching
+from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
@@ -93,7 +94,7 @@ class Worker:
                 tasks.create_task(uplink.mesh.dial())
             while True:
                 self._vitals.observe(self._now(), self._config())
-                await asyncio.sleep(1.0)
+                await next_tick(1.0)
 
     async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
         """Keep this node's copy of a partition until cancelled."""
@@ -184,8 +185,8 @@ class Worker:
 
     async def _measure_load(self) -> None:
         while True:
-            due_at = self._now() + _LOAD_TICK_S
-            await asyncio.sleep(_LOAD_TICK_S)
+            due_at = self._now() + (wait_s := until_tick_s(_LOAD_TICK_S))
+            await asyncio.sleep(wait_s)
             now = self._now()
             lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
             self._load.observe(now - due_at, lag)
