@@ -8,6 +8,7 @@ MODEL = '[[models]]\nname = "small"\nservers = ["http://127.0.0.1:9000/v1/"]\n'
 MINIMAL = NODE + MODEL
 PUBLIC = MINIMAL.replace("127.0.0.1:7400", "0.0.0.0:7400")
 SECRET = '[cluster]\nsecret = "sixteen-or-more-characters"\n'
+TRIAL = '[[trials]]\nname = "old"\nshare = 0.6\nsplit = { small = 3 }\n'
 WORKFLOW = '[[workflows]]\nname = "w"\n[[workflows.steps]]\n'
 
 
@@ -116,6 +117,13 @@ def test_accepted_addresses(load, content):
         (MINIMAL + WORKFLOW + "sampling = { lora = 1 }", "steps[0].sampling.lora: is not a"),
         (MINIMAL + 'extra_sampling = ["model"]', "is set by keelhaul itself"),
         (MINIMAL + WORKFLOW + 'min_model = "big"', "is 'big', but the models are: small"),
+        (MINIMAL + TRIAL.replace("small", "big"), "trials[0].split.big: is not a model"),
+        (MINIMAL + TRIAL.replace("3", "0"), "trials[0].split: needs a model with a weight"),
+        (MINIMAL + TRIAL.replace("3", "-1"), "trials[0].split.small: must be 0 or more"),
+        (MINIMAL + TRIAL.replace("0.6", "nan"), "trials[0].share: must be from 0 to 1"),
+        (MINIMAL + TRIAL.replace("share", "shares"), 'the nearest known one is "share"'),
+        (MINIMAL + TRIAL * 2, 'trials[1].name: "old" is already used'),
+        (MINIMAL + TRIAL + TRIAL.replace("old", "new"), "trials: the shares total 1.2"),
     ],
 )
 def test_an_error_names_the_file_the_key_and_the_cause(load, tmp_path, content, expected):

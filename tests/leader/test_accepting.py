@@ -14,7 +14,7 @@ from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import Accept, Cancel, Label
-from keelhaul.routing.interface import Refusal
+from keelhaul.routing.interface import BackgroundRoom, Refusal
 
 
 class Alone(ScriptedPartition):
@@ -22,6 +22,7 @@ class Alone(ScriptedPartition):
         self.router = Mock(
             **{"admit.return_value": None, "take_actions.return_value": []},
             **{"server_loads.return_value": [], "share.return_value": None},
+            **{"background_room.return_value": BackgroundRoom()},
         )
         super().__init__(make_router=lambda seed: self.router)
         self.executor = self.add_executor()

@@ -20,6 +20,8 @@ from keelhaul.routing.interface import Refusal
 _PACKED_BYTES = 1280 << 20
 # Its executor also keeps it unpacked, and repetitive text is thousands of times larger so.
 _UNPACKED_BYTES = 1280 << 20
+# Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
+_BACKGROUND_BYTES = 1 << 30
 
 # The limit begins once lateness past the first has added up, over ticks, to the second.
 _TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
@@ -74,6 +76,22 @@ class Controller:
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
         return self._memory_refusal(tenant, storage) or self._cpu_refusal(tenant)
+
+    def background_refusal(
+        self, storage: Storage, own_bytes: int, all_bytes: int
+    ) -> Refusal | None:
+        """The sizes are of the tenant's unfinished background jobs, and of everyone's."""
+        if storage.trouble:
+            return Refusal(storage.trouble, 10.0)
+        if storage.is_congested or storage.packed_bytes >= _PACKED_BYTES:
+            return Refusal("Too much text is already in flight.", 2.0)
+        if not is_within_share(own_bytes, _BACKGROUND_BYTES - all_bytes):
+            is_shared = own_bytes < all_bytes < _BACKGROUND_BYTES
+            return Refusal("Too many background jobs are waiting.", 30.0, over_share=is_shared)
+        # They are refused before lateness has added up, so that normal jobs need not be.
+        if self.is_refusing or self._late_s > AIM_S:
+            return Refusal("The scheduler has no CPU to spare for background jobs.", 1.0)
+        return None
 
     def expect_a_rush(self, inherited_jobs: int = 0) -> None:
         """Work is coming that says nothing about the load, such as a take-over or a catch-up."""

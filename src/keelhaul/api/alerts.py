@@ -155,7 +155,8 @@ def _about_refusals(recent: Counters) -> Iterator[Alert]:
 
 
 def _about_jobs(recent: Counters) -> Iterator[Alert]:
-    ended = recent.jobs_completed + sum(recent.jobs_failed.values())
+    ended = recent.jobs_completed + recent.background_jobs_completed
+    ended += sum(recent.jobs_failed.values())
     for code, count in recent.jobs_failed.items():
         if code != "cancelled" and count > _FAILED_SHARE * ended:
             message = (

@@ -27,8 +27,9 @@ from keelhaul.telemetry.counters import BUCKETS_S, model_and_tenant
 
 _COUNTERS = {
     "jobs_accepted": "Jobs saved on a majority.",
-    "jobs_completed": "Jobs that ended with an output.",
-    "jobs_on_time": "Jobs completed within their deadline.",
+    "jobs_completed": "Normal jobs that ended with an output.",
+    "background_jobs_completed": "Background jobs that ended with an output.",
+    "jobs_on_time": "Normal jobs completed within their deadline.",
     "elections_won": "Times that this node became the leader of a log.",
 }
 _LABELLED_COUNTERS = {
@@ -43,7 +44,7 @@ _USAGE_COUNTERS = {
     "output_tokens_used": "Output tokens of all attempts, discarded ones included.",
 }
 _HISTOGRAMS = {
-    "job_duration": "From a job's acceptance to its end.",
+    "job_duration": "From a normal job's acceptance to its end.",
     "commit_duration": "From proposing a record to a majority having it.",
     "sync_duration": "One write and fsync of the log.",
 }

@@ -18,7 +18,7 @@ from keelhaul.client._transport import Transport
 from keelhaul.config.schema import Node
 from keelhaul.jobs.aggregates import Dimension
 from keelhaul.jobs.messages import Message
-from keelhaul.jobs.request import Preference, StepRequest
+from keelhaul.jobs.request import Preference, Priority, StepRequest
 from keelhaul.jobs.view import Draft, Job, Status
 
 T = TypeVar("T")
@@ -43,6 +43,7 @@ class JobOptions(TypedDict, total=False):
     prompt_cache_key: str | None
     open: bool | None
     tags: Sequence[str] | None
+    priority: Priority | None
     idempotency_key: str | None
 
 

@@ -43,6 +43,7 @@ def check_rules(config: Config) -> None:
     for index, workflow in enumerate(config.workflows):
         _check_workflow(workflow, f"workflows[{index}]", config.models)
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
+    _check_trials(config)
 
 
 def check_runner(config: Config, api: str, peer: str) -> str:
@@ -188,6 +189,22 @@ def _check_model(model: Model, key: str) -> None:
     else:
         _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
         _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def _check_trials(config: Config) -> None:
+    names = [model.name for model in config.models]
+    for index, trial in enumerate(config.trials):
+        key = f"trials[{index}]"
+        _require_label(trial.name, f"{key}.name")
+        _require(0 <= trial.share <= 1, f"{key}.share", "must be from 0 to 1")
+        for model, weight in trial.split.items():
+            cause = f"is not a model; the models are {', '.join(names)}"
+            _require(model in names, f"{key}.split.{model}", cause)
+            _require(0 <= weight < math.inf, f"{key}.split.{model}", "must be 0 or more")
+        _require(any(trial.split.values()), f"{key}.split", "needs a model with a weight above 0")
+    _require_distinct((f"trials[{i}].name", trial.name) for i, trial in enumerate(config.trials))
+    total = round(sum(trial.share for trial in config.trials), 9)
+    _require(total <= 1, "trials", f"the shares total {total:g}, and may total at most 1")
 
 
 def check_server_url(url: str, key: str) -> None:

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from keelhaul.jobs.request import Preference, StepRequest
+from keelhaul.jobs.trials import Trial
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -80,6 +81,7 @@ class Config(Section, frozen=True):
     cluster: Cluster = Cluster()
     keys: tuple[Key, ...] = ()
     workflows: tuple[Workflow, ...] = ()
+    trials: tuple[Trial, ...] = ()
     tls: Tls | None = None
 
 

@@ -15,6 +15,7 @@ from typing import cast
 from keelhaul.admission.load import LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
+from keelhaul.executor.background import StuckJobs, window
 from keelhaul.executor.drafting import Drafting, Follow
 from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.ready import Ready
@@ -75,6 +76,7 @@ class Executor:
         # The open requests to model servers, each with its step and its number among that step's.
         self.attempts: dict[Attempt, tuple[int, int]] = {}
         self._drafting = Drafting(random)
+        self._stuck = StuckJobs()
         self._profile = profile
         self._create_router = create_router
         self._random = random
@@ -151,6 +153,7 @@ class Executor:
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if (run := self._close(attempt)) is not None:
+            run.has_failed = True
             self.router.failed(now, attempt, failure)
             if run.obstacle != run.told_obstacle:
                 self._tell_obstacle(run)
@@ -183,6 +186,8 @@ class Executor:
         if (probes := self.assignment.survey(now)) is not None:
             self._requests += probes
             self._report(now, self.router.share(now))
+            for run in self._stuck.find(now, self.router.background_room(now), self.runs.values()):
+                self._release(now, run)
             for run in self.runs.values():
                 if run.obstacle != run.told_obstacle:
                     self._tell_obstacle(run)
@@ -411,6 +416,8 @@ class Executor:
         # The router may have just decided on some of them.
         self._requests = self.take_requests(now)
         waiting = [run for run in self.runs.values() if run.may_move(now)]
+        if self.assignment.hold.slots:
+            waiting = [run for run in waiting if not run.is_background]
         # With slots the most patient go, and with none the most urgent go first.
         choose = heapq.nlargest if self.assignment.hold.slots else heapq.nsmallest
         for run in choose(most, waiting, key=lambda run: run.due_at):
@@ -428,6 +435,7 @@ class Executor:
             self._load.late_s,
             now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._load.is_high,
             learned,
+            0 if self._is_draining else window(self.router.background_room(now)),
         )
         return self._status
 

@@ -7,12 +7,13 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from keelhaul.routing.interface import Refusal, Router, Task
+from keelhaul.routing.interface import BackgroundRoom, Refusal, Router, Task
 
 # What a broken router answers. Methods that are not listed return None.
 _WHILE_BROKEN: dict[str, object] = {
     "admit": Refusal("The router is restarting.", 1.0),
     "take_actions": (),
+    "background_room": BackgroundRoom(),
     "server_loads": (),
     "model_loads": (),
     "save": b"",

@@ -10,7 +10,6 @@ from keelhaul.jobs.history import JobState
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.records import Entry, StepDone, Summary
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.jobs.result import StepResult
 from keelhaul.leader.protocol import Claim, Output
 from keelhaul.routing.interface import Task
@@ -34,6 +33,7 @@ class Run(Task):
     failures: int = 0
     requests: int = 0
     drafted_at: float = -math.inf
+    has_failed: bool = False
     # As the leader last heard it.
     told_obstacle: str = ""
     # How often it was at hand when the router raised an error.
@@ -47,7 +47,7 @@ class Run(Task):
         job = JobState.from_history(history)
         record, request = job.accepted, job.request
         if job.appended_after_s:
-            deadline_s = job.appended_after_s + (request.deadline_s or DEFAULT_DEADLINE_S)
+            deadline_s = job.appended_after_s + request.time_limits_s[1]
             request = replace(request, deadline_s=deadline_s)
         return cls(
             record.job_id,
@@ -65,7 +65,7 @@ class Run(Task):
 
     @property
     def due_at(self) -> float:
-        return self.accepted_at + (self.request.deadline_s or DEFAULT_DEADLINE_S)
+        return self.accepted_at + self.request.time_limits_s[1]
 
     def claim(self) -> Claim:
         attempt = 0 if self.pending is None else self.pending[1].record.attempt

@@ -18,9 +18,7 @@ from keelhaul.jobs.packing import pack_request, pack_steps
 from keelhaul.jobs.problem import Problem, conflict, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Appended, Entry
 from keelhaul.jobs.request import (
-    DEFAULT_DEADLINE_S,
     DEFAULT_TENANT,
-    DEFAULT_TIMEOUT_S,
     MAX_STEPS_IN_ALL,
     Append,
     JobRequest,
@@ -140,7 +138,6 @@ class Front:
         self, key_hash: bytes, request: JobRequest, keyed: bool, doubt: Doubt
     ) -> tuple[Rendered, bool]:
         tenant, body = request.tenant or DEFAULT_TENANT, pack_request(request)
-        limits_s = request.timeout_s or DEFAULT_TIMEOUT_S, request.deadline_s or DEFAULT_DEADLINE_S
         open_steps = len(request.steps) if request.open else 0
         tries: dict[str, Accepted] = {}
         while True:
@@ -151,9 +148,10 @@ class Front:
                 tenant,
                 time.time(),
                 body,
-                *limits_s,
+                *request.time_limits_s,
                 open_steps,
                 request.tags,
+                request.is_background,
             )
             tries[record.job_id] = record
             shard = shard_of(record.key_hash, len(self._replica.shards))

@@ -14,7 +14,16 @@ from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, appends, open_steps
 from keelhaul.jobs.packing import expand
 from keelhaul.jobs.problem import Problem, busy, conflict, not_found
-from keelhaul.jobs.records import Appended, Deleted, Entry, Facts, Failed, Labelled, Verdict
+from keelhaul.jobs.records import (
+    Accepted,
+    Appended,
+    Deleted,
+    Entry,
+    Facts,
+    Failed,
+    Labelled,
+    Verdict,
+)
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.job import Stage
 from keelhaul.leader.leader import Leader
@@ -109,7 +118,7 @@ class LeaderRequests:
         history = await self._find(shard, term, record.key_hash, on_disk=request.may_exist)
         if history is not None:
             return acceptance(history).job_id
-        if (refusal := self._admission.refusal(record.tenant, self._storage())) is not None:
+        if (refusal := self._refusal(record)) is not None:
             return refusal
         job = self._leader.offer(self._now(), shard, record, request.affinity)
         try:
@@ -149,7 +158,7 @@ class LeaderRequests:
                 raise problem
         elif isinstance(request, Erase):
             self._replica.propose(now, shard, Deleted(key_hash))
-        elif (job := self._leader.jobs.get(key_hash)) is not None:
+        elif (job := self._leader.find(key_hash)) is not None:
             self._leader.fail(now, job, "cancelled", "The job was cancelled.")
         await self._settle(shard, term, DEPOSED)
 
@@ -162,14 +171,14 @@ class LeaderRequests:
                     expand(record.body),
                 )
                 return None if is_same else conflict("Other steps were appended at that place.")
-        job, steps = self._leader.jobs.get(record.key_hash), open_steps(history)
+        job, steps = self._leader.find(record.key_hash), open_steps(history)
         if job is None or job.ending or not steps:
             return conflict("The job is not open.")
         if steps == record.after and record.count:
             if job.request_bytes + unpacked_bytes(record) > MAX_JOB_BYTES:
                 limit = f"{MAX_JOB_BYTES >> 20} MiB"
                 return Problem(413, "too_large", f"The job would pass the size limit of {limit}.")
-            if refusal := self._admission.refusal(job.record.tenant, self._storage()):
+            if refusal := self._refusal(job.record):
                 return busy(refusal.cause, refusal.retry_after_s, over_share=refusal.over_share)
         if not self._leader.append(self._now(), job, record):
             return conflict(f"The job has {steps} steps, not {record.after}.")
@@ -221,10 +230,18 @@ class LeaderRequests:
         self._check(shard, term, NOT_LEADER)
         return history
 
-    def _storage(self) -> Storage:
-        replica = self._replica
-        packed_bytes = sum([shard.ledger.live_bytes + shard.log.size for shard in replica.shards])
-        return Storage(self._disk_trouble(), replica.congested, packed_bytes)
+    def _refusal(self, job: Accepted) -> Refusal | None:
+        shards = self._replica.shards
+        packed_bytes = sum(
+            [s.ledger.live_bytes - s.ledger.background_packed_bytes + s.log.size for s in shards]
+        )
+        storage = Storage(self._disk_trouble(), self._replica.congested, packed_bytes)
+        if not job.is_background:
+            return self._admission.refusal(job.tenant, storage)
+        held = [shard.ledger.background_bytes for shard in shards]
+        own_bytes = sum([by_tenant[job.tenant] for by_tenant in held])
+        all_bytes = sum([by_tenant.total() for by_tenant in held])
+        return self._admission.background_refusal(storage, own_bytes, all_bytes)
 
     async def _settle(self, number: int, term: int, code: str) -> None:
         """Wait until all that was proposed so far is committed."""

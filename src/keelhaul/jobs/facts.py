@@ -27,11 +27,15 @@ def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Fa
     for model, count in outputs:
         if model:
             tokens[model] = tokens.get(model, 0) + count
-    return Facts(request.workflow or "", 0, False, tokens)
+    return Facts(
+        request.workflow or "", 0, False, tokens, request.trial.name if request.trial else ""
+    )
 
 
-def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
-    """Add the part that depends on the shard's clock."""
+def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts | None:
+    """Add the part that depends on the shard's clock. Reports leave background jobs out."""
+    if accepted.is_background:
+        return None
     due_from_s, ended_s = history[0].time_s, history[-1].time_s
     for entry in history if accepted.open_steps else ():
         if isinstance(entry.record, Appended) and entry.record.count:

@@ -49,7 +49,7 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
         second = _as_in_format_1(second)
     second_digest = second.overrides_digest
     # These say how the job is asked for and watched, and not what it is.
-    incidental = ("overrides_digest", "traceparent", "live")
+    incidental = ("overrides_digest", "traceparent", "live", "trial")
     second = replace(second, **{name: getattr(first, name) for name in incidental})
     if second_digest is not None and second_digest == first.overrides_digest:
         # Any difference in these comes from an edit of the workflow.
@@ -162,6 +162,8 @@ class JobState:
             truncated=any(result.finish_reason == "length" for result in results),
             waiting=self.waiting,
             tags=request.tags,
+            priority=request.priority,
+            trial=request.trial.name if request.trial else None,
             correct=self.correct,
         )
         if with_request:

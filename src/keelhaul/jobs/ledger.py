@@ -1,12 +1,12 @@
 """One shard's jobs, as its committed entries leave them. Every replica derives the same."""
 
-from collections import deque
+from collections import Counter, deque
 from itertools import takewhile
 
 import msgspec
 
 from keelhaul.jobs.facts import facts_of, timed
-from keelhaul.jobs.packing import pack_history, repack_history, with_times
+from keelhaul.jobs.packing import expanded_bytes, pack_history, repack_history, with_times
 from keelhaul.jobs.records import (
     Accepted,
     Appended,
@@ -22,6 +22,9 @@ from keelhaul.jobs.records import (
     ends_job,
 )
 from keelhaul.jobs.row import Row
+
+# What a smaller background job counts for, so that a limit on bytes also limits their number.
+LEAST_BACKGROUND_BYTES = 4096
 
 
 class LedgerImage(msgspec.Struct, array_like=True):
@@ -56,6 +59,12 @@ class Ledger:
         image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
         self.live = {key_hash: History(entries) for key_hash, entries in image.live.items()}
         self.live_bytes = sum(history.size for history in self.live.values())
+        # The part of that which is background jobs' requests, and their unpacked size by tenant.
+        self.background_packed_bytes = 0
+        self.background_bytes = Counter[str]()
+        for history in self.live.values():
+            if acceptance(history).is_background:
+                self._count_background(history, 1)
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
         self.row_bytes = 0
@@ -84,6 +93,8 @@ class Ledger:
             if record.key_hash not in self.live:
                 history = self.live[record.key_hash] = History([entry])
                 self.live_bytes += history.size
+                if record.is_background:
+                    self._count_background(history, 1)
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s))
         elif isinstance(record, Labelled):
@@ -139,6 +150,8 @@ class Ledger:
         history = self.live.pop(key_hash)
         self.live_bytes -= history.size
         job, end = acceptance(history), history[-1]
+        if job.is_background:
+            self._count_background(history, -1)
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
         is_foreseen = end.repacked_entries == len(history) - 1
@@ -147,6 +160,13 @@ class Ledger:
         facts = end.facts if is_foreseen else facts_of(job, history)
         listed = job.job_id, job.tenant, failed, job.created_at
         self._add_row(Row(index, key_hash, end.time_s, records, *listed, facts, job.tags))
+
+    def _count_background(self, history: History, sign: int) -> None:
+        job, by_tenant = acceptance(history), self.background_bytes
+        self.background_packed_bytes += sign * history[0].size
+        by_tenant[job.tenant] += sign * max(expanded_bytes(job.body), LEAST_BACKGROUND_BYTES)
+        if not by_tenant[job.tenant]:
+            del by_tenant[job.tenant]
 
     def _add_row(self, row: Row) -> None:
         self._rows.append(row)

@@ -28,6 +28,7 @@ class Accepted(_Record, frozen=True, tag=1):
     # The number of its steps if it is open, and otherwise 0.
     open_steps: int = 0
     tags: tuple[str, ...] = ()
+    is_background: bool = False
 
     @property
     def nonce(self) -> str:

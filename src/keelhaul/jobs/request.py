@@ -7,6 +7,7 @@ from msgspec import UNSET, Meta
 
 from keelhaul.jobs.messages import Message, last_user_text
 from keelhaul.jobs.sampling import extra_options
+from keelhaul.jobs.trials import Trial
 
 MAX_STEPS = 32
 # With those that are appended to an open job.
@@ -18,6 +19,7 @@ MAX_TAG_CHARS = 128
 MAX_TIMEOUT_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 60.0
 DEFAULT_TIMEOUT_S = 900.0
+BACKGROUND_TIMEOUT_S = 86_400.0
 DEFAULT_TENANT = "default"
 
 Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
@@ -26,6 +28,7 @@ Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
 Preference = Literal["balanced", "speed", "quality"]
+Priority = Literal["normal", "background"]
 
 
 class SkipIf(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -103,6 +106,20 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     open: bool = False
     # For finding, cancelling or erasing jobs together.
     tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
+    # A background job runs on the capacity that normal ones leave.
+    priority: Priority = "normal"
+
+    @property
+    def is_background(self) -> bool:
+        return self.priority == "background"
+
+    @property
+    def time_limits_s(self) -> tuple[float, float]:
+        """The time-out and the deadline, with their defaults."""
+        if self.priority == "background":
+            timeout_s = self.timeout_s or BACKGROUND_TIMEOUT_S
+            return timeout_s, self.deadline_s or timeout_s
+        return self.timeout_s or DEFAULT_TIMEOUT_S, self.deadline_s or DEFAULT_DEADLINE_S
 
     @property
     def input_text(self) -> str:
@@ -143,3 +160,4 @@ class JobRequest(JobBody, frozen=True):
     traceparent: str | None = None
     # Whether a client is sent the last step's text as it comes, which cannot be taken back.
     live: bool = False
+    trial: Trial | None = None

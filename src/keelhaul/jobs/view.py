@@ -5,6 +5,7 @@ from typing import Any, ClassVar, Literal
 import msgspec
 
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.request import Priority
 from keelhaul.jobs.result import Decision
 
 Status = Literal["accepted", "in_progress", "completed", "failed"]
@@ -84,6 +85,8 @@ class Job(msgspec.Struct):
     # Whether it is open and has done all its steps.
     waiting: bool = False
     tags: tuple[str, ...] = ()
+    priority: Priority = "normal"
+    trial: str | None = None
     # Its first feedback.
     correct: bool | None = None
     # Only if asked for: the job as it was submitted, with the steps that were appended.

@@ -57,11 +57,16 @@ class Attached:
     overstays: Slots = field(default_factory=dict)
     working_slots: int = 0
     jobs: dict[bytes, LiveJob] = field(default_factory=dict)
+    # These are no part of its load, since they give way.
+    background_jobs: dict[bytes, LiveJob] = field(default_factory=dict)
     # It has let an offer wait too long, and gets no other until it is heard again.
     is_suspect: bool = False
     # For stride scheduling: the executor with the least `turn` gets the next new job.
     turn: float = 0.0
     stride: float = 1.0
+
+    def jobs_like(self, job: LiveJob) -> dict[bytes, LiveJob]:
+        return self.background_jobs if job.record.is_background else self.jobs
 
     def has_room(self, now: float) -> bool:
         is_current = now - self.heard_at < _CURRENT_S

@@ -2,9 +2,11 @@
 
 import heapq
 import itertools
+from collections.abc import Callable
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.records import Entry, StepDone
+from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
@@ -15,7 +17,17 @@ _BYTES_A_TICK = 4 << 20
 
 
 class Handout:
-    def __init__(self, replica: Replica, partition: int, partitions: int) -> None:
+    def __init__(
+        self,
+        replica: Replica,
+        partition: int,
+        partitions: int,
+        jobs: dict[bytes, LiveJob],
+        find: Callable[[bytes], LiveJob | None],
+    ) -> None:
+        """A background job is taken out of `jobs` while it waits, and `find` puts it back."""
+        self.background = BackgroundQueue()
+        self._jobs, self._find = jobs, find
         self.executors = Executors(partition, partitions, self._take_back_all)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
@@ -74,13 +86,18 @@ class Handout:
 
     def take_back(self, job: LiveJob, *, tell: bool) -> None:
         if job.executor is not None:
-            del self.executors.attached[job.executor].jobs[job.record.key_hash]
+            del self.executors.attached[job.executor].jobs_like(job)[job.record.key_hash]
             if tell:
                 self.executors.outbox[job.executor].append(Drop(job.record.key_hash, job.nonce))
             job.executor, job.is_unasked = None, False
 
-    def queue(self, job: LiveJob) -> None:
-        if _needs_executor(job):
+    def queue(self, job: LiveJob, *, first: bool = False) -> None:
+        if not _needs_executor(job):
+            return
+        if job.record.is_background:
+            del self._jobs[job.record.key_hash]
+            self.background.add(job.record, job.accepted_at, first=first)
+        else:
             heapq.heappush(self._waiting, (job.due_at, next(self._order), job))
 
     def tick(self) -> None:
@@ -92,28 +109,50 @@ class Handout:
 
     def hand_out(self, now: float) -> None:
         waiting = self._waiting
-        while waiting and self.executors.is_settled and min(self._jobs_left, self._bytes_left) > 0:
+        while waiting and self._may_hand_out():
             if _needs_executor(job := waiting[0][2]):
                 last = self.executors.if_not_full(job.last_executor) if job.is_open else None
                 if (executor := last or self.executors.emptiest()) is None:
                     return
-                history = list(self._history(job))
-                self._give(job, executor)
-                assign = Assign(history, now - job.accepted_at)
-                self.executors.outbox[executor.connection].append(assign)
-                self.tell_watched(job)
-                self._jobs_left -= 1
-                self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
+                self._assign(now, job, executor)
             heapq.heappop(waiting)
+        if self.background.tenants:
+            self._hand_out_background(now)
+
+    def _hand_out_background(self, now: float) -> None:
+        wanting = [
+            executor
+            for executor in self.executors.holders
+            if len(executor.background_jobs) < executor.status.background_window
+        ]
+        while wanting and self.background.tenants and self._may_hand_out():
+            executor = min(wanting, key=_background_fill)
+            if _background_fill(executor) >= 1:
+                return
+            if (job := self._find(self.background.pop())) is not None and _needs_executor(job):
+                self._assign(now, job, executor)
+            else:
+                self._jobs_left -= 1
+
+    def _may_hand_out(self) -> bool:
+        return self.executors.is_settled and min(self._jobs_left, self._bytes_left) > 0
+
+    def _assign(self, now: float, job: LiveJob, executor: Attached) -> None:
+        history = list(self._history(job))
+        self._give(job, executor)
+        self.executors.outbox[executor.connection].append(Assign(history, now - job.accepted_at))
+        self.tell_watched(job)
+        self._jobs_left -= 1
+        self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
 
     def _give(self, job: LiveJob, executor: Attached) -> None:
         job.executor = job.last_executor = executor.connection
-        executor.jobs[job.record.key_hash] = job
+        executor.jobs_like(job)[job.record.key_hash] = job
 
     def _take_back_all(self, executor: Attached) -> None:
-        for job in executor.jobs.values():
+        for job in (*executor.jobs.values(), *reversed(executor.background_jobs.values())):
             job.executor, job.is_unasked = None, False
-            self.queue(job)
+            self.queue(job, first=True)
 
     def _history(self, job: LiveJob) -> list[Entry]:
         return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
@@ -121,6 +160,10 @@ class Handout:
     def _last_attempt(self, job: LiveJob) -> int:
         records = (entry.record for entry in reversed(self._history(job)))
         return next(record.attempt for record in records if isinstance(record, StepDone))
+
+
+def _background_fill(executor: Attached) -> float:
+    return len(executor.background_jobs) / executor.status.background_window
 
 
 def _needs_executor(job: LiveJob) -> bool:

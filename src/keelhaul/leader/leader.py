@@ -16,6 +16,7 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, RetrySpent, StepDone
+from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.drafts import WATCHED_S, Drafting
 from keelhaul.leader.executors import LOCAL, Attached
 from keelhaul.leader.handout import Handout
@@ -62,6 +63,7 @@ class Leader:
         learned: Callable[[], bytes],
     ) -> None:
         """`learned` gives what a router that is new to the cluster should start from."""
+        # All but the background jobs that wait for an executor.
         self.jobs: dict[bytes, LiveJob] = {}
         self.account = Account()
         self.shards: set[int] = set()
@@ -69,7 +71,7 @@ class Leader:
         self.decided: list[bytes] = []
         # The slots of watched jobs that have new text. The driver clears it.
         self.drafted: list[bytes] = []
-        self._handout = Handout(replica, partition, partitions)
+        self._handout = Handout(replica, partition, partitions, self.jobs, self.find)
         self.executors = self._handout.executors
         self._timekeeping = Timekeeping(replica)
         self._replica = replica
@@ -87,10 +89,20 @@ class Leader:
         job.affinity = affinity
         self._enter(job)
         try:
-            self._ask(now, job)
+            (self._propose_acceptance if record.is_background else self._ask)(now, job)
         except Exception as error:
             self._blame(now, job, error)
         return job
+
+    def find(self, key_hash: bytes) -> LiveJob | None:
+        """An unfinished job. One that waits in the background is read from the ledger."""
+        if (job := self.jobs.get(key_hash)) is not None:
+            return job
+        for number in self.shards:
+            history = self._replica.shards[number].ledger.live.get(key_hash)
+            if history is not None and acceptance(history).is_background:
+                return self._adopt(number, history)
+        return None
 
     def withdraw(self, job: LiveJob) -> None:
         """Nobody waits for the job any more, so it must not be proposed unless it has been."""
@@ -163,6 +175,9 @@ class Leader:
                 self.executors.attached[job.executor].is_suspect = True
                 if self._handout.offer(job) and job.is_unasked:
                     self._propose_acceptance(now, job)
+        for key_hash in self._handout.background.tick(now):
+            if (overdue := self.find(key_hash)) is not None:
+                self._fail_if_overdue(now, overdue)
         if now < self._sweep_at:
             return
         self._sweep_at = now + _SWEEP_S
@@ -215,7 +230,7 @@ class Leader:
             self.executors.outbox[connection].append(Learned(learned, whole=True))
 
     def _find(self, key_hash: bytes, nonce: str) -> LiveJob | None:
-        job = self.jobs.get(key_hash)
+        job = self.find(key_hash)
         return job if job is not None and job.nonce == nonce else None
 
     def _hear_of_job(
@@ -330,6 +345,9 @@ class Leader:
 
     def _complete(self, now: float, job: LiveJob) -> None:
         self._forget(job)
+        if job.record.is_background:
+            self._counters.background_jobs_completed += 1
+            return
         self._counters.jobs_completed += 1
         self._counters.jobs_on_time += now <= job.due_at
         self._counters.job_duration.observe(now - job.accepted_at)
@@ -337,26 +355,32 @@ class Leader:
     def _take_over(self, now: float, number: int) -> None:
         self.shards.add(number)
         self._counters.elections_won += 1
-        shard = self._replica.shards[number]
+        shard, background = self._replica.shards[number], []
         for key_hash, history in shard.ledger.live.items():
-            record, accepted_at = acceptance(history), history[0].time_s - shard.clock_offset_s
+            if (record := acceptance(history)).is_background:
+                background.append(key_hash)
+                continue
             try:
-                job = LiveJob.of(record, number, accepted_at, Stage.ACCEPTED)
+                self._handout.queue(self._adopt(number, history))
             except Exception as error:
                 self._on_bug(error)
                 if self._replica.serves(number):
                     self._replica.propose(now, number, Failed(key_hash, *_BUG, record.nonce))
-                continue
-            job.steps, job.failures = steps_done(history), retries_spent(history)
-            self._enter(job)
-            for entry in history if job.is_open else ():
-                if isinstance(entry.record, Appended):
-                    job.note_append(entry.record, entry.time_s - history[0].time_s)
-                    self._count_bytes(job, unpacked_bytes(entry.record))
-            self._note_time_out(job)
-            self._handout.queue(job)
+        self._handout.background.inherit(shard, background)
         self._shards_changed_at = self._replica.detector.waking_s
         self._invite_if_gathered()
+
+    def _adopt(self, number: int, history: list[Entry]) -> LiveJob:
+        accepted_at = history[0].time_s - self._replica.shards[number].clock_offset_s
+        job = LiveJob.of(acceptance(history), number, accepted_at, Stage.ACCEPTED)
+        job.steps, job.failures = steps_done(history), retries_spent(history)
+        self._enter(job)
+        for entry in history if job.is_open else ():
+            if isinstance(entry.record, Appended):
+                job.note_append(entry.record, entry.time_s - history[0].time_s)
+                self._count_bytes(job, unpacked_bytes(entry.record))
+        self._note_time_out(job)
+        return job
 
     def _give_up(self, number: int) -> None:
         """Executors are told to drop nothing, since the shard's next leader will want its steps."""
@@ -368,6 +392,8 @@ class Leader:
                 self.decided.append(job.record.key_hash)
         self.executors.resign()
         self._handout.forget_ended()
+        if not self.shards:
+            self._handout.background = BackgroundQueue()
 
     def _invite_if_gathered(self) -> None:
         replica = self._replica
@@ -381,24 +407,32 @@ class Leader:
         for job in self.jobs.values():
             if job.stage is not Stage.OFFERED:
                 self._note_time_out(job)
-                if now - job.accepted_at > job.timeout_s:
-                    message = f"The job did not end within {job.timeout_s:g} s. {job.obstacle}"
-                    self.fail(now, job, "timed_out", message.rstrip())
+                self._fail_if_overdue(now, job)
+
+    def _fail_if_overdue(self, now: float, job: LiveJob) -> None:
+        if now - job.accepted_at > job.timeout_s:
+            message = f"The job did not end within {job.timeout_s:g} s. {job.obstacle}"
+            self.fail(now, job, "timed_out", message.rstrip())
 
     def _note_time_out(self, job: LiveJob) -> None:
         self._first_time_out_at = min(self._first_time_out_at, job.accepted_at + job.timeout_s)
 
     def _enter(self, job: LiveJob) -> None:
         self.jobs[job.record.key_hash] = job
-        self.account.add(job.record.tenant, job.request_bytes)
+        if not job.record.is_background:
+            self.account.add(job.record.tenant, job.request_bytes)
 
     def _count_bytes(self, job: LiveJob, more: int) -> None:
         job.request_bytes += more
-        self.account.grow(job.record.tenant, more)
+        if not job.record.is_background:
+            self.account.grow(job.record.tenant, more)
 
     def _forget(self, job: LiveJob) -> None:
         job.ending = True
         self._handout.take_back(job, tell=False)
         self._handout.offers.pop(job, None)
         del self.jobs[job.record.key_hash]
-        self.account.remove(job.record.tenant, job.request_bytes)
+        if job.record.is_background:
+            self._handout.background.discard(job.record)
+        else:
+            self.account.remove(job.record.tenant, job.request_bytes)

@@ -112,6 +112,8 @@ class Status(_Message, frozen=True, tag=1):
     # It has refused no job lately, so it need not be asked while it has fewer jobs than slots.
     has_room: bool = False
     learned: bytes | None = None
+    # How many background jobs it would hold at once.
+    background_window: int = 0
 
 
 class Claim(_Message, frozen=True):

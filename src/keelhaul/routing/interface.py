@@ -8,7 +8,7 @@ monotonic clock. After each call, the driver performs `take_actions()` in order.
 import enum
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -34,11 +34,13 @@ class Task:
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
     has_local_steps: bool = field(init=False)
+    is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
 
     def __post_init__(self) -> None:
         self.has_local_steps = any(step.may_be_local for step in self.request.steps)
+        self.is_background = self.request.is_background
 
     @property
     def is_live(self) -> bool:
@@ -204,6 +206,13 @@ class ModelLoad(msgspec.Struct):
     degraded: bool = False
 
 
+class BackgroundRoom(NamedTuple):
+    """The background requests that are running, and how many more could start."""
+
+    running: int = 0
+    free: int = 0
+
+
 class Router(Protocol):
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         """Set the models, weakest first, and the slots held here by server URL.
@@ -243,6 +252,8 @@ class Router(Protocol):
         """While on, this process is short of CPU: commit each step's first usable output."""
 
     def take_actions(self) -> list[Action]: ...
+
+    def background_room(self, now: float) -> BackgroundRoom: ...
 
     def server_loads(self, now: float) -> list[ServerLoad]:
         """Every server that is held or still runs an attempt from here."""

@@ -16,6 +16,7 @@ from keelhaul.routing.attempts.watch import Watch
 from keelhaul.routing.interface import (
     Action,
     Attempt,
+    BackgroundRoom,
     Completion,
     Failure,
     Fault,
@@ -177,6 +178,9 @@ class PolicyRouter:
     def take_actions(self) -> list[Action]:
         actions, self.state.actions = self.state.actions, []
         return actions
+
+    def background_room(self, now: float) -> BackgroundRoom:
+        return BackgroundRoom()
 
     def server_loads(self, now: float) -> list[ServerLoad]:
         leaving = [server for server in self.state.leaving.values() if server.runs]

@@ -18,6 +18,7 @@ from keelhaul.gateway.results import PAGE_BYTES, FeedPart
 from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums, merged, report_row
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
+from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
 from keelhaul.membership.formation import Formation
 from keelhaul.peers import requests
@@ -45,6 +46,8 @@ class NodeService:
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
         worker = self._started()
         tenant = request.tenant or DEFAULT_TENANT
+        if self.config.trials:
+            request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         key_hash = random_key_hash() if key is None else hash_key(worker.layout.id, tenant, key)
         partition = partition_of(key_hash, worker.layout.partitions)
         keyed = key is not None
@@ -58,7 +61,9 @@ class NodeService:
         def is_taken() -> Awaitable[bool]:
             return self._ask(partition, requests.IsTaken(key_hash), bool)
 
-        job, created = await self._intake.submit(partition, tenant, send, is_taken, keyed=keyed)
+        # The two priorities are refused for different reasons, so the intake keeps them apart.
+        sender = f"{tenant}\0background" if request.is_background else tenant
+        job, created = await self._intake.submit(partition, sender, send, is_taken, keyed=keyed)
         # A relay's second try may find the job that its first created.
         return job, created or not keyed
 

@@ -34,6 +34,7 @@ class Counters(msgspec.Struct):
     jobs_accepted: int = 0
     jobs_completed: int = 0
     jobs_on_time: int = 0
+    background_jobs_completed: int = 0
     elections_won: int = 0
     # By error code.
     jobs_failed: dict[str, int] = {}

@@ -81,6 +81,8 @@ class Dispatcher:
         if not allowed:
             self.give_up(now, step, *(step.problem or TOO_LONG))
             return
+        if step.job.task.request.trial is not None:
+            allowed = _drawn_from_split(now, step, allowed)
         choices = self.choices(step, _usable(now, step, allowed))
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
@@ -291,7 +293,17 @@ class Dispatcher:
 
     def _may_repeat(self, step: Step) -> bool:
         """Whether more than one output may be made, for the sake of quality."""
-        return not (self.economizes or step.job.task.is_live)
+        task = step.job.task
+        return not (self.economizes or task.is_live or task.request.trial)
+
+
+def _drawn_from_split(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
+    """The one model for a step of a trial's job, or all that are allowed if its split has none."""
+    task, by_name = step.job.task, {model.name: model for model in allowed}
+    assert task.request.trial is not None
+    ranking = task.request.trial.ranking(task.id, step.index)
+    split = {by_name[name]: allowed[by_name[name]] for name in ranking if name in by_name}
+    return dict(itertools.islice(_usable(now, step, split).items(), 1)) or split or allowed
 
 
 def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:

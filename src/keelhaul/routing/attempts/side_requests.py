@@ -4,10 +4,12 @@ Each runs on a stand-in for its step, so that nothing that befalls it can delay 
 reserves tokens like any request, starts only on a spare slot, and is closed when a step needs that.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.interface import Task
+from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import AGREEMENT, Draft, Run, Step
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
@@ -21,6 +23,8 @@ GRACE = 0.25
 class SideRequests:
     def __init__(self, state: RouterState) -> None:
         self._state = state
+        # Set while background jobs use the same slots. Their requests give way first.
+        self.preempt_background: Callable[[float, ModelState], int] | None = None
 
     def accompany(self, now: float, step: Step) -> None:
         """The step's first attempt has just been sent."""
@@ -76,7 +80,10 @@ class SideRequests:
     def make_way(self, now: float) -> None:
         """Free a slot for each step that waits for one. The newest requests have least to lose."""
         for model in self._state.models:
-            if model.sides and (steps := len(model.waiting) + len(self._state.shared_queue.places)):
+            steps = len(model.waiting) + len(self._state.shared_queue.places)
+            if steps and self.preempt_background is not None:
+                steps -= self.preempt_background(now, model)
+            if steps and model.sides:
                 steps -= sum([server.closing for server in model.servers])
                 for run in list(reversed(model.sides))[: max(steps, 0)]:
                     self.close(now, run)

@@ -101,6 +101,10 @@ class ModelState:
                 self.open.append(server)
             else:
                 self.open.remove(server)
+        if (twin := server.twin) is not None and twin.is_open != (
+            twin.counted_slots > 0 and twin.has_free_slot
+        ):
+            twin.model.recount(twin)
 
     def note_start(self, run: Run) -> None:
         self.running += 1

@@ -35,6 +35,8 @@ class Server:
     closing: int = 0
     # Its slots that their last holder's requests still fill.
     occupied: int = 0
+    # The same server in the router for the other priority, whose requests fill the same slots.
+    twin: Server | None = None
     # How many requests fit in its cache at once, if that has been found to be full.
     most_running: float = math.inf
     # The sum of what its runs reserve. `reserve` works it out afresh, so nothing can leak.
@@ -68,10 +70,10 @@ class Server:
 
     @property
     def has_free_slot(self) -> bool:
-        running = len(self.runs)
-        return (
-            running + self.closing + self.occupied < self.slots and running + 1 <= self.most_running
-        )
+        running, closing = len(self.runs), self.closing
+        if (twin := self.twin) is not None:
+            running, closing = running + len(twin.runs), closing + twin.closing
+        return running + closing + self.occupied < self.slots and running + 1 <= self.most_running
 
     @property
     def healthy(self) -> bool:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, DEFAULT_TIMEOUT_S, StepRequest
+from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
@@ -65,8 +65,7 @@ class Job:
     def __post_init__(self) -> None:
         self.remaining_tokens = self.most_remaining_tokens = sum(self.step_tokens)
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
-        deadline_s = self.task.request.deadline_s or DEFAULT_DEADLINE_S
-        timeout_s = self.task.request.timeout_s or DEFAULT_TIMEOUT_S
+        timeout_s, deadline_s = self.task.request.time_limits_s
         self.deadline_s = max(min(deadline_s, TIMEOUT_MARGIN * timeout_s), LEAST_DEADLINE_S)
         self.due_at = self.task.accepted_at + self.deadline_s
         self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s

@@ -1,0 +1,1 @@
+"""Background jobs, which run on the capacity that normal jobs leave."""

@@ -1,0 +1,112 @@
+"""Background jobs at a leader, which keeps them out of memory and out of its accounts."""
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.admission.account import Account
+from keelhaul.admission.controller import Controller, Storage
+from keelhaul.gateway.naming import new_job_id
+from keelhaul.jobs.ledger import LEAST_BACKGROUND_BYTES, Ledger
+from keelhaul.jobs.packing import pack_request
+from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.leader.job import Stage
+
+
+@pytest.fixture
+def partition():
+    scripted = ScriptedPartition(pool((1, 2), (1, 2)))
+    yield scripted
+    assert not scripted.bugs
+
+
+def submit(partition, count=1, tenant="batch", step=None, **options):
+    steps = (step or StepRequest(),) * 2
+    request = JobRequest("Why?", steps, tenant=tenant, priority="background", **options)
+    jobs = []
+    for _ in range(count):
+        key_hash = partition.record().key_hash
+        record = Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, pack_request(request))
+        timeout_s, deadline_s = request.time_limits_s
+        record = replace(record, timeout_s=timeout_s, deadline_s=deadline_s, is_background=True)
+        jobs.append(partition.leader.offer(partition.now, 0, record))
+    partition.pump()
+    return jobs
+
+
+def statuses(partition, jobs):
+    return {partition.state(job).status for job in jobs}
+
+
+def test_they_wait_with_no_executor_and_run_once_there_is_one(partition):
+    jobs = submit(partition, 1100)
+    assert {job.stage for job in jobs} == {Stage.ACCEPTED}
+    assert not partition.leader.jobs and not partition.leader.account.total_jobs
+    executor = partition.add_executor()
+    partition.run(2)
+    assert 4 <= len(executor.runs) == len(partition.leader.jobs) < 50
+    partition.run(70, answering=True)
+    assert statuses(partition, jobs) == {"completed"}
+    ledger = partition.replica.shards[0].ledger
+    assert not (ledger.background_bytes or ledger.background_packed_bytes or partition.leader.jobs)
+    assert {row.facts for row in ledger.newest_row.values()} == {None}
+
+
+def test_a_new_leader_keeps_the_running_ones_and_finds_the_waiting_ones(partition):
+    executor, jobs = partition.add_executor(), submit(partition, 100)
+    partition.run(2)
+    running = set(executor.attempts)
+    partition.resign()
+    partition.elect()
+    partition.run(2)
+    assert set(executor.attempts) == running
+    partition.kill(executor)
+    partition.add_executor()
+    partition.run(15, answering=True)
+    assert statuses(partition, jobs) == {"completed"}
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_a_waiting_one_times_out_on_time_or_is_cancelled(partition, is_inherited):
+    (patient,), (cancelled,) = submit(partition), submit(partition)
+    hurried = submit(partition, 500, timeout_s=5)
+    if is_inherited:
+        partition.resign()
+        partition.elect()
+    leader = partition.leader
+    leader.fail(partition.now, leader.find(cancelled.record.key_hash), "cancelled", "")
+    partition.run(4.8)
+    assert statuses(partition, hurried) == {"accepted"}
+    partition.run(3)
+    assert {partition.state(job).error.code for job in hurried} == {"timed_out"}
+    assert partition.state(cancelled).error.code == "cancelled"
+    assert partition.state(patient).status == "accepted"
+
+
+def test_a_tenants_few_jobs_do_not_wait_behind_anothers_many(partition):
+    many, few = submit(partition, 1000), submit(partition, 5, tenant="other")
+    partition.add_executor()
+    partition.run(5, answering=True)
+    assert statuses(partition, few) == {"completed"}
+    assert partition.state(many[200]).status == "accepted"
+
+
+def test_jobs_that_wait_for_a_busy_model_do_not_keep_others_from_an_idle_one(partition):
+    executor = partition.add_executor()
+    submit(partition, 100, step=StepRequest(min_model="m1"))
+    submit(partition, 2, step=StepRequest(max_model="m0"))
+    partition.run(20)
+    assert sorted(attempt.model for attempt in executor.attempts) == ["m0", "m0", "m1", "m1"]
+
+
+def test_one_tenant_may_have_200_000_and_leaves_room_for_another(partition):
+    submit(partition, 3)
+    ledger = Ledger(partition.replica.shards[0].ledger.image(0))
+    assert ledger.background_bytes == {"batch": 3 * LEAST_BACKGROUND_BYTES}
+    refusal, storage = Controller(Account()).background_refusal, Storage("", False, 0)
+    enough, too_many = 200_000 * LEAST_BACKGROUND_BYTES, 210_000 * LEAST_BACKGROUND_BYTES
+    assert refusal(storage, enough, enough) is None
+    assert refusal(storage, too_many, too_many) is not None
+    assert refusal(storage, 0, too_many) is None
+    assert refusal(Storage("The disk is full.", False, 0), 0, 0) is not None

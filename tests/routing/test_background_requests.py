@@ -1,0 +1,128 @@
+from random import Random
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.background.quota import USUAL_SLOPE, Batching, spare_slots
+from keelhaul.routing.interface import Failure, Fault
+
+ONE = ("only",)
+
+
+def fill(pool, jobs, **fields):
+    return [pool.submit(priority="background", **fields) for _ in range(jobs)]
+
+
+def background_streams(pool):
+    servers = pool.servers.values()
+    return [sum(attempt.task.is_background for attempt in s.streams) for s in servers]
+
+
+def test_an_idle_pool_is_filled_and_no_background_job_is_refused():
+    pool = ScriptedPool()
+    jobs = fill(pool, 400, steps=2)
+    pool.run(0.5)
+    assert background_streams(pool) == [4] * 4
+    assert [pool.load(url).running for url in pool.servers] == [4] * 4
+    assert pool.load("small-0").reserved_tokens > 0
+    pool.run(70)
+    assert set(pool.completed) == set(jobs) and pool.is_idle()
+
+
+@pytest.mark.parametrize("slots", [1, 4])
+def test_a_normal_step_takes_a_background_slot_and_that_attempt_is_not_counted(slots):
+    pool = ScriptedPool(models(1, slots, ONE))
+    pool.length = lambda attempt: 1000 if attempt.task.is_background else 20
+    jobs = fill(pool, slots)
+    for _ in range(12):
+        pool.run(1.5)
+        normal = pool.submit()
+        pool.run(0.6)
+        assert normal in pool.completed
+    pool.run(60)
+    assert pool.closed and not pool.spent
+    assert {(job.results[0].attempts, len(job.results[0].routing)) for job in jobs} == {(1, 1)}
+
+
+def test_background_jobs_go_on_beside_normal_ones_that_never_let_up():
+    pool = ScriptedPool(models(1, 4, ONE))
+    jobs = fill(pool, 10)
+    pool.run(40, jobs_per_s=2)
+    assert set(jobs) <= set(pool.completed)
+
+
+def test_under_overload_no_background_request_runs():
+    pool = ScriptedPool()
+    fill(pool, 300)
+    pool.run(5, jobs_per_s=40)
+    sent = len(pool.sent)
+    pool.run(10, jobs_per_s=40)
+    assert not any(attempt.task.is_background for attempt in pool.sent[sent:])
+
+
+def test_background_requests_gather_on_servers_of_their_own():
+    pool, random = ScriptedPool(models(10, 8, ONE)), Random(0)
+    pool.length = lambda attempt: random.randrange(50, 150)
+    fill(pool, 3000)
+    pool.run(30, jobs_per_s=12)
+    kinds = [{attempt.task.is_background for attempt in s.streams} for s in pool.servers.values()]
+    assert kinds.count({True}) >= 6 and kinds.count({True, False}) <= 2
+
+
+def test_background_jobs_teach_the_router_of_normal_jobs_nothing():
+    pool = ScriptedPool()
+    pool.score = lambda attempt: 0.3
+    pool.run(1)
+    before = pool.router.save()
+    jobs = fill(pool, 50)
+    pool.run(20)
+    pool.router.feedback(pool.now, jobs[0], False)
+    assert len(pool.completed) == 50
+    assert pool.router.save() == before and pool.router.share(pool.now) is None
+
+
+def test_a_cache_that_background_requests_have_filled_is_emptied_for_a_normal_step():
+    pool = ScriptedPool(models(1, 4, ONE))
+    pool.length = lambda attempt: 10_000 if attempt.task.is_background else 20
+    full = Failure(Fault.CONTEXT, "no room", cache_was_full=True)
+    pool.fault = lambda a: full if not a.task.is_background and any(background_streams(pool)) else 0
+    fill(pool, 3)
+    pool.run(1)
+    normal = pool.submit()
+    pool.run(3)
+    assert normal in pool.completed
+
+
+def test_a_background_step_goes_round_a_server_that_gives_no_answers():
+    pool = ScriptedPool(models(3, 4, ONE))
+    pool.fault = lambda attempt: Fault.UNUSABLE if attempt.server == "only-0" else None
+    jobs = fill(pool, 30, step=StepRequest(max_tokens=50))
+    pool.run(30)
+    assert set(pool.completed) == set(jobs)
+
+
+def test_the_second_router_goes_when_background_jobs_stop_and_returns_with_them():
+    pool = ScriptedPool()
+    for _ in range(2):
+        (job,) = fill(pool, 1)
+        pool.run(70)
+        assert job in pool.completed
+        assert all(server.twin is None for server in pool.router.state.servers.values())
+
+
+@pytest.mark.parametrize("slope", [0.0, 0.5, 4.0])
+def test_the_cost_of_a_full_batch_is_measured(slope):
+    batching, random = Batching(), Random(0)
+    assert batching.slope == USUAL_SLOPE
+    for _ in range(1000):
+        fill = random.choice([0.3, 0.4, 1.0])
+        batching.observe(fill, 0.02 * (1 + slope * fill) * random.uniform(0.9, 1.1))
+    assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.03)
+
+
+def test_the_quota_falls_as_normal_load_and_the_cost_of_batching_rise():
+    quotas = [[spare_slots(n, 320, 20, slope) for n in (10, 100, 310)] for slope in (0.01, 0.7, 4)]
+    for series in *quotas, *zip(*quotas, strict=True):
+        assert list(series) == sorted(series, reverse=True)
+    assert quotas[0][1] > 180 > 60 > quotas[1][1] > quotas[2][1] > quotas[2][2] == 1
