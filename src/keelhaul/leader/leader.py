@@ -371,7 +371,8 @@ class Leader:
         self._invite_if_gathered()
 
     def _adopt(self, number: int, history: list[Entry]) -> LiveJob:
-        accepted_at = history[0].time_s - self._replica.shards[number].clock_offset_s
+        shard = self._replica.shards[number]
+        accepted_at = history[0].time_s - shard.clock_offset_s
         job = LiveJob.of(acceptance(history), number, accepted_at, Stage.ACCEPTED)
         job.steps, job.failures = steps_done(history), retries_spent(history)
         self._enter(job)
