@@ -1,8 +1,10 @@
-"""Collects cyclic garbage in short pauses.
+"""Collects cyclic garbage in short pauses, and only while there is any.
 
 Left alone, the collector scans every job in flight every few seconds, which stops a worker for a
-tenth of a second. Nearly everything here is freed by reference counts, so new objects get one quick
-look, and its survivors are scanned again only when memory has grown or minutes have passed.
+tenth of a second. Nearly everything here is freed by reference counts, and even one look at each
+new object takes a twentieth of a worker's time. So a sample of them gets a look, and the others are
+set aside unseen unless the sample held garbage. All are scanned when memory has grown or minutes
+have passed.
 """
 
 import asyncio
@@ -11,7 +13,9 @@ import random
 import resource
 import time
 
-_QUICK_S = 0.1
+_LOOK_S = 0.1
+# Between samples, while they hold no garbage.
+_UNSEEN_S = 1.9
 # Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
 _MOST_SHARE = 0.02
 # While jobs pile up, a longer gap means a longer look, and so a longer gap again.
@@ -30,9 +34,13 @@ async def collect_garbage() -> None:
         most_kib = _peak_kib() + _GROWTH_KIB
         while time.monotonic() < due_at and _peak_kib() < most_kib:
             began_at = time.thread_time()
-            gc.collect(0)
+            found = gc.collect(0)
             gap_s = (time.thread_time() - began_at) / _MOST_SHARE
-            await asyncio.sleep(min(max(gap_s, _QUICK_S), _LONGEST_GAP_S))
+            if not found:
+                await asyncio.sleep(_UNSEEN_S)
+                gc.freeze()
+            await asyncio.sleep(min(max(gap_s, _LOOK_S), _LONGEST_GAP_S))
+        gc.unfreeze()
         gc.collect()
 
 
