@@ -19,7 +19,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import batching, client
+from keelhaul.backends import batching, sweeps
 from keelhaul.backends.drafts import Draft
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -94,7 +94,7 @@ async def test_a_call_that_was_cut_is_not_passed_off_as_whole(harness):
 
 @pytest.mark.parametrize("watches_from_start", [True, False])
 async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, watches_from_start):
-    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    monkeypatch.setattr(sweeps, "SWEEP_S", 3600)
     monkeypatch.setattr(batching, "CONNECTION_COST_READS", -1000)
     seen, more, last = [], asyncio.Event(), asyncio.Event()
     first = framed(delta(reasoning="Hm") + delta("\n") + delta("One"))

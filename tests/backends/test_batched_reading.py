@@ -19,7 +19,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import batching, client, stream
+from keelhaul.backends import batching, stream, sweeps
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.routing.interface import Fault
@@ -44,7 +44,7 @@ def batched(monkeypatch):
 
 @pytest.mark.parametrize(
     ("chunks", "duration_s", "worth"),
-    [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 150.0, False)],
+    [(300, 3.0, True), (19, 3.0, False), (300, 0.001, False), (300, 300 * batching.SWEEP_S, False)],
 )
 def test_batching_pays_only_for_many_quick_chunks(chunks, duration_s, worth):
     learned = Batching(streams=())
@@ -72,8 +72,8 @@ def batched_tls(monkeypatch, tls):
 async def test_a_tls_stream_shows_progress_and_is_whole_after_few_reads(
     harness, batched_tls, monkeypatch
 ):
-    reads, receive = [], Connection.data_received
-    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.on_data
+    monkeypatch.setattr(Connection, "on_data", lambda *a: reads.append(receive(*a)))
     more, burst = asyncio.Event(), framed(b"".join(map(delta, BURST)))
     script = [CLOSING_HEAD, *tokens(100), more, burst, ENDING, CLOSE]
     async with ScriptedServer(script, ssl=batched_tls) as server:
@@ -107,7 +107,7 @@ async def test_the_client_learns_to_batch(harness):
 @pytest.mark.parametrize(("head", "last"), [(CLOSING_HEAD, CLOSE), (HEAD, HANG)])
 async def test_the_end_is_seen_without_a_sweep(harness, batched, monkeypatch, head, last):
     """The second server ignores `Connection: close`, so it must not be batched."""
-    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    monkeypatch.setattr(sweeps, "SWEEP_S", 3600)
     assert (await harness.play([head, *tokens(20), ENDING, last])).text == text(20)
 
 
@@ -127,7 +127,7 @@ async def test_sweeps_see_progress_and_an_end_with_no_close(harness, batched):
 async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
     harness, batched, monkeypatch, last, then_asked
 ):
-    monkeypatch.setattr(client, "SWEEP_S", 0.05 if last is HANG else 3600)
+    monkeypatch.setattr(sweeps, "SWEEP_S", 0.05 if last is HANG else 3600)
     end = asyncio.Event()
     async with ScriptedServer([CLOSING_HEAD, *tokens(1), end, ENDING, last]) as server:
         attempts = [harness.send(server.url) for _ in range(batching.LATE_CLOSES_IN_A_ROW)]
@@ -142,8 +142,8 @@ async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
 async def test_a_server_that_does_not_confirm_is_judged_by_what_it_does(
     harness, batched, monkeypatch, last, closes
 ):
-    reads, receive = [], Connection.data_received
-    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.on_data
+    monkeypatch.setattr(Connection, "on_data", lambda *a: reads.append(receive(*a)))
     monkeypatch.setattr(batching, "LATE_CLOSES_IN_A_ROW", 1)
     monkeypatch.setattr(stream, "CLOSING_S", 0.4)
     async with ScriptedServer([HEAD, *tokens(60), ENDING, last]) as server:
@@ -176,7 +176,7 @@ async def test_a_burst_past_the_low_water_mark_is_whole(harness, batched):
 
 @pytest.mark.parametrize("death", [CLOSE, RESET])
 async def test_a_death_is_seen_without_a_sweep(harness, batched, monkeypatch, death):
-    monkeypatch.setattr(client, "SWEEP_S", 3600)
+    monkeypatch.setattr(sweeps, "SWEEP_S", 3600)
     assert (await harness.play([CLOSING_HEAD, *tokens(20), death]))[0] is Fault.DISCONNECTED
 
 

@@ -7,11 +7,12 @@ batched stream costs a new connection, and pays only where chunks come much fast
 
 from collections.abc import Sized
 
-# A stream is read and decoded this often, and at its first token and its end. The router
-# takes 3 s to doubt a silent request and must have let go by 5 s, so this cannot be much longer.
-SWEEP_S = 0.5
+# A stream is read and decoded this often, and at its first token and its end. To the router the
+# time between looks like a pause, and it waits for four usual pauses or 3 s before it doubts a
+# request. So a longer time would delay that.
+SWEEP_S = 0.72
 # A new connection costs as much CPU as this many reads.
-CONNECTION_COST_READS = 30
+CONNECTION_COST_READS = 45
 SECURE_CONNECTION_COST_READS = 200
 # A handshake also delays each step by round trips, which only a busy worker should pay.
 SECURE_FROM_STREAMS = 100

@@ -3,13 +3,12 @@
 import asyncio
 import functools
 import logging
-from collections import deque
 from collections.abc import Callable
 
 import msgspec
 
 from keelhaul.backends import ollama
-from keelhaul.backends.batching import SWEEP_S, Batching
+from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.backends.drafts import Draft, Watcher
 from keelhaul.backends.exchange import FetchError, fetch
@@ -19,12 +18,11 @@ from keelhaul.backends.pool import MAX_ROUTES, Pool, route
 from keelhaul.backends.prompt import Prompt, system_positions
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
+from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Failure
 
 PROBE_TIMEOUT_S = 2.0
-# Streams that fall due within this time are swept together.
-SWEEP_GRAIN_S = 0.01
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -41,14 +39,12 @@ class ModelClient:
         self._on_finished = on_finished
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
-        # In the order in which they are due to be swept. One that has ended is dropped in its turn.
-        self._sweep_order: deque[Stream] = deque()
+        self._sweeps = Sweeps()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
         # By server, for those that need an unusual one. It holds while the model's settings do.
         self._dialects: dict[str, tuple[Model, Dialect]] = {}
         self._batching = Batching(self._streams)
-        self._sweeper: asyncio.TimerHandle | None = None
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property
@@ -72,12 +68,11 @@ class ModelClient:
             self._pool, self._batching, attempt, prompt, model, dialect, self._on_outcome
         )
         self._streams[attempt] = stream
-        self._sweep_order.append(stream)
-        if self._sweeper is None:
-            self._sweeper = self._pool.loop.call_later(SWEEP_S, self._sweep)
+        self._sweeps.add(stream)
 
     def close(self, attempt: Attempt) -> None:
         if (stream := self._streams.pop(attempt, None)) is not None:
+            self._sweeps.remove(stream)
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()
@@ -105,27 +100,13 @@ class ModelClient:
 
     async def aclose(self) -> None:
         self.close_all()
-        if self._sweeper is not None:
-            self._sweeper.cancel()
-            self._sweeper = None
         self._pool.close()
-        await asyncio.sleep(0.01)  # transports close on later turns of the loop
-
-    def _sweep(self) -> None:
-        now, order = self._pool.loop.time(), self._sweep_order
-        while order:
-            if (due_in_s := order[0].swept_at + SWEEP_S - now) > 0:
-                self._sweeper = self._pool.loop.call_later(due_in_s + SWEEP_GRAIN_S, self._sweep)
-                return
-            stream = order.popleft()
-            if stream.is_open:
-                order.append(stream)
-                stream.sweep(now)
-        self._sweeper = None
+        await asyncio.sleep(0)  # A cancelled task closes its connection in the loop's next turn.
 
     def _on_outcome(self, stream: Stream, outcome: Outcome) -> None:
         attempt, model = stream.attempt, stream.model
         del self._streams[attempt]
+        self._sweeps.remove(stream)
         if isinstance(outcome, AttemptError):
             if not self._resend(stream, outcome):
                 self._report(stream, outcome)

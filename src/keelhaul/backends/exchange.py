@@ -17,6 +17,17 @@ MAX_FETCH_BYTES = 4 << 20
 class Exchange(abc.ABC):
     """Ends in one call of `on_unreachable` or `on_response`, unless it is closed first."""
 
+    __slots__ = (
+        "_broken",
+        "_connecting",
+        "_origin",
+        "_pool",
+        "_request",
+        "_stale_until",
+        "connection",
+        "is_open",
+    )
+
     def __init__(self, pool: Pool, origin: Origin, request: bytes) -> None:
         self._pool = pool
         self._origin = origin

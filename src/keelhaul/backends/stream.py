@@ -23,6 +23,19 @@ Outcome = Completion | AttemptError
 
 
 class Stream(Exchange):
+    __slots__ = (
+        "_answer",
+        "_asks_to_close",
+        "_batching",
+        "_on_outcome",
+        "_sent_at",
+        "attempt",
+        "dialect",
+        "draft",
+        "model",
+        "prompt",
+    )
+
     def __init__(
         self,
         pool: Pool,
@@ -41,7 +54,7 @@ class Stream(Exchange):
         self._answer = Answer(prompt, model)
         self.draft: Draft | None = None
         self._on_outcome = on_outcome
-        self._sent_at = self.swept_at = pool.loop.time()
+        self._sent_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
         self._asks_to_close = batching.pays(model.name, attempt.server, secure=chat.origin.secure)
         request = chat.request(
@@ -50,8 +63,6 @@ class Stream(Exchange):
             traceparent=prompt.request.traceparent,
         )
         super().__init__(pool, chat.origin, request)
-        if self._asks_to_close:
-            pool.connect_ahead(chat.origin)
 
     @property
     def fingerprint(self) -> object:
@@ -66,12 +77,10 @@ class Stream(Exchange):
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
-        swept_at, self.swept_at = self.swept_at, now
         if (connection := self.connection) is not None:
             chars = self._answer.chars
-            if connection.is_batched:
-                connection.collect((swept_at + now) / 2)  # when it came, on average
-            elif connection.body:
+            connection.collect(now)
+            if self.connection is connection and connection.body:
                 self.on_body()
             if self._answer.chars > chars and not self._answer.done:
                 return
@@ -148,6 +157,8 @@ class Stream(Exchange):
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
                 self._request = b""  # it can be megabytes, and will not be sent again
+                if self._asks_to_close:
+                    self._pool.connect_ahead(self._origin)
                 if self.draft is None:
                     self._read_lazily(connection)
             if self.draft is not None:
