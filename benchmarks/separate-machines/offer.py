@@ -1,10 +1,11 @@
-"""offer.py CONFIG RATE DURATION_S SEED START_AT OUT: one machine's part of the load.
+"""offer.py CONFIG RATE DURATION_S SEED START_AT OUT [URL...]: one machine's part of the load.
 
-It begins at the Unix time START_AT. OUT always holds counts and histograms for each 10 s of offers
-so far, which, unlike percentiles, can be added up over machines.
+It begins at the Unix time START_AT, and calls the URLs, or else the nodes. OUT always holds counts
+and histograms for each 10 s of offers so far, which, unlike percentiles, add up over machines.
 """
 
 import json
+import os
 import sys
 import time
 from pathlib import Path
@@ -45,15 +46,15 @@ def counters(rows, intervals):
     return arrays | {"sample": np.column_stack([sample["job"], sample["slot_waits"]])}
 
 
-def main(config_path, rate, duration_s, seed, start_at, out):
+def main(config_path, rate, duration_s, seed, start_at, out, *urls):
     config = load_config(Path(config_path))
     plan = LoadPlan(
-        urls=[api_url(config, node) for node in config.nodes],
+        urls=[*urls] or [api_url(config, node) for node in config.nodes],
         token=config.keys[0].token,
         jobs_per_s=float(rate),
         duration_s=float(duration_s),
         seed=int(seed),
-        processes=max(4, round(float(rate) / 120)),
+        processes=len(os.sched_getaffinity(0)),
     )
     intervals = int(plan.duration_s // INTERVAL_S)
     time.sleep(max(0, float(start_at) - time.time()))

@@ -153,7 +153,9 @@ def main(load_name, edges, *names):
     print(f"began {began:.1f}, {np.ptp([load['began'] for load in loads]):.1f} s apart")
     machines = defaultdict(list)
     for folder in folders:
-        role = next((r for r in ("node", "pool") if (folder / f"{r}.log").exists()), "load")
+        role = next(
+            (r for r in ("node", "runner", "pool") if (folder / f"{r}.log").exists()), "load"
+        )
         machines[role].append(list(json_lines([folder], "watch.jsonl")))
     log, probes = (list(json_lines(folders, name)) for name in ("node.log", "probe.jsonl"))
     gaps = list(step_gaps(folders))

@@ -24,10 +24,14 @@ def fail_over(shards, slow_first_s, seed, *, is_steady):
     return cluster, until - cluster.timeline.now
 
 
+STEADY = [(True, slow_first_s, 0) for slow_first_s in (0, 0.7, 2.9, 10)]
+UNEVEN = [(False, slow_first_s, seed) for slow_first_s in (0, 10) for seed in range(6)]
+
+
 @pytest.mark.parametrize("shards", [1, 12])
-@pytest.mark.parametrize("slow_first_s", [0, 0.7, 2.9, 10])
-def test_the_fail_over_and_a_request_take_under_10_s(shards, slow_first_s):
-    cluster, left_s = fail_over(shards, slow_first_s, 0, is_steady=True)
+@pytest.mark.parametrize(("is_steady", "slow_first_s", "seed"), STEADY + UNEVEN)
+def test_the_fail_over_and_a_request_take_under_10_s(shards, is_steady, slow_first_s, seed):
+    cluster, left_s = fail_over(shards, slow_first_s, seed, is_steady=is_steady)
     cluster.wait(0.1)
     proposals = [cluster.propose(shard) for shard in range(shards)]
     assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))

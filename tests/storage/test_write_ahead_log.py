@@ -189,6 +189,31 @@ def test_appends_survive_a_roll_that_failed_at_any_sync(tmp_path, monkeypatch, f
     assert replayed(tmp_path) == ([bytes(range(256)) * 200, b"second"], False)
 
 
+def test_moving_on_to_a_prepared_segment_needs_no_sync(tmp_path, monkeypatch):
+    log, _ = opened(tmp_path)
+    log.append(b"first")
+    log.prepare()
+    log.append(b"second")
+    with monkeypatch.context() as failing:
+        failing.setattr(os, "fsync", Mock(side_effect=OSError(errno.EIO, "planted")))
+        log.roll()
+        log.append(b"third")
+    log.close()
+    assert len(list(tmp_path.glob("*.segment"))) == 2
+    assert_recovers(tmp_path, [b"first", b"second", b"third"], damaged=False)
+
+
+@pytest.mark.parametrize("rolled", [False, True])
+def test_a_crash_before_a_new_segment_has_a_record_resumes_the_old_one(tmp_path, segments, rolled):
+    log, _ = opened(tmp_path)
+    log.prepare()
+    if rolled:
+        log.roll()
+    log.close()
+    assert_recovers(tmp_path, RECORDS, damaged=False)
+    assert sorted(tmp_path.glob("*.segment")) == segments
+
+
 def test_appending_before_replay_is_refused(tmp_path):
     with pytest.raises(RuntimeError, match="replayed"):
         WriteAheadLog(tmp_path).append(b"early")

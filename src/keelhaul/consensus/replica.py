@@ -35,12 +35,9 @@ from keelhaul.consensus.planned_stop import PlannedStop
 from keelhaul.consensus.recovery import Recovery
 from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.witnesses import Witness
-from keelhaul.consensus.writes import Write, Writes
+from keelhaul.consensus.writes import SLOW_SYNC_S, Write, Writes
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.records import Accepted, Record, Summary
-
-# On faster disks than this, neither elections nor requests are troubled by other writes.
-_SLOW_SYNC_S = 0.25
 
 
 class Replica:
@@ -133,7 +130,7 @@ class Replica:
     @property
     def has_slow_disks(self) -> bool:
         """Whether this node's disk or a quorum's is slow, so that writes which can wait should."""
-        return max(self._writes.sync_s, self.detector.quorum_sync_s) > _SLOW_SYNC_S
+        return max(self._writes.sync_s, self.detector.quorum_sync_s) > SLOW_SYNC_S
 
     @property
     def electing(self) -> bool:
@@ -233,6 +230,7 @@ class Replica:
     def tick(self, now: float) -> None:
         limits, outbox = self.limits, self._outbox
         self.detector.tick(now, self._writes.sync_s)
+        self._writes.tick()
         self._review(now)
         self._give_way_to_elections()
         if now - self._broadcast_at >= limits.heartbeat_s * 0.9:

@@ -17,9 +17,13 @@ from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
 
 _encode = msgspec.msgpack.Encoder().encode
-# A write is no sign of a bad disk until it has taken this many times as long as a quorum's.
+# Moving the lead costs up to this many of a quorum's writes, so a slow write is borne that long.
 _STUCK_FACTOR = 4
 _LARGE_BYTES = 512 << 10
+# On faster disks than this, neither elections nor requests are troubled by other writes.
+SLOW_SYNC_S = 0.25
+# The share of a quorum's time for a write that an idle, slow disk waits for more entries.
+_GATHERING = 0.15
 
 
 @dataclass(slots=True)
@@ -56,7 +60,9 @@ class Writes:
         self._to_checkpoint: list[int] = []
         # On the waking clock: when the write that is under way began.
         self._writing_since = math.inf
-        self._last_sync_s = self._synced_at = 0.0
+        self._last_sync_s = self._synced_at = self._idle_at = 0.0
+        # The most that the detector's estimate has been since that write began.
+        self._quorum_sync_s = 0.0
         # While this is set, checkpoints wait.
         self.gives_way = False
         self._shards = shards
@@ -74,11 +80,12 @@ class Writes:
     @property
     def wanted(self) -> bool:
         outbox = self._outbox
-        return bool(outbox.changes or outbox.state_changed or self._checkpoints_next)
+        has_entries = bool(outbox.changes) and not self._is_gathering
+        return has_entries or outbox.state_changed or self._checkpoints_next
 
     @property
     def stuck(self) -> bool:
-        patience_s = max(self._limits.stuck_disk_s, _STUCK_FACTOR * self._detector.quorum_sync_s)
+        patience_s = self._limits.stuck_disk_s + _STUCK_FACTOR * self._quorum_sync_s
         return self._detector.waking_s - self._writing_since > patience_s
 
     @property
@@ -89,8 +96,26 @@ class Writes:
         return max(0.0, self._last_sync_s - faded_s, now - self._writing_since)
 
     @property
+    def _is_gathering(self) -> bool:
+        """An idle, slow disk waits a little for more entries, or they would wait for two writes.
+
+        It matters most after an election, when all the requests that waited for it come at once.
+        """
+        detector = self._detector
+        return (
+            detector.quorum_sync_s > SLOW_SYNC_S
+            and detector.waking_s - self._idle_at < _GATHERING * detector.quorum_sync_s
+            and all(shard.log.at(shard.commit).term == shard.term for shard in self._shards)
+        )
+
+    @property
     def _checkpoints_next(self) -> bool:
         return bool(self._to_checkpoint) and not self.gives_way
+
+    def tick(self) -> None:
+        self._quorum_sync_s = max(self._quorum_sync_s, self._detector.quorum_sync_s)
+        if not self._outbox.changes and self._writing_since == math.inf:
+            self._idle_at = self._detector.waking_s
 
     def compact(self) -> None:
         self._to_checkpoint = self._to_checkpoint or list(range(len(self._shards)))
@@ -122,13 +147,14 @@ class Writes:
         is_large = outbox.change_bytes > _LARGE_BYTES or Transfer in map(type, outbox.changes)
         outbox.changes, outbox.change_bytes, outbox.tell_after_sync = [], 0, set()
         outbox.state_changed = False
-        self._writing_since = detector.waking_s
+        self._writing_since, self._quorum_sync_s = detector.waking_s, detector.quorum_sync_s
         return Write(batch, is_large, starts_segment, frees_older, tell)
 
     def synced(self) -> None:
         self._synced_at = self._detector.waking_s
         self._last_sync_s = self._synced_at - self._writing_since
         self._writing_since = math.inf
+        self.tick()
 
     def _resume(self, last: Batch) -> None:
         durable = last.durable

@@ -1,12 +1,14 @@
 """The write-ahead log: opaque records in numbered segment files.
 
-A manifest lists the segments and the size of each finished one, so a file that is missing or cut
-short is noticed wherever it was in the order.
+A manifest lists the segments, and each segment begins with the size of the one before it. So a file
+that is missing or cut short is noticed wherever it was in the order. It also means that a segment
+can be made and listed ahead of time, and that moving on to it needs no sync.
 """
 
 import os
 import secrets
 import shutil
+import struct
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
@@ -30,13 +32,16 @@ from keelhaul.storage.segment import (
 _MANIFEST = "manifest"
 _SEGMENTS = "*.segment"
 _COPY_TRIES = 5
+_LINK = struct.Struct("<Q")
 
 
 class _Segment(msgspec.Struct, frozen=True):
     number: int
     mark: bytes
-    # None while it is the one being appended to.
+    # Only disk format 1 has this, for a finished segment.
     size: int | None = None
+    # Its first record begins with the size of the segment before it.
+    is_linked: bool = False
 
     @property
     def name(self) -> str:
@@ -50,15 +55,17 @@ class _Manifest(msgspec.Struct, frozen=True):
 
 
 class WriteAheadLog:
-    """Run `replay` to its end first. Only `drop_older` may overlap other calls."""
+    """Run `replay` to its end first. Only `prepare` and `drop_older` may overlap others."""
 
     def __init__(self, folder: Path) -> None:
         files.make_private_folder(folder)
         self._folder = folder
         self._manifest_lock = threading.Lock()
         self._writer: SegmentWriter | None = None
-        # A roll that failed may still have reached the disk, so it is finished before any append.
-        self._is_rolling = False
+        self.segment_number = 0
+        # What the next record must begin with.
+        self._link = b""
+        self._prepared: tuple[_Segment, SegmentWriter] | None = None
         try:
             self._manifest = _read_manifest(folder)
         except Damaged:
@@ -69,28 +76,31 @@ class WriteAheadLog:
     def segment_bytes(self) -> int:
         return self._writer.size if self._writer else 0
 
-    @property
-    def segment_number(self) -> int:
-        return self._manifest.segments[-1].number
-
     def replay(self) -> Iterator[bytes]:
         """The intact prefix, which is all that the log holds afterwards."""
         kept: list[_Segment] = []
         size = 0
         broken = self.damaged and not self._manifest.segments
         for segment in self._manifest.segments:
-            kept.append(segment)
-            size = 0
-            path = self._folder / segment.name
+            path, start = self._folder / segment.name, 0
             if broken := not path.exists():
                 break
             with path.open("rb") as file:
                 # Pages left by a killed process or a failed write may not be on the disk.
                 os.fsync(file.fileno())
                 _forget_cached(file)
+                if segment.is_linked:
+                    if (first := read_record(file, segment.mark, 0)) is None:
+                        broken = not is_torn_tail(file, segment.mark, 0)
+                        break
+                    if broken := bool(kept) and not first.startswith(_LINK.pack(size)):
+                        break
+                    start = _LINK.size
+                kept.append(segment)
+                size = 0
                 for payload in read_records(file, segment.mark):
+                    yield payload if size else payload[start:]
                     size += record_bytes(len(payload))
-                    yield payload
                 if segment.size is None:
                     broken = not is_torn_tail(file, segment.mark, size)
                 else:
@@ -101,22 +111,30 @@ class WriteAheadLog:
 
     def append(self, payload: bytes) -> None:
         """Durable on return. After an OSError the next append takes this one's place."""
-        if self._is_rolling:
-            self.roll()
-        self._current().append(payload)
+        self._current().append(self._link + payload)
+        self._link = b""
         if self._manifest.damaged:
             # The record is durable, so this must not fail the append. The next one tries again.
             with self._manifest_lock, suppress(OSError):
                 self._publish(replace(self._manifest, damaged=False))
 
-    def roll(self) -> None:
-        finished = self._current()
-        finished.drop_stray_tail()
+    def prepare(self) -> None:
+        """Make the next segment, which takes several syncs, while appends go on."""
         with self._manifest_lock:
-            *older, last = self._manifest.segments
-            self._is_rolling = True
-            self._start_segment(last.number + 1, *older, replace(last, size=finished.size))
-            self._is_rolling = False
+            if self._prepared is None:
+                segments = self._manifest.segments
+                self._prepared = self._start_segment(segments[-1].number + 1, *segments)
+
+    def roll(self) -> None:
+        """Append to a new segment from now on, unless this one is still empty."""
+        finished = self._current()
+        if not finished.size:
+            return
+        finished.drop_stray_tail()
+        while (prepared := self._prepared) is None:
+            self.prepare()
+        self.segment_number, self._writer = prepared[0].number, prepared[1]
+        self._prepared, self._link = None, _LINK.pack(finished.size)
         finished.close()
 
     def drop_older(self, than: int) -> None:
@@ -135,6 +153,9 @@ class WriteAheadLog:
         if self._writer:
             self._writer.close()
             self._writer = None
+        if self._prepared:
+            self._prepared[1].close()
+            self._prepared = None
 
     def _current(self) -> SegmentWriter:
         if self._writer is None:
@@ -145,8 +166,8 @@ class WriteAheadLog:
         _write_manifest(self._folder, manifest)
         self._manifest = manifest
 
-    def _start_segment(self, number: int, *older: _Segment) -> None:
-        segment = _Segment(number, secrets.token_bytes(MARK_BYTES))
+    def _start_segment(self, number: int, *older: _Segment) -> tuple[_Segment, SegmentWriter]:
+        segment = _Segment(number, secrets.token_bytes(MARK_BYTES), is_linked=bool(older))
         writer = SegmentWriter(self._folder / segment.name, segment.mark, 0)
         try:
             writer.drop_stray_tail()
@@ -156,7 +177,7 @@ class WriteAheadLog:
         except OSError:
             writer.close()
             raise
-        self._writer = writer
+        return segment, writer
 
     def _resume(self, kept: list[_Segment], size: int, broken: bool) -> None:
         if broken:
@@ -166,13 +187,15 @@ class WriteAheadLog:
         files.sync(self._folder)
         if kept:
             last = replace(kept.pop(), size=None)
-            if broken:
-                self._publish(_Manifest((*kept, last), damaged=True))
+            if (resumed := _Manifest((*kept, last), self.damaged)) != self._manifest:
+                self._publish(resumed)
             self._writer = SegmentWriter(self._folder / last.name, last.mark, size)
             self._writer.drop_stray_tail()
             files.sync(self._folder)
         else:
-            self._start_segment(1)
+            self._manifest = replace(self._manifest, damaged=self.damaged)
+            last, self._writer = self._start_segment(1)
+        self.segment_number = last.number
         listed = {segment.name for segment in self._manifest.segments}
         for path in self._folder.glob(_SEGMENTS):
             if path.name not in listed:
@@ -208,7 +231,8 @@ def copy_log(source: Path, target: Path) -> None:
             except FileNotFoundError:
                 continue  # Dropped since the manifest was read.
             files.make_private_folder(target)
-            for segment, file in zip(manifest.segments, opened, strict=True):
+            # The newest first, since a segment is finished once the next has a record.
+            for segment, file in zip(manifest.segments[::-1], opened[::-1], strict=True):
                 size = _intact_bytes(file, segment)
                 files.copy_private(file, target / segment.name, size)
             _write_manifest(target, replace(manifest, damaged=True))
