@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -33,8 +34,6 @@ _RETRY_S = 0.5
 _SEGMENT_BYTES = 64 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
 _SEGMENT_S = 120.0
-# A new segment holds the log up for five syncs. If commits need a slow disk, requests time out.
-_SLOW_DEFERRAL = 16
 
 
 class GroupCommit:
@@ -105,14 +104,13 @@ class GroupCommit:
         # With few live jobs a checkpoint is cheap, and the log would be most of the disk in use.
         usual = min(_SEGMENT_BYTES // 16 + 8 * self._compacted_bytes, _SEGMENT_BYTES)
         least = _SEGMENT_BYTES // 64 if short_of_space else usual
-        can_wait = self._replica.has_slow_disks and not short_of_space
-        stretch = self._stagger * (_SLOW_DEFERRAL if can_wait else 1)
         if not self._compacting and (
-            grown > stretch * max(least, 3 * self._compacted_bytes)
-            or now - self._compacted_at > stretch * _SEGMENT_S
+            grown > self._stagger * max(least, 3 * self._compacted_bytes)
+            or now - self._compacted_at > self._stagger * _SEGMENT_S
         ):
             self._compacting = True
-            self._replica.compact()
+            # That takes several syncs, for which no append should wait.
+            self._janitor.run(self._prepare).add_done_callback(lambda _: self._replica.compact())
 
     async def close(self) -> None:
         self._closed = True
@@ -163,6 +161,11 @@ class GroupCommit:
             self._wal.roll()
             write.starts_segment = False
         self._wal.append(write.payload)
+
+    def _prepare(self) -> None:
+        # If this fails, the write that needs the segment tries again and reports the error.
+        with suppress(OSError):
+            self._wal.prepare()
 
     def _drop_older(self, than: int) -> None:
         try:
