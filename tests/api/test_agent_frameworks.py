@@ -1,6 +1,8 @@
 """Agent frameworks, with only their base URL and model name changed, on a real cluster."""
 
 import json
+import subprocess
+from pathlib import Path
 
 import agents
 import openai
@@ -16,6 +18,7 @@ from support.scripted_server import DONE, answering, delta, finish, streamed, us
 
 QUESTION = "What is 2 and 3?"
 ANSWER = "The tool says 5."
+NODE_CLIENT = Path(__file__).with_name("node_client")
 
 
 class Total(pydantic.BaseModel):
@@ -36,6 +39,10 @@ def calling(name, text=None, **arguments):
 def play(body):
     """Calls `add`, and then gives its result in whichever form was asked for."""
     *_, before, last = [{}, *body["messages"]]
+    if last["content"] == "Break off.":
+        return streamed(delta("The first words"), 0.5)
+    if "tools" not in body:
+        return streamed(delta("Hello"), delta(" there."), finish("stop"), usage(3, 5), DONE)
     if last["role"] != "tool":
         return calling("add", "Let me see.", a=2, b=3)
     assert before["content"] == "Let me see."
@@ -91,6 +98,25 @@ async def test_langgraph(base_url, streaming):
     model = ChatOpenAI(model="auto", base_url=base_url, api_key="unused", streaming=streaming)
     state = await create_agent(model, [add]).ainvoke({"messages": [("user", QUESTION)]})
     assert state["messages"][-1].content == ANSWER
+
+
+@pytest.mark.skipif(
+    not (NODE_CLIENT / "node_modules").exists(), reason=f"run `npm install` in {NODE_CLIENT}"
+)
+def test_the_official_node_client(base_url):
+    printed = subprocess.check_output(["node", NODE_CLIENT / "client.mjs", base_url])
+    found = json.loads(printed)
+    assert "job_" in found.pop("cut_chat")
+    assert "job_" in found.pop("cut_response")
+    assert "previous_response_id" in found.pop("refused")
+    assert found == {
+        "tools": ANSWER,
+        "streamed_tools": ANSWER,
+        "streamed_chat": ["Hello there.", 3],
+        "response": ANSWER,
+        "streamed_response": [ANSWER, "completed"],
+        "parsed_response": {"total": 5},
+    }
 
 
 async def test_a_response_has_the_servers_counts_and_refuses_what_needs_state(client):
