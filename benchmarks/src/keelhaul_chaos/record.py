@@ -46,6 +46,7 @@ Role = Literal[
     "once",
     "keyless",
     "append",
+    "skip",
 ]
 
 
@@ -73,6 +74,8 @@ class Offer(Line):
     steps: int
     deadline_s: float
     timeout_s: float
+    # Of its steps. The last one is never among them.
+    skippable: int = 0
 
 
 class View(msgspec.Struct, array_like=True, gc=False):
@@ -93,6 +96,8 @@ class View(msgspec.Struct, array_like=True, gc=False):
     checksum: int
     created_at: float = 0
     waiting: bool = False
+    # Skipped steps are left out of `outputs`, as they are left out of later prompts.
+    skipped: int = 0
 
     @property
     def ended(self) -> bool:

@@ -35,6 +35,7 @@ _SECONDS = Number(0, 1e6)
 @click.option("--steps", type=click.IntRange(1, MAX_STEPS), help="Give every job this many.")
 @click.option("--input-chars", type=click.IntRange(1, 1 << 24), help="Give every input this size.")
 @click.option("--one-tenant", is_flag=True, help="One tenant sends everything.")
+@click.option("--skips", is_flag=True, help="Jobs skip `revise` after a `check` that passes.")
 @click.option("--json", "as_json", is_flag=True, help="Print the results as JSON.")
 def command(config: Path | None, urls: tuple[str, ...], as_json: bool, **fields: Any) -> None:
     """Offer simulated jobs to a cluster at a set rate, and grade every one.

@@ -33,9 +33,9 @@ class Decision(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     job_remaining_tokens: int = 0
     quality_score: float | None = None
     options: tuple[Option, ...] = ()
-    # On the first attempt: how long the step waited for a key hash.
+    # On the first attempt: how long the step waited for a slot.
     queued_s: float = 0.0
-    # On the last: how long it then waited for a key hash for one more attempt, which was not made.
+    # On the last: how long it then waited for a slot for one more attempt, which was not made.
     held_s: float = 0.0
     # If final answers were compared: attempts that gave the same one have the same number, from 1.
     answer: int = 0

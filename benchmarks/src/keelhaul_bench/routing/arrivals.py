@@ -6,8 +6,10 @@ from itertools import accumulate, takewhile
 
 import msgspec
 
+from keelhaul.jobs.result import SKIPPED
 from keelhaul.routing.interface import Task
 from keelhaul.sim.world import Job, Tenant
+from keelhaul.sim.world.skipping import with_skips
 from keelhaul.sim.world.truth import Outcome
 from keelhaul_bench.routing.cases import BURSTING_TENANT, Case
 from keelhaul_bench.routing.ground import Ground
@@ -45,7 +47,8 @@ class Arrival:
         return self.history[-1]
 
     def prompt(self, step: int) -> str:
-        request, outputs = self.task.request, [result.output for result in self.task.results[:step]]
+        request, results = self.task.request, self.task.results[:step]
+        outputs = [result.output for result in results if result.finish_reason != SKIPPED]
         return "\n\n".join([request.input, *outputs, request.steps[step].instruction])
 
 
@@ -71,6 +74,8 @@ def schedule(ground: Ground, case: Case, capacity_per_s: float, seed: int) -> li
             job = jobs.next_job(tenant=tenant, stretch=stretch)
             if case.prefer != job.request.prefer:
                 job.request = msgspec.structs.replace(job.request, prefer=case.prefer)
+            if case.skips:
+                job.request = with_skips(job.request)
             task = Task(f"job_{len(arrivals)}", job.request, accepted_at=at_s + case.lead_in_s)
             arrivals.append(Arrival(job, task, at_s, [ground.world.lives]))
     return arrivals

@@ -46,6 +46,8 @@ class Case:
     # How well scores tell right from wrong: as the world has it, with this AUC, or no scores.
     score_auc: float | Literal["own"] | None = "own"
     prefer: Preference = "balanced"
+    # Whether a job skips a revision after a check that passes.
+    skips: bool = False
     # A long case runs on a part of the usual pool, to save CPU.
     pool_share: float = 1.0
     # Jobs arrive before and after those that are measured, so that they meet a busy pool.
@@ -67,6 +69,7 @@ class Case:
             labelled_share=1.0 if labels else self.labelled_share,
             most_labels=labels or math.inf,
             score_auc=self.score_auc,
+            skips=self.skips,
             lead_in_s=0,
             measured_s=labels / (load * capacity_per_s) + _LAST_LABELS_S if labels else _WARM_UP_S,
             lead_out_s=0,
@@ -106,6 +109,7 @@ FURTHER = (
         measured_s=600,
         lead_out_s=60,
     ),
+    Case("skipping", "Jobs skip `revise` after a `check` that passes", skips=True),
     Case("speed", "At 10% load, every job prefers speed", 0.1, prefer="speed", measured_s=720),
     Case(
         "bad-server",

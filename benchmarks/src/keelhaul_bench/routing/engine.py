@@ -9,6 +9,8 @@ from typing import Any
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
+from keelhaul.jobs.result import SKIPPED
+from keelhaul.jobs.steps import local_result
 from keelhaul.routing.interface import (
     TICK_S,
     Attempt,
@@ -24,6 +26,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.sim.world import CHARS_PER_TOKEN, count_tokens
 from keelhaul.sim.world.prefill import block_keys
+from keelhaul.sim.world.skipping import verdict
 from keelhaul.sim.world.text import write_filler
 from keelhaul_bench.routing import cases
 from keelhaul_bench.routing.arrivals import Arrival, Fate
@@ -131,16 +134,23 @@ class Engine:
         self._perform(router)
 
     def _advance(self, arrival: Arrival) -> None:
-        router = self.routers[arrival.cell]
-        router.advance(self.now, arrival.task)
+        router, task = self.routers[arrival.cell], arrival.task
+        may_skip = task.has_local_steps and len(task.results) < len(task.request.steps)
+        if may_skip and (skipped := local_result(task.request, task.results)):
+            self.at(self.now + COMMIT_S, self._commit, Commit(task, skipped))
+            return
+        router.advance(self.now, task)
         self._perform(router)
 
     def _commit(self, commit: Commit) -> None:
         task, arrival = commit.task, self.arrivals[commit.task.id]
         if arrival.fate:
             return
-        # A KeyError here means that the router committed a text that no attempt at this step gave.
-        arrival.history.append(arrival.drafts[commit.result.output].lives)
+        if commit.result.finish_reason == SKIPPED:
+            arrival.history.append(arrival.lives)
+        else:
+            # A KeyError means that the router committed a text that no attempt at this step gave.
+            arrival.history.append(arrival.drafts[commit.result.output].lives)
         arrival.drafts.clear()
         task.results.append(commit.result)
         self._advance(arrival)
@@ -225,6 +235,12 @@ class Engine:
         attempt, outcome, arrival = request.attempt, request.outcome, request.arrival
         self._remove(attempt)
         text = self._filler(outcome.tokens) if outcome.text is None else outcome.text
+        if arrival.task.has_local_steps:
+            instruction = arrival.task.request.steps[request.step].instruction
+            is_sound = outcome.lives == self.ground.world.lives
+            text = (
+                verdict(instruction, arrival.job.truth.seed, request.step, is_sound=is_sound) + text
+            )
         if request.step == len(arrival.task.results):
             arrival.drafts[text] = outcome
         self.prompt_tokens += request.prompt_tokens

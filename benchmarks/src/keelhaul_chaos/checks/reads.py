@@ -18,7 +18,9 @@ def never_backward(history: History) -> Iterator[Violation]:
     """A read shows no less than any read, at any node, that finished before it began."""
     for job in history.jobs:
         answered = [call.answered for call, _ in job.sightings]
-        progress = [[v.version, len(v.outputs), RANK.get(v.status, 0)] for _, v in job.sightings]
+        progress = [
+            [v.version, len(v.outputs) + v.skipped, RANK.get(v.status, 0)] for _, v in job.sightings
+        ]
         furthest = list(accumulate(progress, lambda a, b: list(map(max, a, b))))
         for (call, _), shown in zip(job.sightings, progress, strict=True):
             before = bisect_left(answered, call.sent)
@@ -45,8 +47,8 @@ def coherent(history: History) -> Iterator[Violation]:
 
 
 def _fits(view: View, job: Job) -> bool:
-    done = len(view.outputs)
-    if not view.in_order or view.tenant != job.offer.tenant:
+    done = len(view.outputs) + view.skipped
+    if not view.in_order or view.skipped > job.offer.skippable or view.tenant != job.offer.tenant:
         return False
     if view.status == "completed":
         return done == job.offer.steps and view.output == view.outputs[-1] and not view.error_code

@@ -43,7 +43,8 @@ def _was_running(job: Job, at: float) -> bool:
 
 def _erased_unseen(job: Job, retention_s: float) -> bool:
     """Whether the job ran to its last output, and may have been erased before a client looked."""
-    ran = any(attempt.output and attempt.step == job.offer.steps - 1 for attempt in job.attempts)
+    last = job.offer.steps - 1 - job.offer.skippable
+    ran = any(attempt.output and attempt.step >= last for attempt in job.attempts)
     unknown = (call.answered for call in job.calls if call.status == 404)
     return ran and any(job.may_be_erased(at, retention_s) for at in unknown)
 

@@ -23,6 +23,7 @@ from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, MAX_STEPS, JobRequest
 from keelhaul.local.cluster import api_url
 from keelhaul.sim import world as worlds
 from keelhaul.sim.servers.record import digest
+from keelhaul.sim.world.skipping import with_skips
 from keelhaul_chaos.clients.caller import Bookmark, Caller, Request
 from keelhaul_chaos.clients.fleet import Fleet
 from keelhaul_chaos.clients.user import User, is_definite
@@ -35,6 +36,7 @@ _MOST_REMEMBERED = 4000
 _LIST_EVERY_S = 0.25
 _AUDITORS = 16
 _SLOWEST_AUDITS_PER_S = 200
+_SKIPPABLE_STEPS = worlds.steps_of(("solve", "check", "revise", "check", "revise", "explain"))
 # Up to half the jobs, and this many a second, have a role other than waiting.
 _SPECIAL_PER_S = 25.0
 _SPECIAL_ROLES: dict[Role, int] = {
@@ -49,6 +51,7 @@ _SPECIAL_ROLES: dict[Role, int] = {
     "once": 3,
     "keyless": 4,
     "append": 4,
+    "skip": 4,
 }
 
 
@@ -161,6 +164,8 @@ class _Load:
         role: Role = "wait"
         if self._rng.random() < min(0.5, _SPECIAL_PER_S / self._plan.jobs_per_s):
             [role] = self._rng.choices(list(_SPECIAL_ROLES), list(_SPECIAL_ROLES.values()))
+        if role == "skip":
+            request = with_skips(replace(request, steps=_SKIPPABLE_STEPS))
         # Nobody may learn a keyless job's id, so it must end by itself before the run does.
         if most := 50 if role == "keyless" else self._plan.max_tokens:
             capped = tuple(replace(step, max_tokens=most) for step in request.steps)
@@ -172,8 +177,9 @@ class _Load:
             timeout_s = round(self._rng.uniform(1, 5), 2)
             request = replace(request, steps=steps, timeout_s=timeout_s)
         marker, tenant = digest(request.input), request.tenant or ""
-        steps_asked = len(request.steps)
-        return Offer(marker, role, tenant, due, steps_asked, deadline_s, timeout_s), request
+        skippable = sum(step.skip_if is not None for step in request.steps)
+        limits = len(request.steps), deadline_s, timeout_s, skippable
+        return Offer(marker, role, tenant, due, *limits), request
 
     async def _use(self, fleet: Fleet, offer: Offer, request: JobRequest) -> None:
         plan = self._plan

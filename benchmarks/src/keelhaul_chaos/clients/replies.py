@@ -16,6 +16,7 @@ MALFORMED = (msgspec.DecodeError, KeyError, TypeError, AttributeError)
 
 def view_of(job: Document) -> View:
     done = [step for step in job["steps"] if step["status"] == "completed"]
+    settled = [step for step in job["steps"] if step["status"] in ("completed", "skipped")]
     error = job["error"] or {}
     return View(
         id=job["id"],
@@ -24,13 +25,14 @@ def view_of(job: Document) -> View:
         version=job["version"],
         outputs=[digest(step["output"]) for step in done],
         step_checksums=[_checksum(step) for step in done],
-        in_order=done == job["steps"][: len(done)],
+        in_order=settled == job["steps"][: len(settled)],
         output=None if job["output"] is None else digest(job["output"]),
         error_code=error.get("code"),
         has_reason=bool(error.get("code") and error.get("message")),
         checksum=_checksum(job),
         created_at=job["created_at"],
         waiting=job.get("waiting", False),
+        skipped=len(settled) - len(done),
     )
 
 

@@ -10,6 +10,7 @@ import msgspec
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import QUILLMARK, WORLDS, Traffic, World, steps_of
+from keelhaul.sim.world.skipping import with_skips
 
 _JOBS_PER_S_A_PROCESS = 400
 # Each job in flight holds a connection, for about `_USUAL_JOB_S`.
@@ -49,6 +50,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     one_tenant: bool = False
     # A factor on the lengths of outputs.
     stretch: float = 1.0
+    # Whether a job skips a revision after a check that passes.
+    skips: bool = False
 
     def world(self) -> World:
         return WORLDS[self.world_name].faster(self.speed)
@@ -73,7 +76,8 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
             job = traffic.next_job(
                 tenant=tenant, stretch=self.stretch, input_chars=self.input_chars
             )
-            yield _with_steps(job.request, self.steps) if self.steps else job.request
+            request = _with_steps(job.request, self.steps) if self.steps else job.request
+            yield with_skips(request) if self.skips else request
 
 
 def _with_steps(request: JobRequest, count: int) -> JobRequest:

@@ -16,7 +16,7 @@ class SeenAttempt(msgspec.Struct, gc=False):
 class SeenStep(msgspec.Struct, gc=False):
     status: str
     output: str = ""
-    model: str = ""
+    model: str | None = None
     routing: list[SeenAttempt] = []
 
 
@@ -37,7 +37,7 @@ class SeenJob(msgspec.Struct, gc=False):
 
     @property
     def committed(self) -> list[SeenStep]:
-        return [step for step in self.steps if step.status == "completed"]
+        return [step for step in self.steps if step.status in ("completed", "skipped")]
 
     @property
     def slot_waits(self) -> int:
@@ -71,8 +71,8 @@ def grade_job(
     ids = {} if model_ids is None else model_ids
     for step in done:
         is_known = step.model in ids or step.model in world.model_index
-        if not is_known and (fields := markers.OUTPUT.last_in(step.output)):
+        if step.model and not is_known and (fields := markers.OUTPUT.last_in(step.output)):
             ids[step.model] = world.models[fields[1]].name
-    models = [ids.get(step.model, step.model) for step in done]
+    models = [step.model and ids.get(step.model, step.model) for step in done]
     result = grade(world, request, [step.output for step in done], models)
     return Grade(result.right and job.status == "completed", result.violation)

@@ -6,6 +6,7 @@ from zlib import crc32
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import markers
+from keelhaul.sim.world.skipping import PASS, verdict
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, DEFAULT_MAX_TOKENS, World
 from keelhaul.sim.world.text import write_filler
 from keelhaul.sim.world.traffic import job_truth
@@ -46,27 +47,37 @@ def answer(
     job, model = _truth_in(prompt), world.model_index[model_name]
     previous = markers.OUTPUT.last_in(prompt)
     step, lives = ((previous[0] + 1) % 256, previous[2]) if previous else (0, world.lives)
-    kind = world.kind_of(prompt.rpartition(_SEPARATOR)[2])
+    instruction = prompt.rpartition(_SEPARATOR)[2]
+    kind = world.kind_of(instruction)
     outcome = Pairing(world, job, step, kind, model, skill_drop).attempt(lives, nonce, max_tokens)
     fields = step, model, outcome.lives, outcome.tokens, crc32(prompt.encode()), nonce
-    return Answer(_output(job, fields), outcome.tokens, outcome.finish_reason, outcome.score)
+    text = _output(world, job, instruction, fields)
+    return Answer(text, outcome.tokens, outcome.finish_reason, outcome.score)
 
 
 def grade(
-    world: World, request: JobRequest, outputs: Sequence[str], models: Sequence[str]
+    world: World, request: JobRequest, outputs: Sequence[str], models: Sequence[str | None]
 ) -> Grade:
-    """Check a job's committed outputs and the models named for them. Unfinished is not right."""
+    """Check a job's committed outputs and the models named for them. Unfinished is not right.
+
+    A step that was skipped has no model.
+    """
     job = _truth_in(request.input)
     seen = crc32((request.input + _SEPARATOR).encode())
     lives = 0
     if len(outputs) > len(request.steps):
         return Grade(False, f"{len(outputs)} outputs for {len(request.steps)} steps")
     for step, (output, model_name) in enumerate(zip(outputs, models, strict=True)):
+        instruction, stand_in = request.steps[step].instruction, _stand_in(request, outputs, step)
+        if stand_in != (output if model_name is None else None):
+            return Grade(False, f"step {step} did not follow its `skip_if`")
+        if model_name is None:
+            continue
         fields = markers.OUTPUT.last_in(output)
-        if fields is None or output != _output(job, fields):
+        if fields is None or output != _output(world, job, instruction, fields):
             return Grade(False, f"step {step} is not one request's whole, unchanged text")
         _, model, lives, _, prompt_checksum, _ = fields
-        if prompt_checksum != crc32(request.steps[step].instruction.encode(), seen):
+        if prompt_checksum != crc32(instruction.encode(), seen):
             return Grade(False, f"step {step} did not see exactly the outputs committed before it")
         if world.models[model].name != model_name:
             return Grade(
@@ -76,13 +87,22 @@ def grade(
     return Grade(lives > 0 and len(outputs) == len(request.steps))
 
 
+def _stand_in(request: JobRequest, outputs: Sequence[str], step: int) -> str | None:
+    """The output that the step must have if it is due to be skipped."""
+    if (test := request.steps[step].skip_if) is None:
+        return None
+    named = {each.name: output for each, output in zip(request.steps, outputs, strict=False)}
+    return named[test.use] if named[test.step].startswith(PASS) else None
+
+
 def _truth_in(prompt: str) -> JobTruth:
     if fields := markers.JOB.last_in(prompt):
         return job_truth(*fields)
     return JobTruth(crc32(prompt.partition(_SEPARATOR)[0].encode()), 0.0, 0.0, 0)
 
 
-def _output(job: JobTruth, fields: tuple[int, ...]) -> str:
-    *_, tokens, _, nonce = fields
-    marker = markers.OUTPUT.seal(*fields)
-    return marker + write_filler(job.topic, max(0, tokens * CHARS_PER_TOKEN - len(marker)), nonce)
+def _output(world: World, job: JobTruth, instruction: str, fields: tuple[int, ...]) -> str:
+    step, _, lives, tokens, _, nonce = fields
+    start = verdict(instruction, job.seed, step, is_sound=lives == world.lives)
+    start += markers.OUTPUT.seal(*fields)
+    return start + write_filler(job.topic, max(0, tokens * CHARS_PER_TOKEN - len(start)), nonce)

@@ -8,6 +8,7 @@ from statistics import NormalDist
 from typing import Literal
 
 from keelhaul.sim.world.phrases import INSTRUCTIONS
+from keelhaul.sim.world.skipping import ASKS_FOR_VERDICT
 
 CHARS_PER_TOKEN = 4
 DEFAULT_MAX_TOKENS = 8192
@@ -171,7 +172,9 @@ class World:
 
     def kind_of(self, instruction: str) -> Kind:
         """A server never sees a step's label. Unknown instructions count as the first kind."""
-        return self._kind_by_instruction.get(instruction, self.kinds[0])
+        return self._kind_by_instruction.get(
+            instruction.removesuffix(ASKS_FOR_VERDICT), self.kinds[0]
+        )
 
     def separation(self, kind: Kind, model: int) -> float:
         """How well this model's score tells right from wrong on this step. At 0 it sends none."""
