@@ -62,3 +62,15 @@ budget of eight failures. The count lives in the executor, so a job that moves s
 
 `tests/routing/server_health/test_blame.py`, `test_crashes.py` and `tests/operations/test_blame_on_a_cluster.py` hold
 these cases.
+
+## A limit that is never named
+
+Some servers refuse our default `max_tokens` of 8192 with a bare 400. By the rule above, a job that every server rejects is at
+fault, so it failed, although the cause was our own choice. No list of phrases can read an error that says nothing.
+
+The evidence is what the model's servers have accepted. If a step is rejected twice by a model that has never taken so large a
+request, it is tried with 4096, 1024 and 256. A success is remembered for all of that model's servers, and an output that the
+lower limit cuts starts the usual search upward. A bad request costs three more refusals, once, and only on such a model.
+
+Two simpler rules were dropped on paper. Lowering the limit at the first rejection would teach a broken server a false limit and
+spare it its strikes. Leaving `max_tokens` out would let a runaway output fill the context.

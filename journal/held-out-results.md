@@ -34,7 +34,7 @@ scores, the new estimators gained nothing that these runs can show.
 
 ## On a real cluster
 
-The virtual clock says that a cold start is no worse than under 0.3.0. A real cluster disagrees. Each run had
+The benchmark said that a cold start was no worse than under 0.3.0. A real cluster disagreed. Each run had
 12 nodes and 600 servers of `quillmark` on one machine, started cold, and was offered 500 jobs a second. Jobs
 still running at the end count as missed. One run each; the first two ran side by side, and so did the last two.
 
@@ -48,10 +48,21 @@ still running at the end count as missed. One run each; the first two ran side b
 
 In the first pair the nodes used 1,193 and 1,112 s of CPU, and nothing was refused, failed or lost.
 
-Jobs have 3 to 8 steps, so there seem to be few second attempts. The first guess was that executors, at three
-quarters of a core, gave them up for lack of CPU. The last row refutes that. Still to try: the same story on
-the virtual clock with twelve routers (`benchmarks/routing/real_cluster.py`), a warm pool, and bisecting. Each
-release also ran its own simulated servers, which differ slightly, so run both against one pool.
+Jobs have 3 to 8 steps, so there seemed to be few second attempts. The first guess was that executors, at three
+quarters of a core, gave them up for lack of CPU. The last row refutes that.
+
+**The cause was the test for useless scores.** Printing each router's state showed it declaring good scores useless 23 s after
+the start, after which it ignored them for 400,000 outputs. The test looks for scores that are lower on steps predicted to be hard.
+While a pool fills, only its short and easy steps have ended, and the statistic has the wrong sign:
+
+| seconds after a cold start | 9 to 15 | 15 to 22 | 22 to 28 | 28 to 34 | 34 to 46 |
+| --- | --- | --- | --- | --- | --- |
+| mean trace, where 0.022 was needed | -0.044 | -0.031 | 0.025 | 0.073 | 0.065 |
+
+It waited for 28,000 outputs. The benchmark's twelfth of a pool takes minutes to make those, and the full pool 23 s. So the
+virtual clock was not at fault: at full scale with eight routers it shows the same. **A threshold in counts is a threshold in
+time that depends on the pool's size, and a benchmark at one size cannot find it.** Waiting for five outputs for each slot
+(`5a5cba7`) brought the share of right answers on the real cluster from 86.6% to 91.0%.
 
 ## Every row of the final run
 
