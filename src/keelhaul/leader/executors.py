@@ -39,6 +39,8 @@ _MOST_SHED = 500
 # With this many others, an executor in the leader's own process would only hold them all up.
 _EXECUTORS_THAT_FILL_A_LEADER = 5
 _REVIEW_S = 0.25
+# How many routers' learning each one takes in.
+_TEACHERS = 12
 # The bounds on how far an executor's load changes its part of the new jobs.
 _LEAST_PULL, _MOST_PULL = 0.25, 2.0
 
@@ -91,6 +93,7 @@ class Executors:
         self._sessions: dict[int, int] = {}
         self._settling_until: float | None = None
         self._review_at = 0.0
+        self._lessons = 0
         self._is_stale = self._economizes = False
 
     @property
@@ -148,8 +151,7 @@ class Executors:
     def hear(self, executor: Attached, status: Status) -> None:
         last, executor.status = executor.status, status
         if status.learned is not None:
-            for other in self.attached.keys() - {executor.connection}:
-                self.outbox[other].append(Learned(status.learned))
+            self._pass_on(Learned(status.learned), executor.connection)
         if status.version == executor.version and status.overstays != executor.overstays:
             executor.overstays = dict(status.overstays)
             self._send_holds()
@@ -225,6 +227,14 @@ class Executors:
         # Chance alone moves a count by about its root.
         has_room = len(home.jobs) < due + 2 * math.sqrt(due)
         return home if has_room and not (home.is_suspect or home.status.strained) else None
+
+    def _pass_on(self, learned: Learned, source: int) -> None:
+        """Among many holders each hears a sample, or the work would grow with their square."""
+        stride = math.ceil(max(len(self.holders), 1) / _TEACHERS)
+        self._lessons += 1
+        for other in list(self.attached)[hash((self._lessons, 0)) % stride :: stride]:
+            if other != source:
+                self.outbox[other].append(learned)
 
     def _invite(self, connection: int) -> None:
         if self.term is not None:
