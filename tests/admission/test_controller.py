@@ -18,11 +18,12 @@ class Worker:
     def __init__(self):
         random.seed(0)
         self.account, self.load = Account(), LoadSignal()
-        self.controller = Controller(self.account)
+        self.controller, self.now = Controller(self.account), 0.0
 
     def tick(self, late_s, lag=0.0):
         self.load.observe(late_s, lag)
-        self.controller.observe(TICK_S + late_s, self.load.late_s)
+        self.now += TICK_S + late_s
+        self.controller.observe(self.now, self.load.late_s)
 
     def hold(self, tenant, jobs):
         for _ in range(jobs):

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from keelhaul.admission.account import Account
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.load import AIM_S, LEAST_LATE_S, MOST_LATE_S
+from keelhaul.clock import PauseAwareClock
 from keelhaul.routing.interface import Refusal
 
 # Every node keeps the packed text of every unfinished job in memory.
@@ -39,7 +40,6 @@ _FEW_JOBS = 8
 # among several, but each costs CPU at the leader and at an executor.
 _OFFERS_WANTED, FEWEST_OFFERS_WANTED = 3.0, 1.5
 
-_PAUSE_S = 1.0
 _RUSH_S = 3.0
 
 
@@ -60,6 +60,7 @@ class Controller:
         self._late_s = 0.0
         self._debt_s = 0.0
         self._rush_s = 0.0
+        self._clock = PauseAwareClock(MOST_LATE_S)
 
     @property
     def offers_wanted(self) -> float:
@@ -99,18 +100,18 @@ class Controller:
             self._rush_s = _RUSH_S
             self._most_jobs += inherited_jobs
 
-    def observe(self, elapsed_s: float, late_s: float) -> None:
+    def observe(self, now: float, late_s: float) -> None:
         """Call each tick, with the load signal of the processes that the partition's jobs need."""
         self._late_s = late_s
-        self._rush_s -= min(elapsed_s, MOST_LATE_S)
-        if elapsed_s > _PAUSE_S:
+        self._rush_s -= (elapsed_s := self._clock.tick(now))
+        if self._clock.has_just_woken:
             self.expect_a_rush()
         self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
                 self._most_jobs = _HEADROOM * self._busiest()
         elif self._rush_s <= 0:
-            self._steer(min(elapsed_s, MOST_LATE_S), max(late_s, LEAST_LATE_S))
+            self._steer(elapsed_s, max(late_s, LEAST_LATE_S))
 
     def _memory_refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         account = self._account

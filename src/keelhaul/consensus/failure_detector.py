@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from keelhaul.clock import PauseAwareClock
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import NO_SERIAL, Heartbeat, Serial
@@ -34,13 +35,13 @@ class FailureDetector:
         # The stamp of this node's newest heartbeat, and of the newest heard from each peer.
         self.stamp = -math.inf
         self.heard: dict[int, float] = {}
-        # Stands still while this process is stalled, so that a stall condemns no peer.
+        self._clock = PauseAwareClock(limits.heartbeat_s)
+        # Its last reading.
         self.waking_s = 0.0
         # That of most peers, which shows whether this node or the whole cluster is slow.
         self.slowness = 1.0
         # The longest that the fastest quorum in reach has lately taken to save a write.
         self.quorum_sync_s = 0.0
-        self._last_tick: float | None = None
         self._limits = limits
         self.adopt(membership)
 
@@ -64,10 +65,8 @@ class FailureDetector:
 
     def tick(self, now: float, sync_s: float) -> None:
         """`sync_s` is how long this node's own disk takes over a write."""
-        limits = self._limits
-        elapsed_s = 0.0 if self._last_tick is None else now - self._last_tick
-        self._last_tick = now
-        self.waking_s += min(elapsed_s, limits.heartbeat_s)
+        self.waking_s += self._clock.tick(now)
+        limits, elapsed_s = self._limits, self._clock.gap_s
         kept = math.exp(-elapsed_s / limits.forgiveness_s)
         for peer in self.peers.values():
             peer.slowness **= kept

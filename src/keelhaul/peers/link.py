@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable, Sequence
 from typing import cast
 
+from keelhaul.clock import PauseAwareClock
+
 FORMAT = b"keelhaul-peer-2\n"
 # A quiet connection may have carried nothing for a second before its peer even stalls.
 SILENCE_S = 3.5
@@ -32,6 +34,7 @@ class Link(asyncio.Protocol):
         self,
         secrets: Sequence[bytes],
         greeting: bytes,
+        clock: PauseAwareClock,
         *,
         dialled: bool,
         on_open: Callable[["Link"], None],
@@ -55,7 +58,8 @@ class Link(asyncio.Protocol):
         self._limit = _MAX_UNPROVEN_BYTES
         self._parts: list[bytes] = []
         self._missing = 0
-        self._silent_rounds = 0
+        self._clock = clock
+        self._heard_at = clock.waking_s
         self._pulsed_at = time.monotonic()
         self._wrote = False
         self._lost = False
@@ -100,9 +104,8 @@ class Link(asyncio.Protocol):
         asyncio.get_running_loop().call_soon(self.connection_lost, None)
 
     def listen(self) -> None:
-        """Call each round. Silence is counted in these, so a slow process blames no peer."""
-        self._silent_rounds += 1
-        if self._silent_rounds * ROUND_S > SILENCE_S:
+        """Call after each tick of the clock."""
+        if self._clock.waking_s - self._heard_at > SILENCE_S:
             self.close()
 
     def pulse(self, now: float) -> None:
@@ -119,7 +122,7 @@ class Link(asyncio.Protocol):
             self.close()
             return
         if self.peer is not None:
-            self._silent_rounds = 0
+            self._heard_at = self._clock.waking_s
         if self._parts:
             self._parts.append(data)
             self._missing -= len(data)

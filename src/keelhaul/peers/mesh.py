@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from keelhaul.clock import PauseAwareClock
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.peers.link import ROUND_S, SILENCE_S, Link, framed
@@ -64,6 +65,7 @@ class Mesh:
         self._listener = listener
         self._incoming: dict[int, Link] = {}
         self._links: set[Link] = set()
+        self._clock = PauseAwareClock(ROUND_S)
         self._queued: dict[Link, deque[bytes | asyncio.Future[bytes]]] = {}
         # The accepted connections that are not yet known peers, oldest first, and how to end each.
         self._strangers: dict[Link, Callable[[], object]] = {}
@@ -90,6 +92,7 @@ class Mesh:
                     for peer in wanted - dialling.keys():
                         dialling[peer] = tasks.create_task(self._keep_dialling(peer))
                     await next_tick(ROUND_S)
+                    self._clock.tick(time.monotonic())
                     self.pulse()
                     for link in self._links:
                         link.listen()
@@ -135,6 +138,7 @@ class Mesh:
         return Link(
             self._security.secrets(),
             self.greeting,
+            self._clock,
             dialled=dialled,
             on_open=self._opened,
             on_greeting=self._greeted,

@@ -269,11 +269,11 @@ class Partition:
             self._send(wanted.node, page)
 
     async def _tick(self) -> None:
-        replica, load, ticked_at = self.replica, self._executor.load, self._now()
+        replica, load = self.replica, self._executor.load
         while True:
             now = self._now()
             late_s = max(load.late_s, self.leader.executors.late_s)
-            self._admission.observe(now - ticked_at, late_s)
+            self._admission.observe(now, late_s)
             self._commits.economize(late_s)
             self.leader.executors.economize(self._admission.is_refusing)
             replica.able = not self._disk_monitor.trouble
@@ -283,7 +283,6 @@ class Partition:
             if self.leader.shards:
                 self.leader.tick(now, self._config().cluster.retention_s)
                 self._pump()
-            ticked_at = now
             await next_tick(limits.TICK_S)
 
     async def _tell_state(self) -> None:
