@@ -12,8 +12,8 @@ from pathlib import Path
 
 import numpy as np
 
+from keelhaul.config.addresses import api_url
 from keelhaul.config.load import load_config
-from keelhaul.local.cluster import api_url
 from keelhaul.sim.load.ledger import Event
 from keelhaul.sim.load.run import LoadPlan, LoadRun
 

@@ -14,8 +14,8 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
+from keelhaul.config.addresses import api_url
 from keelhaul.config.load import load_config
-from keelhaul.local.cluster import api_url
 from keelhaul.sim.load.plan import LoadPlan
 
 PERIOD_S = 0.5

@@ -28,7 +28,7 @@ replica.Limits = lambda made=replica.Limits, **given: made(**given, tail_s=0.3)
 tags._PAGE_JOBS, tags._JOBS_AT_ONCE = 4, 2
 main()
 """
-TENANTS = ("feed", "other", "report", "tags", "faults")
+TENANTS = ("feed", "other", "report", "tags", "lists", "faults")
 KEYS = (Key("operator-" * 3), *(Key(f"{name}-" * 6, name) for name in TENANTS))
 STEP = Step("Think.", max_tokens=10)
 TAG = "é/a b?%2F"
@@ -197,3 +197,44 @@ def test_all_of_it_outlives_a_lost_disk_and_a_dead_node(cluster, connect):
     assert len(refilled.jobs(tag="kept").jobs) == 15
     cluster.start("n1")
     cluster.wait_ready()
+
+
+def test_lists_filter_by_workflow_and_time_wherever_a_job_is_kept(cluster):
+    token = "lists-" * 6
+    with Client(cluster.urls, key=token) as client:
+
+        def submit(count, **fields):
+            for n in range(count):
+                workflow, tags = ("essay", "null", None)[n % 3], ["even"] * (n % 2 == 0)
+                job = client.submit("Hello.", [STEP], workflow=workflow, tags=tags, **fields)
+                yield client.wait(job.id)
+
+        def listed(**query):
+            pages = [client.jobs(limit=2, **query)]
+            while cursor := pages[-1].next_cursor:
+                pages.append(client.jobs(limit=2, cursor=cursor, **query))
+            return [(job.id, job.workflow) for page in pages for job in page.jobs]
+
+        jobs = list(submit(9))
+        time.sleep(1.5)  # By then these are only in the archive.
+        jobs += [*submit(6, open=True), *submit(6)]
+        jobs.sort(key=lambda job: -job.created_at)
+        since, before = jobs[-3].created_at, jobs[2].created_at
+        between = [job for job in jobs if since <= job.created_at < before]
+        times = {"created_since": since, "created_before": before}
+        for query, expected in [
+            ({"workflow": "essay"}, [job for job in jobs if job.workflow == "essay"]),
+            ({"workflow": "unknown"}, []),
+            (times, between),
+            ({"created_before": 0}, []),
+            (
+                {"workflow": "null", "tag": "even", **times},
+                [job for job in between if job.workflow == "null" and job.tags],
+            ),
+        ]:
+            assert listed(**query) == [(job.id, job.workflow) for job in expected]
+        with pytest.raises(InvalidRequest, match="created_since"):
+            client.jobs(created_since=float("nan"))
+    command = ["jobs", "--url", cluster.urls[0], "--key", token, "--workflow", "essay"]
+    assert CliRunner().invoke(main, [*command, "--since", "2020-01-01"]).output.count("essay") == 7
+    assert "essay" not in CliRunner().invoke(main, [*command, "--before", "2020-01-01"]).output

@@ -29,10 +29,10 @@ def test_only_a_sound_file_that_says_so_twice_takes_a_server_away(tmp_path, spoi
     assert refreshed(discovery, model) == [(A,)]
     path.unlink() if spoiled is None else path.write_text(spoiled)
     assert [refreshed(discovery, model) for _ in range(3)] == [[(A,)]] * 3
-    assert cause in discovery.errors[str(path)]
+    assert cause in discovery.errors(Config((), (model,)))["small"]
     path.write_text(B)
     assert [refreshed(discovery, model) for _ in range(2)] == [[(A, B)], [(B,)]]
-    assert not discovery.errors
+    assert not discovery.errors(Config((), (model,)))
 
 
 def test_a_name_gives_a_server_for_each_address_of_one_family(monkeypatch):

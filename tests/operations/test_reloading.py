@@ -99,3 +99,24 @@ def test_servers_come_and_go_with_a_watched_file(tmp_path):
             listing.write_text(f"{url}\n")
             states_everywhere(cluster, {url: "up"})
             assert servers_used(cluster, pool) == {url}
+
+
+def test_a_model_keeps_its_servers_while_they_move_to_a_file_and_when_that_is_lost(tmp_path):
+    def status():
+        return json.loads(fetch(f"{cluster.urls[0]}/v1/status")[1])
+
+    def alerts():
+        return {(alert["kind"], *alert["subjects"]) for alert in status()["alerts"]}
+
+    with running_cluster(tmp_path, nodes=1, counts=(2, 1, 1)) as (cluster, pool):
+        model, listing = cluster.config.models[0], tmp_path / "small.txt"
+        listing.write_text("\n".join(model.servers))
+        apply(cluster, models=(replace(model, servers=(), servers_file=listing.name),))
+        eventually(lambda: "reloaded" in cluster.log(cluster.names[0]).read_text())
+        assert {server["url"] for server in status()["servers"]} == set(model.servers)
+
+        listing.unlink()
+        eventually(lambda: ("servers_unreadable", model.name) in alerts())
+        assert servers_used(cluster, pool) == set(model.servers)
+        listing.write_text("\n".join(model.servers))
+        eventually(lambda: ("servers_unreadable", model.name) not in alerts())

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from keelhaul.api.server import ApiServer, start_api
-from keelhaul.api.service import NodeState, WorkerReport
+from keelhaul.api.service import ClusterHealth, NodeState, WorkerReport
 from keelhaul.config.schema import Config, Model, Node, Workflow
 from keelhaul.jobs.problem import Problem, not_found
 from keelhaul.jobs.request import StepRequest
@@ -163,7 +163,7 @@ class ScriptedService:
     async def report(self, tenant, by, since_s):
         return []
 
-    async def list_jobs(self, tenant, status, before, limit, tag=None):
+    async def list_jobs(self, tenant, status, before, limit, *other_filters):
         found = [
             JobSummary(job.id, job.status, job.tenant, job.created_at)
             for job in reversed(self.jobs.values())
@@ -176,14 +176,9 @@ class ScriptedService:
     async def reports(self, *, whole_cluster):
         return [r for r in self.worker_reports if whole_cluster or r.node == self.name]
 
-    async def nodes(self):
-        return [NodeState("a", "up"), NodeState("b", "down"), NodeState("c", "up")]
-
-    async def runners(self):
-        return []
-
-    async def unready(self):
-        return self.not_ready
+    async def health(self):
+        nodes = [NodeState("a", "up"), NodeState("b", "down"), NodeState("c", "up")]
+        return ClusterHealth(self.not_ready, nodes, [])
 
 
 @dataclasses.dataclass

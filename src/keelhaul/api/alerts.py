@@ -10,12 +10,10 @@ from typing import get_args
 from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.config.schema import Config, Model
+from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.alerts import Alert, Severity
 from keelhaul.telemetry.counters import Counters
-
-# The error codes with which the cluster turns away a request that is itself sound.
-TURNED_AWAY = ("busy", "unavailable", "outcome_unknown")
 
 # Nodes are reloaded one after another, so their settings may differ for a moment.
 _SETTINGS_MAY_DIFFER_S = 10.0

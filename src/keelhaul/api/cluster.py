@@ -19,7 +19,8 @@ async def alive(call: Call) -> web.Response:
 
 
 async def ready(call: Call) -> web.Response:
-    cause = "This node is stopping." if call.shared.stopping else await call.service.unready()
+    is_stopping = call.shared.stopping
+    cause = "This node is stopping." if is_stopping else (await call.service.health()).unready
     if cause is not None:
         # Not raised, since a load balancer's probe must not count as a refused request.
         return replies.refusal(Problem(503, "unavailable", cause))
@@ -27,17 +28,17 @@ async def ready(call: Call) -> web.Response:
 
 
 async def members(call: Call) -> web.Response:
-    nodes, runners = await asyncio.gather(call.service.nodes(), call.service.runners())
-    return replies.json(Members(nodes, [Runner(api) for api in runners]))
+    health = await call.service.health()
+    return replies.json(Members(health.nodes, [Runner(api) for api in health.runners]))
 
 
 async def pool(call: Call) -> web.Response:
     service = call.service
-    nodes, reports = await asyncio.gather(service.nodes(), service.reports(whole_cluster=True))
-    if not _is_majority(nodes, reports):
+    health, reports = await asyncio.gather(service.health(), service.reports(whole_cluster=True))
+    if not _is_majority(health.nodes, reports):
         raise unavailable("No majority of the nodes answered.")
     heard = {report.node for report in reports}
-    missing = [node.name for node in nodes if node.name not in heard]
+    missing = [node.name for node in health.nodes if node.name not in heard]
     return replies.json(Pool(server_totals(service.config, reports), missing))
 
 
@@ -47,7 +48,8 @@ async def status(call: Call) -> web.Response:
 
 async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
     """The cluster as this node sees it, and the reports that this rests on."""
-    states, reports = await asyncio.gather(service.nodes(), _reports_if_any(service))
+    health, reports = await asyncio.gather(service.health(), _reports_if_any(service))
+    states = health.nodes
     # An operator needs the status most when the majority is gone.
     if not (majority := _is_majority(states, reports)):
         reports = await service.reports(whole_cluster=False)
@@ -59,6 +61,7 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
         machines.append(NodeStatus(state.name, state.state, state.detail, state.votes, load))
     summary = ClusterStatus(
         node=service.name,
+        ready=health.unready is None,
         majority=majority,
         nodes=machines[: len(states)],
         runners=machines[len(states) :],

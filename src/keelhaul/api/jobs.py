@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from aiohttp import web
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from keelhaul.api import replies
@@ -100,15 +101,21 @@ async def feedback(call: Call) -> web.Response:
 
 async def list_recent(call: Call) -> web.Response:
     query = decode_query(call.http.query, ListQuery)
-    before = None
+    bounds = [] if query.created_before is UNSET else [(query.created_before, "")]
     if query.cursor:
         created_at, _, job_id = query.cursor.partition("~")
-        before = (float(created_at), job_id)
+        bounds.append((float(created_at), job_id))
     tenant = acting_for(call.tenant, query.tenant or None)
     # One more than a page tells whether another page follows.
     with call.until_hang_up():
         jobs = await call.service.list_jobs(
-            tenant, query.status or None, before, query.limit + 1, query.tag or None
+            tenant,
+            query.status or None,
+            min(bounds, default=None),
+            query.limit + 1,
+            query.tag or None,
+            query.workflow or None,
+            query.created_since,
         )
     page, cursor = jobs[: query.limit], None
     if len(jobs) > len(page):

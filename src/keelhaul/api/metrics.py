@@ -21,6 +21,7 @@ from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.api.totals import model_totals, node_total
 from keelhaul.config.schema import Config
+from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ModelLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import BUCKETS_S, model_and_tenant
@@ -59,7 +60,7 @@ _MODEL_GAUGES = {
     "degraded": "1 if outputs have become worse than they were.",
 }
 # Present from the start, so that an alert on their rate sees the first one.
-_FROM_ZERO = {"requests_refused": ("busy", "unavailable", "outcome_unknown", "internal")}
+_FROM_ZERO = {"requests_refused": (*TURNED_AWAY, "internal")}
 
 
 async def scrape(call: Call) -> web.Response:
@@ -67,7 +68,7 @@ async def scrape(call: Call) -> web.Response:
     status, everyone = await survey(service)
     reports = [report for report in everyone if report.node == service.name]
     families = [
-        _gauge("ready", "1 if this node can accept jobs.", await service.unready() is None),
+        _gauge("ready", "1 if this node can accept jobs.", status.ready),
         _peers(status.nodes),
         _alerts(status.alerts),
         _servers(status),

@@ -27,6 +27,15 @@ class NodeState(msgspec.Struct):
     votes: bool = True
 
 
+class ClusterHealth(msgspec.Struct):
+    # Why this node cannot accept jobs, or None if it can.
+    unready: str | None
+    # In the order of the file, and then any that were added since it was read.
+    nodes: list[NodeState]
+    # The API address of each live runner, which is also its name in reports.
+    runners: list[str]
+
+
 class WantedNodes(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1, max_length=255)]
     # From an earlier answer. A node of any other cluster then refuses.
@@ -115,6 +124,8 @@ class Service(Protocol):
         before: tuple[float, str] | None,
         limit: int,
         tag: str | None = None,
+        workflow: str | None = None,
+        created_since: float = 0.0,
     ) -> list[JobSummary]:
         """Jobs in falling order of (created_at, id), from just below `before`."""
 
@@ -130,13 +141,7 @@ class Service(Protocol):
     async def reports(self, *, whole_cluster: bool) -> list[WorkerReport]:
         """From this node's workers, or from all that answer in a second (503 in a minority)."""
 
-    async def nodes(self) -> list[NodeState]: ...
+    async def health(self) -> ClusterHealth: ...
 
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         """Begin the change unless it has begun, and say where it stands."""
-
-    async def runners(self) -> list[str]:
-        """The API address of each live runner, which is also its name in reports."""
-
-    async def unready(self) -> str | None:
-        """Why this node cannot accept jobs, or None if it can."""

@@ -8,6 +8,7 @@ from msgspec import UNSET, Meta, UnsetType
 from keelhaul.api import limits
 from keelhaul.api.service import NodeState
 from keelhaul.jobs.aggregates import Dimension, ReportRow
+from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.jobs.request import Label, Tag
 from keelhaul.jobs.view import Job, JobError, JobSummary, Status
 from keelhaul.routing.interface import ModelLoad, ServerLoad
@@ -18,6 +19,7 @@ _CURSOR = Meta(
     pattern=r"^[0-9]{1,12}\.[0-9]{1,20}~[0-9A-Za-z_-]{1,128}$",
     description="The `next_cursor` of the page before.",
 )
+_UnixTime = Annotated[float, Meta(ge=0, le=1e11, description="Unix seconds, like `created_at`.")]
 
 
 class ProblemDetails(msgspec.Struct):
@@ -58,6 +60,9 @@ class ListQuery(msgspec.Struct, forbid_unknown_fields=True):
     tenant: Label | UnsetType = UNSET
     status: Status | UnsetType = UNSET
     tag: Tag | UnsetType = UNSET
+    workflow: Label | UnsetType = UNSET
+    created_since: _UnixTime = 0.0
+    created_before: _UnixTime | UnsetType = UNSET
     limit: Annotated[int, Meta(ge=1, le=limits.PAGE_JOBS)] = 50
     cursor: Annotated[str, _CURSOR] | UnsetType = UNSET
 
@@ -144,6 +149,8 @@ class ClusterStatus(msgspec.Struct):
     """All that the dashboard and `keelhaul status` show. A minority reports only itself."""
 
     node: str
+    # Whether that node can accept jobs.
+    ready: bool
     majority: bool
     nodes: list[NodeStatus]
     models: list[ModelLoad]
@@ -153,6 +160,8 @@ class ClusterStatus(msgspec.Struct):
     # What the nodes that answered have counted in about the last minute, and over how long.
     recent: Counters
     recent_s: float
+    # The codes in `requests_refused` with which the cluster turns away a sound request.
+    turned_away: tuple[str, ...] = TURNED_AWAY
     # Named by their API addresses.
     runners: list[NodeStatus] = []
     alerts: list[Alert] = []

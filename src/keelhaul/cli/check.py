@@ -53,7 +53,7 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
     else:
         discovery = Discovery()
         discovery.refresh(config)
-        config, report.errors = discovery.apply(config), list(discovery.errors.values())
+        config, report.errors = discovery.apply(config), list(discovery.errors(config).values())
         report.summary = f"{path} is valid: {_contents(config)}"
         report.warnings = _warnings(config)
         if not offline:

@@ -1,5 +1,5 @@
 from datetime import datetime
-from typing import get_args
+from typing import Any, get_args
 
 import click
 
@@ -13,27 +13,36 @@ from keelhaul.jobs.view import Status
 @click.option("--tenant", help="Only this tenant's jobs.")
 @click.option("--status", type=click.Choice(get_args(Status)), help="Only jobs in this state.")
 @click.option("--tag", help="Only jobs with this tag.")
+@click.option("--workflow", help="Only this workflow's jobs.")
+@click.option("--since", type=click.DateTime(), help="Only jobs created from this local time on.")
+@click.option("--before", type=click.DateTime(), help="Only jobs created before this local time.")
 @click.option("--limit", type=click.IntRange(1, limits.PAGE_JOBS), default=20, show_default=True)
 @click.option("--cursor", help="Continue from where an earlier page ended.")
 @remote()
 async def command(
     client: AsyncClient,
-    tenant: str | None,
-    status: Status | None,
-    tag: str | None,
-    limit: int,
-    cursor: str | None,
+    since: datetime | None,
+    before: datetime | None,
     as_json: bool,
+    **query: Any,
 ) -> None:
     """List recent jobs, newest first."""
-    page = await client.jobs(tenant=tenant, status=status, tag=tag, limit=limit, cursor=cursor)
+    query["created_since"] = since and since.timestamp()
+    query["created_before"] = before and before.timestamp()
+    page = await client.jobs(**query)
     if as_json:
         print_json(page)
         return
     print_table(
-        "job, status, tenant, created",
+        "job, status, tenant, workflow, created",
         (
-            (job.id, job.status, job.tenant, f"{datetime.fromtimestamp(job.created_at):%F %T}")
+            (
+                job.id,
+                job.status,
+                job.tenant,
+                job.workflow or "",
+                f"{datetime.fromtimestamp(job.created_at):%F %T}",
+            )
             for job in page.jobs
         ),
     )

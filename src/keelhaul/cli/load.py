@@ -7,9 +7,9 @@ from rich.console import Console
 from yarl import URL
 
 from keelhaul.cli._simulation import POSITIVE, Number, supervising
+from keelhaul.config.addresses import api_url
 from keelhaul.config.load import load_config
 from keelhaul.jobs.request import MAX_STEPS
-from keelhaul.local.cluster import api_url
 from keelhaul.sim.load.display import figures, figures_table, progress_line, timeline_table
 from keelhaul.sim.load.run import LoadPlan, LoadRun
 from keelhaul.sim.world import QUILLMARK, WORLDS

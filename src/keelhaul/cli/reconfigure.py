@@ -9,10 +9,10 @@ import click
 from keelhaul.api.service import MembershipChange
 from keelhaul.cli._remote import harmless, print_json, remote
 from keelhaul.client import AsyncClient, KeelhaulError
+from keelhaul.config.addresses import api_url
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config
-from keelhaul.local.cluster import api_url
 
 _POLL_S = 0.25
 # For new nodes that are still starting.

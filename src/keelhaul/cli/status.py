@@ -1,9 +1,10 @@
 import click
 
-from keelhaul.api.alerts import TURNED_AWAY, spoken
+from keelhaul.api.alerts import spoken
 from keelhaul.api.shapes import ClusterStatus, NodeLoad, NodeStatus
 from keelhaul.cli._remote import harmless, print_json, print_table, remote
 from keelhaul.client import AsyncClient
+from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ModelLoad
 
 

@@ -171,11 +171,20 @@ class AsyncClient:
         tenant: str | None = None,
         status: Status | None = None,
         tag: str | None = None,
+        workflow: str | None = None,
+        created_since: float | None = None,
+        created_before: float | None = None,
         limit: int = 50,
         cursor: str | None = None,
     ) -> JobPage:
-        """One page of jobs, newest first. Pass its `next_cursor` to get the next."""
+        """One page of jobs, newest first. Pass its `next_cursor` to get the next.
+
+        Times are Unix seconds, like a job's `created_at`.
+        """
         query = _given(tenant=tenant, status=status, tag=tag, limit=limit, cursor=cursor)
+        query |= _given(
+            workflow=workflow, created_since=created_since, created_before=created_before
+        )
         return _decode(await self._transport.request("GET", "/v1/jobs", query=query), JobPage)
 
     async def cancel_tag(self, tag: str, *, tenant: str | None = None) -> int:

@@ -2,6 +2,7 @@
 
 import logging
 import socket
+from collections.abc import Callable
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -12,6 +13,7 @@ from keelhaul.config.rules import check_server_url
 from keelhaul.config.schema import Config, Model
 
 _log = logging.getLogger(__name__)
+_Reader = Callable[[str], list[str]]
 
 
 class Discovery:
@@ -19,28 +21,31 @@ class Discovery:
 
     def __init__(self) -> None:
         # By source: why it could not be read the last time.
-        self.errors: dict[str, str] = {}
+        self._errors: dict[str, str] = {}
         self._found: dict[str, frozenset[str]] = {}
         self._last_read: dict[str, frozenset[str]] = {}
 
     def refresh(self, config: Config) -> None:
         """Read every source. This blocks."""
-        errors = {}
-        for model in config.models:
-            for source, read in (model.servers_file, _read_file), (model.servers_dns, _resolve):
-                if source is None:
-                    continue
-                try:
-                    urls = frozenset(read(source))
-                except (OSError, UnicodeError, ConfigError) as error:
-                    errors[source] = f"The servers of model {model.name} cannot be read: {error}"
-                    continue
-                # A server goes only once it is missing twice, as a file may be read half written.
-                self._found[source] = urls | self._last_read.get(source, frozenset())
-                self._last_read[source] = urls
-        for source in errors.keys() - self.errors.keys():
-            _log.error(errors[source])
-        self.errors = errors
+        for source, read in _sources(config).items():
+            self._read(source, read)
+
+    def read_new_sources(self, old: Config, new: Config) -> None:
+        """Read the sources that only `new` names. This blocks."""
+        known = _sources(old)
+        for source, read in _sources(new).items():
+            if source not in known:
+                self._found[source] = self._last_read[source] = frozenset()
+                self._read(source, read)
+
+    def errors(self, config: Config) -> dict[str, str]:
+        """By model: why one of its sources could not be read the last time."""
+        return {
+            model.name: f"The servers of model {model.name} cannot be read: {cause}"
+            for model in config.models
+            for source in (model.servers_file, model.servers_dns)
+            if source and (cause := self._errors.get(source))
+        }
 
     def apply(self, config: Config) -> Config:
         """`config` with the servers that were found. Each goes to the first model that has it."""
@@ -52,9 +57,30 @@ class Discovery:
             models.append(replace(model, servers=(*model.servers, *found)) if found else model)
         return replace(config, models=tuple(models))
 
+    def _read(self, source: str, read: _Reader) -> None:
+        try:
+            urls = frozenset(read(source))
+        except (OSError, UnicodeError, ConfigError) as error:
+            if source not in self._errors:
+                _log.error("servers cannot be read", extra={"source": source, "cause": str(error)})
+            self._errors[source] = str(error)
+            return
+        self._errors.pop(source, None)
+        # A server goes only once it is missing twice, as a file may be read half written.
+        self._found[source] = urls | self._last_read.get(source, frozenset())
+        self._last_read[source] = urls
+
     def _found_for(self, model: Model) -> set[str]:
         sources = filter(None, (model.servers_file, model.servers_dns))
         return {url for source in sources for url in self._found.get(source, ())}
+
+
+def _sources(config: Config) -> dict[str, _Reader]:
+    files = {model.servers_file: _read_file for model in config.models if model.servers_file}
+    return {
+        **files,
+        **{model.servers_dns: _resolve for model in config.models if model.servers_dns},
+    }
 
 
 def _read_file(path: str) -> list[str]:

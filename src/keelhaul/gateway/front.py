@@ -152,6 +152,7 @@ class Front:
                 open_steps,
                 request.tags,
                 request.is_background,
+                request.workflow,
             )
             tries[record.job_id] = record
             shard = shard_of(record.key_hash, len(self._replica.shards))

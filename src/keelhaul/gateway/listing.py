@@ -23,6 +23,7 @@ from keelhaul.peers.requests import ArchivePage, ListJobs
 _PAGE = 1000
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
 _MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
+_RARE_WORKFLOW = "Too many jobs of other workflows were in the way. Narrow the list by time."
 _order: Callable[[JobSummary], tuple[float, str]] = attrgetter("created_at", "id")
 
 
@@ -50,7 +51,9 @@ async def list_jobs(
     if query.status in ("accepted", "in_progress", "unfinished"):
         return found
     failed = None if query.status is None else query.status == "failed"
-    page = ArchivePage(query.tenant, failed, query.before, query.limit, expired, query.tag)
+    page = ArchivePage(
+        query.tenant, failed, query.before, query.limit, expired, query.tag, query.workflow
+    )
     cause = _SLOW_DISK
     with suppress(TimeoutError):
         async with asyncio.timeout_at(until):
@@ -58,31 +61,41 @@ async def list_jobs(
             while True:
                 listed = await archived.summaries(page)
                 stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in superseded]
+                stored = [job for job in stored if _matches(job, query)]
                 found = newest(found + stored, query.limit)
-                if listed.before is None or (
-                    len(found) == query.limit and listed.before <= _order(found[-1])
+                if (
+                    listed.before is None
+                    or listed.before[0] < query.created_since
+                    or (len(found) == query.limit and listed.before <= _order(found[-1]))
                 ):
                     return found
-                cause = _MANY_EXPIRED if len(listed.jobs) < page.limit else cause
+                if len(listed.jobs) < page.limit:
+                    cause = _RARE_WORKFLOW if query.workflow else _MANY_EXPIRED
                 page = replace(page, before=listed.before, limit=_PAGE)
     raise unavailable(cause)
 
 
 def _floor(found: list[JobSummary], query: ListJobs) -> float:
     """No job that was created before this can be on the page any more."""
-    return found[-1].created_at if len(found) == query.limit else -math.inf
+    return found[-1].created_at if len(found) == query.limit else query.created_since
 
 
 def _in_memory(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
     ceiling = math.inf if query.before is None else query.before[0]
     jobs = [
-        JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at)
+        JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at, job.workflow)
         for history in (() if query.status in ("completed", "failed") else ledger.live.values())
         if floor <= (job := acceptance(history)).created_at <= ceiling
         and (query.tag is None or query.tag in job.tags)
     ]
     jobs += [
-        JobSummary(row.job_id, "failed" if row.failed else "completed", row.tenant, row.created_at)
+        JobSummary(
+            row.job_id,
+            "failed" if row.failed else "completed",
+            row.tenant,
+            row.created_at,
+            row.workflow,
+        )
         for row in (() if query.status == "unfinished" else ledger.newest_row.values())
         if floor <= row.created_at <= ceiling
         and row.records
@@ -100,5 +113,7 @@ def _matches(job: JobSummary, query: ListJobs) -> bool:
     return (
         query.tenant in (None, job.tenant)
         and query.status in (None, "unfinished", job.status)
+        and query.workflow in (None, job.workflow)
+        and job.created_at >= query.created_since
         and (query.before is None or _order(job) < query.before)
     )

@@ -1,5 +1,8 @@
 """The refusals that a request can meet."""
 
+# The error codes with which the cluster turns away a request that is itself sound.
+TURNED_AWAY = ("busy", "unavailable", "outcome_unknown")
+
 
 class Problem(Exception):
     """Becomes an RFC 9457 reply. Clients branch on `code`."""

@@ -29,6 +29,7 @@ class Accepted(_Record, frozen=True, tag=1):
     open_steps: int = 0
     tags: tuple[str, ...] = ()
     is_background: bool = False
+    workflow: str | None = None
 
     @property
     def nonce(self) -> str:

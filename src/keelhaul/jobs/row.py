@@ -23,3 +23,7 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     # For reports. Disk format 1 has none.
     facts: Facts | Verdict | None = None
     tags: tuple[str, ...] = ()
+
+    @property
+    def workflow(self) -> str | None:
+        return (self.facts and self.facts.workflow) or None

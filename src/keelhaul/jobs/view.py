@@ -98,6 +98,7 @@ class JobSummary(msgspec.Struct, frozen=True):
     status: Status
     tenant: str
     created_at: float
+    workflow: str | None = None
 
 
 class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -8,18 +8,12 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from keelhaul.config.addresses import api_url, join_address
 from keelhaul.config.load import load_config
-from keelhaul.config.schema import Config, Node, split_address
+from keelhaul.config.schema import Node
 from keelhaul.local.fetch import fetch
-from keelhaul.local.ports import free_ports, join_address
+from keelhaul.local.ports import free_ports
 from keelhaul.local.processes import KEELHAUL, STOP_S, Child, kill_all, stop_all
-
-_WILDCARDS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
-
-
-def api_url(config: Config, node: Node) -> str:
-    host, port = split_address(node.api)
-    return f"{'https' if config.tls else 'http'}://{join_address(_WILDCARDS.get(host, host), port)}"
 
 
 class LocalCluster:

@@ -8,8 +8,9 @@ from typing import Any
 import msgspec
 import tomli_w
 
+from keelhaul.config.addresses import join_address
 from keelhaul.config.schema import Config, Model, Node
-from keelhaul.local.ports import free_ports, join_address
+from keelhaul.local.ports import free_ports
 
 PORTS_PER_PEER = 16
 

@@ -6,6 +6,8 @@ import socket
 from collections import deque
 from contextlib import ExitStack
 
+from keelhaul.config.addresses import join_address
+
 _LOWEST = 10_240
 _BLOCK = 16
 _TRIES = 200
@@ -53,7 +55,3 @@ def _claim(host: str, ports: range) -> ExitStack:
         for port in ports:
             require_free(host, port)
         return held.pop_all()
-
-
-def join_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

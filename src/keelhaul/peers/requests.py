@@ -107,6 +107,8 @@ class ListJobs(_Request, frozen=True, tag=15):
     before: tuple[float, str] | None
     limit: int
     tag: str | None = None
+    workflow: str | None = None
+    created_since: float = 0.0
 
 
 class ReadFeed(_Request, frozen=True, tag=50):
@@ -145,6 +147,7 @@ class ArchivePage(_Request, frozen=True, tag=1):
     limit: int
     expired_through_s: dict[int, float]
     tag: str | None = None
+    workflow: str | None = None
 
 
 class ArchiveRows(_Request, frozen=True, tag=2):

@@ -7,6 +7,7 @@ import resource
 import signal
 import sys
 from abc import ABC, abstractmethod
+from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -26,6 +27,7 @@ from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.service import NodeService
 from keelhaul.runtime.siblings import Siblings, exit_with_parent
 from keelhaul.runtime.worker import Worker
+from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.logs import configure_logging
 
 _log = logging.getLogger(__name__)
@@ -55,6 +57,7 @@ class Process(ABC):
         self._workers = workers or config.cluster.workers or self.count_workers(config)
         self._siblings = Siblings(first=profile.worker == 0)
         self._stop = asyncio.Event()
+        self._reload_wanted = asyncio.Event()
 
     @abstractmethod
     def count_workers(self, config: Config) -> int:
@@ -98,20 +101,18 @@ class Process(ABC):
         loop.set_exception_handler(handle_loop_error)
         loop.add_signal_handler(signal.SIGTERM, self._stop.set)
         loop.add_signal_handler(signal.SIGINT, self._stop.set)
-        loop.add_signal_handler(signal.SIGHUP, self._reload)
-        self._reload(quietly=True)
+        loop.add_signal_handler(signal.SIGHUP, self._reload_wanted.set)
+        await self._reload()
         tls = api_context(lambda: service.config)
         api = await start_api(service, self._own.api, reuse_port=True, tls=tls)
         try:
             async with asyncio.TaskGroup() as tasks:
-                working = tasks.create_task(self._start_working(tasks))
-                collecting = tasks.create_task(collect_garbage())
-                discovering = tasks.create_task(self._discover())
+                loops = self._start_working(tasks), self._reload_on_signal(), self._discover()
+                running = [tasks.create_task(each) for each in (*loops, collect_garbage())]
                 await self._stop.wait()
                 await self._stop_working(api)
-                working.cancel()
-                collecting.cancel()
-                discovering.cancel()
+                for task in running:
+                    task.cancel()
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
 
@@ -148,18 +149,29 @@ class Process(ABC):
             await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
         await siblings.wait()
 
-    def _reload(self, *, quietly: bool = False) -> None:
+    async def _reload_on_signal(self) -> None:
+        while await self._reload_wanted.wait():
+            self._reload_wanted.clear()
+            if await self._reload():
+                _log.info("reloaded the settings")
+
+    async def _reload(self) -> bool:
         try:
             config = load_config(self._file)
             self.check(config)
-            self._settings = take_reloadable(self._settings, config, self._own)
+            settings = take_reloadable(self._settings, config, self._own)
         except (ConfigError, CannotStart) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
-            return
-        self._configure(self._discovery.apply(self._settings))
+            return False
         self._siblings.signal(signal.SIGHUP)
-        if not quietly:
-            _log.info("reloaded the settings")
+        # A model must not be left without servers meanwhile, but a slow name server must not hold
+        # up the other settings for long either.
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_DISCOVER_S):
+                await asyncio.to_thread(self._discovery.read_new_sources, self._settings, settings)
+        self._settings = settings
+        self._configure(self._discovery.apply(settings))
+        return True
 
     async def _discover(self) -> None:
         while True:
@@ -170,6 +182,11 @@ class Process(ABC):
                     counts = {model.name: len(model.servers) for model in config.models}
                     _log.info("the servers changed", extra={"servers": counts})
                     self._configure(config)
+            if self.service.worker is not None:
+                self.service.worker.alerts = [
+                    Alert("servers_unreadable", "ticket", f"{cause}. Its last ones stay.", (model,))
+                    for model, cause in self._discovery.errors(self._settings).items()
+                ]
 
     def _configure(self, config: Config) -> None:
         self.service.config = config

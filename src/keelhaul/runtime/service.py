@@ -8,7 +8,13 @@ from typing import TypeVar, cast
 
 import msgspec
 
-from keelhaul.api.service import MembershipChange, NodeState, WantedNodes, WorkerReport
+from keelhaul.api.service import (
+    ClusterHealth,
+    MembershipChange,
+    NodeState,
+    WantedNodes,
+    WorkerReport,
+)
 from keelhaul.config.schema import Config
 from keelhaul.gateway.cursor import read_cursor, write_cursor
 from keelhaul.gateway.intake import Intake
@@ -111,8 +117,10 @@ class NodeService:
         before: tuple[float, str] | None,
         limit: int,
         tag: str | None = None,
+        workflow: str | None = None,
+        created_since: float = 0.0,
     ) -> list[JobSummary]:
-        query = requests.ListJobs(tenant, status, before, limit, tag)
+        query = requests.ListJobs(tenant, status, before, limit, tag, workflow, created_since)
         jobs = []
         for page in await self._ask_every_partition(query, list[JobSummary]):
             if isinstance(page, Problem):
@@ -160,21 +168,10 @@ class NodeService:
             raise cast(Problem, answers[0])
         return [report for answer in answered for report in answer]
 
-    async def nodes(self) -> list[NodeState]:
-        """In the order of the file, and then any that were added since it was read."""
-        order = {node.name: place for place, node in enumerate(self.config.nodes)}
-        return sorted((await self._health())[1], key=lambda node: order.get(node.name, len(order)))
-
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)
 
-    async def runners(self) -> list[str]:
-        return sorted((await self._health())[2])
-
-    async def unready(self) -> str | None:
-        return (await self._health())[0]
-
-    async def _health(self) -> tuple[str | None, list[NodeState], set[str]]:
+    async def health(self) -> ClusterHealth:
         """A node is only as well as its worst worker."""
         cause, views, runners = None, [], set()
         if self.worker is not None:
@@ -189,7 +186,7 @@ class NodeService:
                     runners.update(answer[2])
         if not views:
             unheard = [self._before_start(node.name) for node in self.config.nodes]
-            return self._starting(), unheard, runners
+            return ClusterHealth(self._starting(), unheard, [])
         # During a change of membership the partitions' lists differ, and the first one's is newest.
         nodes = [
             min(
@@ -198,7 +195,9 @@ class NodeService:
             )
             for node in views[0]
         ]
-        return cause, nodes, runners
+        order = {node.name: place for place, node in enumerate(self.config.nodes)}
+        nodes.sort(key=lambda node: order.get(node.name, len(order)))
+        return ClusterHealth(cause, nodes, sorted(runners))
 
     def _before_start(self, name: str) -> NodeState:
         if name == self.name:

@@ -34,6 +34,7 @@ from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.storage.files import set_aside
+from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import VitalsRecorder
 
@@ -55,6 +56,8 @@ class Worker:
         counters: Counters,
     ) -> None:
         self.layout = layout
+        # Trouble that only this process knows of, which its reports pass on.
+        self.alerts: list[Alert] = []
         # Those that are open.
         self.partitions: dict[int, Partition] = {}
         own = range(profile.worker, layout.partitions, workers)
@@ -173,6 +176,7 @@ class Worker:
             backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
             is_runner=self._profile.is_runner,
             vitals=self._vitals.report(now),
+            alerts=self.alerts,
         )
         return [report]
 

@@ -18,9 +18,9 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
+from keelhaul.config.addresses import api_url
 from keelhaul.config.schema import Config
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S, MAX_STEPS, JobRequest
-from keelhaul.local.cluster import api_url
 from keelhaul.sim import world as worlds
 from keelhaul.sim.servers.record import digest
 from keelhaul.sim.world.skipping import with_skips

@@ -1,6 +1,6 @@
 // What the reader is looking at lives in the page's address, so that a link shows the same.
 
-const DEFAULTS = { status: "completed", tenant: "", cursor: "" };
+const DEFAULTS = { status: "completed", tenant: "", workflow: "", cursor: "" };
 
 export function filters() {
   return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };

@@ -3,9 +3,8 @@
 import { sum } from "./elements.js";
 
 const KEPT_S = 300;
-const TURNED_AWAY = ["busy", "unavailable", "outcome_unknown"];
 
-function countersOf({ counters, cpu_s }) {
+function countersOf({ counters, cpu_s }, turnedAway) {
   const { cancelled, ...failures } = counters.jobs_failed;
   const labelled = (prefix, pairs) => Object.fromEntries(pairs.map(([k, v]) => [`${prefix} ${k}`, v]));
   return {
@@ -14,7 +13,7 @@ function countersOf({ counters, cpu_s }) {
     completed: counters.jobs_completed,
     onTime: counters.jobs_on_time,
     failed: sum(Object.values(failures)),
-    refused: sum(TURNED_AWAY.map((code) => counters.requests_refused[code] ?? 0)),
+    refused: sum(turnedAway.map((code) => counters.requests_refused[code] ?? 0)),
     ...labelled("sum", [...counters.job_duration.sums_s.entries()]),
     ...labelled("bucket", [...counters.job_duration.counts.entries()]),
     ...labelled("steps", Object.entries(counters.steps_committed)),
@@ -32,7 +31,7 @@ export class History {
   record(status, at) {
     const gained = {};
     for (const { name, load } of [...status.nodes, ...status.runners].filter((node) => node.load)) {
-      const now = countersOf(load);
+      const now = countersOf(load, status.turned_away);
       const before = this.#last.get(name);
       this.#last.set(name, { workers: load.workers, at, counters: now });
       // Totals are comparable only if the same workers gave them last time, without a restart.
@@ -48,7 +47,7 @@ export class History {
       this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
     } else if (status.recent_s) {
       // A fresh page starts from what the nodes remember of the last minute.
-      const remembered = countersOf({ counters: status.recent, cpu_s: 0 });
+      const remembered = countersOf({ counters: status.recent, cpu_s: 0 }, status.turned_away);
       this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices });
     }
     this.samples = this.samples.filter((sample) => sample.at > at - KEPT_S);

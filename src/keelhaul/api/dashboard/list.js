@@ -4,13 +4,13 @@ import { filters, setFilters } from "./address.js";
 import { byId, el, span, table } from "./elements.js";
 
 const PAGE_JOBS = 25;
-const FIELDS = ["status", "tenant"];
+const FIELDS = ["status", "tenant", "workflow"];
 let drawnQuery = null;
 let nextCursor = null;
 
 export function listQuery() {
-  const { status, tenant, cursor } = filters();
-  const given = Object.entries({ status, tenant, cursor }).filter(([, value]) => value);
+  const { status, tenant, workflow, cursor } = filters();
+  const given = Object.entries({ status, tenant, workflow, cursor }).filter(([, value]) => value);
   return `${new URLSearchParams([["limit", PAGE_JOBS], ...given])}`;
 }
 

@@ -7,8 +7,9 @@ from typing import Any, Self
 
 import msgspec
 
+from keelhaul.config.addresses import join_address
 from keelhaul.config.schema import Model, Workflow
-from keelhaul.local.ports import free_ports, join_address
+from keelhaul.local.ports import free_ports
 from keelhaul.sim.world import QUILLMARK, WORLDS, ModelSpec, World, steps_of
 
 # The load at which a world's own `jobs_per_minute` puts its full pool.

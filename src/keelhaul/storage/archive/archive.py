@@ -223,6 +223,7 @@ class Archive:
         limit: int,
         expired_through_s: Mapping[int, float],
         tag: str | None = None,
+        workflow: str | None = None,
     ) -> Listing:
         """Kept jobs in falling order of (created_at, id). None leaves a filter out.
 
@@ -233,20 +234,20 @@ class Archive:
             return Listing([], None)
         if tag is not None:
             key = extras.tag_key(tag, tenant)
-            return self._tagged(key, failed, before, limit, expired_through_s)
+            return self._tagged(key, failed, workflow, before, limit, expired_through_s)
         outcomes, of_tenant = [False, True] if failed is None else [failed], tenant is not None
         sql = catalog.slice_end(outcomes, of_tenant=of_tenant)
         ((end, first),) = self._database.query(sql, tenant, before[0], _SCANNED_A_CALL)
         is_last = end is None or end <= first
         found = self._database.query(
             catalog.summaries(shards, outcomes, of_tenant=of_tenant),
-            *(tenant, *before, limit, first if is_last else end),
+            *(tenant, *before, limit, first if is_last else end, workflow),
             *((shard << INDEX_BITS) + self._expired.get(shard, 0) for shard in shards),
             *(expired_through_s.get(shard, -math.inf) for shard in shards),
         )
         jobs = [
-            JobSummary(job_id, "failed" if has_failed else "completed", owner, created_at)
-            for job_id, has_failed, owner, created_at in found
+            JobSummary(job_id, "failed" if has_failed else "completed", *rest)
+            for job_id, has_failed, *rest in found
         ]
         if len(jobs) == limit:
             return Listing(jobs, (jobs[-1].created_at, jobs[-1].id))
@@ -264,15 +265,17 @@ class Archive:
         self,
         key: bytes,
         failed: bool | None,
+        workflow: str | None,
         before: tuple[float, str],
         limit: int,
         expired_through_s: Mapping[int, float],
     ) -> Listing:
         found = self._database.query(extras.TAGGED, key, *before, limit)
         jobs = [
-            JobSummary(job_id, "failed" if has_failed else "completed", tenant, created_at)
-            for created_at, job_id, has_failed, tenant, ended_s, row_id in found
+            JobSummary(job_id, "failed" if has_failed else "completed", tenant, created_at, name)
+            for created_at, job_id, has_failed, tenant, name, ended_s, row_id in found
             if failed in (None, has_failed)
+            and workflow in (None, name)
             and catalog.is_kept(row_id, self._expired)
             and ended_s > expired_through_s.get(row_id >> INDEX_BITS, -math.inf)
         ]

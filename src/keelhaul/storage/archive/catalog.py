@@ -13,7 +13,7 @@ Extent = tuple[int, int, int]
 # A row's id is its shard, then this many bits of its index.
 INDEX_BITS = 48
 LAST_INDEX = (1 << INDEX_BITS) - 1
-ROW_COLUMNS = 12
+ROW_COLUMNS = 13
 # Later than any job was created. JSON has no infinity.
 NEVER = 1e15
 
@@ -25,6 +25,7 @@ _CREATED_PERIOD = _PERIOD.format("created_at")
 
 # `spans` sums up each shard's rows in each file, so that a file can go as soon as they expire.
 ADDED_IN_FORMAT_2 = """
+ALTER TABLE rows ADD COLUMN workflow TEXT;
 CREATE INDEX deletions ON rows (slot) WHERE failed IS NULL;
 CREATE TABLE spans (
     file INTEGER, shard INTEGER, last_id INTEGER, first_created_at REAL, PRIMARY KEY (file, shard)
@@ -226,8 +227,9 @@ def slice_end(outcomes: list[bool], *, of_tenant: bool) -> str:
 def summaries(shards: list[int], outcomes: list[bool], *, of_tenant: bool) -> str:
     """Takes a tenant, a time and an id to start before, a limit, and the period to end with.
 
-    Then come each shard's last expired id, and the time through which each has expired. The first
-    is checked in the index alone, which is many times faster.
+    Then come a workflow, each shard's last expired id, and the time through which each shard has
+    expired. The id is checked in the index alone, which is many times faster. Workflows have no
+    index, since that would cost every job a write.
     """
 
     def by_shard(first: int) -> str:
@@ -237,9 +239,10 @@ def summaries(shards: list[int], outcomes: list[bool], *, of_tenant: bool) -> st
     listings = " UNION ALL ".join(
         f"""
         SELECT * FROM (
-            SELECT job_id, failed, tenant, created_at FROM {_listed(failed, of_tenant=of_tenant)}
-                AND {_CREATED_PERIOD} BETWEEN ?5 AND {_PERIOD.format("?2")} AND id > {by_shard(6)}
-                AND (created_at, job_id) < (?2, ?3) AND ended_s > {by_shard(6 + len(shards))}
+            SELECT job_id, failed, tenant, created_at, workflow
+            FROM {_listed(failed, of_tenant=of_tenant)} AND (?6 IS NULL OR workflow = ?6)
+                AND {_CREATED_PERIOD} BETWEEN ?5 AND {_PERIOD.format("?2")} AND id > {by_shard(7)}
+                AND (created_at, job_id) < (?2, ?3) AND ended_s > {by_shard(7 + len(shards))}
             ORDER BY {_CREATED_PERIOD} DESC, created_at DESC, job_id DESC LIMIT ?4
         )
         """

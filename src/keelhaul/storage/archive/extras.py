@@ -52,7 +52,7 @@ FROM (
 """
 # Up to ?4 entries of key ?1 that come before (?2, ?3), newest first.
 TAGGED = """
-SELECT tags.created_at, tags.job_id, failed, tenant, ended_s, tags.id
+SELECT tags.created_at, tags.job_id, failed, tenant, workflow, ended_s, tags.id
 FROM tags CROSS JOIN rows ON rows.id = tags.id
 WHERE key = ?1 AND (tags.created_at, tags.job_id) < (?2, ?3)
 ORDER BY tags.created_at DESC, tags.job_id DESC LIMIT ?4

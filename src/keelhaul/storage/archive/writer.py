@@ -86,9 +86,9 @@ class _Batch:
             values += (row_id, row.key_hash, serial, row.ended_s)
             values += (self.file, self.end, len(encoded), checksum(encoded))
             if row.records:
-                values += (row.failed, row.job_id, row.tenant, row.created_at)
+                values += (row.failed, row.job_id, row.tenant, row.created_at, row.workflow)
             else:
-                values += (None, None, None, None)
+                values += (None, None, None, None, None)
                 self.deletions.append(row_id)
             self.end += len(encoded)
             is_full = self.end - sliced_at >= _SLICE_BYTES and len(encodings) >= least_rows
