@@ -94,8 +94,11 @@ def write(folder, nodes, workers):
     (folder / "stored" / "told.json").write_text(json.dumps(told))
 
 
-def check(packed, folder, *, from_backups):
-    """Every node must answer as the cluster did, and the unfinished jobs must go on."""
+def check(packed, folder, *, from_backups, prepare=lambda data: None):
+    """Every node must answer as the cluster did, and the unfinished jobs must go on.
+
+    `prepare` is called with each node's folder before the node starts on it.
+    """
     with tarfile.open(packed) as archive:
         archive.extractall(stored := folder / "stored", filter="data")
     told = json.loads((stored / "told.json").read_text())
@@ -108,6 +111,8 @@ def check(packed, folder, *, from_backups):
                 shutil.move(stored / name, cluster.folder(name))
             elif name in majority:
                 restore(stored / "backups" / name, cluster.folder(name))
+            if cluster.folder(name).exists():
+                prepare(cluster.folder(name))
         if from_backups:
             cluster.start(*majority, vouch=True)
             cluster.wait_ready(*majority)

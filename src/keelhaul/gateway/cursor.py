@@ -25,9 +25,10 @@ def read_cursor(layout: ClusterLayout, cursor: str) -> list[list[int]]:
         mark, positions = _decode(base64.urlsafe_b64decode(f"{cursor}=="))
     except (ValueError, msgspec.DecodeError):
         mark, positions = -1, []
-    if (mark, len(positions)) != (_mark(layout), layout.partitions):
+    if mark != _mark(layout) or not positions or layout.partitions % len(positions):
         raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
-    return positions
+    # A partition that was split since has passed its indexes on to each of its parts.
+    return positions * (layout.partitions // len(positions))
 
 
 def _mark(layout: ClusterLayout) -> int:

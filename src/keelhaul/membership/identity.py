@@ -27,7 +27,7 @@ class CannotStart(Exception):
 
 
 class ClusterLayout(msgspec.Struct, frozen=True):
-    """What was fixed when the cluster formed."""
+    """What was set when the cluster formed. Only `keelhaul repartition` changes any of it."""
 
     id: bytes
     partitions: int = msgspec.field(name="workers")
@@ -35,6 +35,16 @@ class ClusterLayout(msgspec.Struct, frozen=True):
     founders: tuple[bytes, ...]
     # In each partition. Disk format 1 leaves it out, and has one for each founder.
     shards: int | None = None
+
+    def require_same(self, other: "ClusterLayout") -> None:
+        """Refuse a peer that would place jobs differently, or that holds other jobs."""
+        if other.id != self.id:
+            raise Unwelcome("its disk belongs to another cluster")
+        if other.partitions != self.partitions:
+            raise Unwelcome(
+                f"it has {other.partitions} partitions and this has {self.partitions}: run "
+                "`keelhaul repartition` on every node, and restart the runners"
+            )
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -127,7 +137,8 @@ def check_settings(identity: Identity, config: Config) -> None:
     layout = identity.layout
     if layout is not None and config.cluster.partitions not in (None, layout.partitions):
         raise CannotStart(
-            f"cluster.partitions was fixed at {layout.partitions} when this cluster formed"
+            f"cluster.partitions is {config.cluster.partitions}, but the folder has "
+            f"{layout.partitions}. Only `keelhaul repartition` changes that"
         )
 
 

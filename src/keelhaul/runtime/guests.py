@@ -10,6 +10,7 @@ import msgspec
 
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
+from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.link import Link, framed
 from keelhaul.peers.mesh import Unwelcome
 
@@ -22,8 +23,8 @@ class Guest(msgspec.Struct, frozen=True):
     profile: Profile
     partition: int
     has_executor: bool
-    # The cluster's id. A runner does not know it until a node has greeted it.
-    cluster: bytes | None
+    # A runner does not know it until a node has greeted it.
+    layout: ClusterLayout | None
 
 
 class Members(msgspec.Struct, array_like=True, tag=33):
@@ -44,14 +45,14 @@ class Guests:
 
     def __init__(
         self,
-        cluster: bytes,
+        layout: ClusterLayout,
         partition: int,
         leader: Leader,
         now: Callable[[], float],
         pump: Callable[[], None],
     ) -> None:
         self.links: dict[Link, Guest] = {}
-        self._cluster = cluster
+        self._layout = layout
         self._partition = partition
         self._leader = leader
         self._now = now
@@ -62,8 +63,9 @@ class Guests:
         self._members = Members({})
 
     def identify(self, guest: Guest) -> int:
-        if guest.cluster not in (None, self._cluster) or guest.partition != self._partition:
-            raise Unwelcome("it belongs to another cluster")
+        self._layout.require_same(guest.layout or self._layout)
+        if guest.partition != self._partition:
+            raise Unwelcome(f"it is looking for partition {guest.partition}")
         number = next(self._numbers)
         self._greeted[number] = guest
         return number

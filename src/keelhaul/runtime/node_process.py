@@ -21,6 +21,7 @@ from keelhaul.membership.identity import (
 )
 from keelhaul.membership.own_identity import OwnIdentity, removal_notice
 from keelhaul.runtime.process import Process, cores_for
+from keelhaul.runtime.repartition import finish_repartition
 from keelhaul.runtime.worker import Worker
 from keelhaul.storage.errors import Damaged
 from keelhaul.storage.files import lock_folder, make_private_folder
@@ -48,6 +49,8 @@ class NodeProcess(Process):
             lock_folder(data)
         self._data, self._vouch = data, vouch
         identity = open_identity(data, name, config, is_first=worker == 0)
+        if worker == 0:
+            finish_repartition(data, identity)
         self._identity = OwnIdentity(data, identity, is_first=worker == 0, on_removed=self.stop)
         super().__init__(file, config, own, Profile(name, worker), workers)
 

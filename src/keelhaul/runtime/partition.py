@@ -77,7 +77,7 @@ class Partition:
             on_bug=log_job_bug,
             learned=executor.core.save,
         )
-        self.guests = Guests(layout.id, number, leader, self._now, self._pump)
+        self.guests = Guests(layout, number, leader, self._now, self._pump)
         self.peers = peers = PartitionPeers(
             own.identity,
             number,

@@ -95,10 +95,9 @@ class PartitionPeers:
             return self._guests.identify(guest)
         own, hello = self._identity, read_greeting(greeting)
         peer = hello.identity
-        if peer.layout is None:
+        if peer.layout is None or own.layout is None:
             raise Unwelcome("")
-        if peer.layout != own.layout:
-            raise Unwelcome("its disk belongs to another cluster")
+        own.layout.require_same(peer.layout)
         self._on_membership(peer.current)
         if peer.number not in self._detector.membership.members or peer.is_removed:
             raise Unwelcome("it was removed from the cluster")

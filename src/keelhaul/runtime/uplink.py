@@ -51,8 +51,7 @@ class Uplink:
         name, layout = hello.identity.name, hello.identity.layout
         if layout is None:
             raise Unwelcome("")
-        if self._guest.cluster not in (None, layout.id):
-            raise Unwelcome("its disk belongs to another cluster")
+        (self._guest.layout or layout).require_same(layout)
         if name not in self._names or hello.partition != self._guest.partition:
             raise Unwelcome(f"it answers as partition {hello.partition} of node {name}")
         self.layout = layout

@@ -203,6 +203,6 @@ class Worker:
                 return number not in self.kept
             return profile.is_runner or executor is not None
 
-        guest = Guest(profile, number, executor is not None, self.layout.id)
+        guest = Guest(profile, number, executor is not None, self.layout)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
         return Uplink(guest, self._config, dials, executor, report)

@@ -149,6 +149,11 @@ class WriteAheadLog:
             if path.name < kept[0].name:
                 path.unlink(missing_ok=True)
 
+    def mark_damaged(self) -> None:
+        """For a log that was made from a damaged one."""
+        with self._manifest_lock:
+            self._publish(replace(self._manifest, damaged=True))
+
     def close(self) -> None:
         if self._writer:
             self._writer.close()

@@ -1,0 +1,101 @@
+"""A cluster gets more partitions than it was formed with, and keeps its jobs, keys and cursors."""
+
+import subprocess
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+from support.local_cluster import eventually, running_cluster
+from support.stored_cluster import STEP, call, check
+
+from keelhaul.config.schema import Cluster
+from keelhaul.local.processes import KEELHAUL
+from keelhaul.membership.identity import read_identity
+from keelhaul.runtime import repartition
+
+STORED = Path(__file__).parents[1] / "storage"
+
+
+def split(data, partitions):
+    argv = [*KEELHAUL, "repartition", "--data", data, "--partitions", str(partitions)]
+    return subprocess.run(argv, capture_output=True, text=True, check=False)
+
+
+def submit(url, numbers):
+    jobs = [call(f"{url}/v1/jobs", {"input": f"{n}?", "steps": [STEP]}, f"k{n}") for n in numbers]
+    return [call(f"{url}/v1/jobs/{job['id']}?wait=30") for job in jobs]
+
+
+def feed(url, cursor, count):
+    ids = []
+
+    def has_all():
+        nonlocal cursor
+        page = call(f"{url}/v1/ended?cursor={cursor}")
+        ids.extend(job["id"] for job in page["jobs"])
+        cursor = page["cursor"]
+        return len(ids) >= count and not page["more"]
+
+    eventually(has_all)
+    return sorted(ids), cursor
+
+
+@pytest.mark.parametrize("from_backups", [False, True])
+def test_a_cluster_of_disk_format_1_is_split_whole(tmp_path, from_backups):
+    def prepare(data):
+        repartition.repartition(data, 4)
+        assert read_identity(data).layout.partitions == 4
+
+    check(STORED / "cluster_format_1.tar.xz", tmp_path, from_backups=from_backups, prepare=prepare)
+
+
+def test_nodes_that_stopped_at_different_points_agree_after_the_split(tmp_path):
+    with running_cluster(tmp_path) as (cluster, _):
+        runner, url = cluster.start_runner(), cluster.urls[0]
+        cluster.wait_ready(runner)
+        jobs = submit(url, range(10))
+        _, cursor = feed(url, "", 10)
+        assert "in use" in split(cluster.folder("n1"), 3).stderr
+        cluster.kill("n3")
+        jobs += submit(url, range(10, 20))
+        cluster.kill("n1", "n2")
+
+        for name in "n1", "n3":
+            assert split(cluster.folder(name), 3).returncode == 0
+        assert "no multiple" in split(cluster.folder("n1"), 4).stderr
+        cluster.start()
+        eventually(lambda: "run `keelhaul repartition`" in cluster.log("n2").read_text())
+        assert not cluster.is_ready("n2")
+        cluster.kill("n2")
+        assert split(cluster.folder("n2"), 3).returncode == 0
+        cluster.start("n2")
+        cluster.wait_ready()
+
+        # It would send jobs to the wrong partitions.
+        assert not cluster.is_ready(runner)
+        for each in cluster.urls:
+            assert submit(each, range(20)) == jobs
+        jobs += submit(url, range(20, 30))
+        assert feed(url, cursor, 20)[0] == sorted(job["id"] for job in jobs[10:])
+
+
+@pytest.mark.parametrize(("step", "partitions"), [("_keeping", 1), ("finish_repartition", 2)])
+def test_a_node_starts_whole_after_a_split_that_was_cut_short(
+    tmp_path, monkeypatch, step, partitions
+):
+    settings = {"cluster": Cluster(workers=1)}
+    with running_cluster(tmp_path, nodes=1, settings=settings) as (cluster, _):
+        data, url = cluster.folder("n1"), cluster.urls[0]
+        jobs = submit(url, range(10))
+        cluster.kill()
+        monkeypatch.setattr(repartition.files, "remove", Mock())
+        first = Mock(side_effect=[None, SystemExit] if partitions == 2 else SystemExit)
+        monkeypatch.setattr(repartition, step, first)
+        with pytest.raises(SystemExit):
+            repartition.repartition(data, 2)
+        assert (data / "split-2").exists()
+        cluster.start()
+        cluster.wait_ready()
+        assert submit(url, range(10)) == jobs
+        assert len(list(data.glob("worker-*"))) == partitions
+        assert not (data / "split-2").exists()
