@@ -133,8 +133,8 @@ class PolicyRouter:
         run, step, model = attempt, attempt.step, attempt.choice.model
         requests.release(now, run)
         blame.note_answer(self.state, now, run)
-        self._watch.notice_own_stall(now)
-        draft = self.state.predictor.read(now, run, completion, self._watch.woke_at)
+        self._watch.clock.tick(now)
+        draft = self.state.predictor.read(now, run, completion, self._watch.clock.woke_at)
         self.state.backlog.note_output(model)
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)

@@ -2,6 +2,7 @@
 
 import math
 
+from keelhaul.clock import PauseAwareClock
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
@@ -18,8 +19,6 @@ SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
 # Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
 QUIET_S = (1.4, 2.0)
 IDLE_FADE = 0.9
-# A gap between calls that means this process was not running.
-OWN_STALL_S = 1.0
 # A server that ignores probes may still run steps, so one is tried now and then.
 SILENT_CANARY_S = 10.0
 UNMEASURED_PREFILL_S = 12.0
@@ -39,22 +38,15 @@ class Watch:
         self._retries = retries
         self._turn = 0
         self._groups: list[list[Server]] = [[]] * TICKS_PER_ROUND
-        self._awake_at = math.inf
-        # Silence before this time is no evidence against a server.
-        self.woke_at = -math.inf
+        self.clock = PauseAwareClock()
 
     def regroup(self) -> None:
         servers = [*self._state.servers.values(), *self._state.leaving.values()]
         self._groups = [servers[turn::TICKS_PER_ROUND] for turn in range(TICKS_PER_ROUND)]
         self._dispatcher.canaries.servers.clear()
 
-    def notice_own_stall(self, now: float) -> None:
-        if now - self._awake_at > OWN_STALL_S:
-            self.woke_at = now
-        self._awake_at = now
-
     def tick(self, now: float) -> None:
-        self.notice_own_stall(now)
+        self.clock.tick(now)
         self._turn = (self._turn + 1) % TICKS_PER_ROUND
         canaries = self._dispatcher.canaries.servers
         for server in self._groups[self._turn]:
@@ -69,7 +61,7 @@ class Watch:
                 canaries.pop(server, None)
 
     def probed(self, now: float, server: Server, alive: bool) -> None:
-        self.notice_own_stall(now)
+        self.clock.tick(now)
         sent_at, server.probed_at = server.probed_at, None
         if sent_at is None:
             return
@@ -83,7 +75,7 @@ class Watch:
                 # A crashing process may go on answering probes for a moment.
                 server.probe_at = now
             return
-        if sent_at < self.woke_at:
+        if sent_at < self.clock.woke_at:
             server.probe_at = now
             return
         heard_at = max(server.alive_at, server.last_output_at())
@@ -130,7 +122,7 @@ class Watch:
             else:
                 if heard_at > last_heard_at:
                     last_heard_at = heard_at
-                is_pause = heard_at > self.woke_at and not run.is_being_judged
+                is_pause = heard_at > self.clock.woke_at and not run.is_being_judged
                 if is_pause and now - heard_at > run.longest_pause_s:
                     run.longest_pause_s = now - heard_at
             if now - heard_at >= SUSPECT_S or run.stalled or server.down_at is not None:
@@ -141,7 +133,7 @@ class Watch:
             server.reserve(now)
         if not speed.samples and server.runs:
             oldest = next(iter(server.runs))
-            started_at = max(oldest.started_at, self.woke_at)
+            started_at = max(oldest.started_at, self.clock.woke_at)
             first_at = oldest.first_heard_at or started_at
             decode_s = (oldest.last_heard_at or first_at) - first_at
             speed.observe_unfinished(
@@ -153,7 +145,7 @@ class Watch:
 
     def _inspect_silence(self, now: float, run: Run) -> None:
         step, server = run.step, run.host
-        silent_s = min(run.silent_s(now), now - self.woke_at)
+        silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = _patience_s(run)
         if server.down_at is not None:
             patience_s = SILENCE_S if run.reason == "trial" else 0.0
