@@ -176,8 +176,9 @@ def _about_servers(model: Model, servers: list[ServerLoad]) -> Iterator[Alert]:
         message = f"Model {model.name} has no servers. Its file or DNS name gives none."
         yield Alert("no_servers", "page", message, (model.name,))
     by_state = defaultdict(list)
+    listed = set(model.servers)
     for server in servers:
-        if (server.state != "up" or server.cause) and server.url in model.servers:
+        if (server.state != "up" or server.cause) and server.url in listed:
             by_state["suspect" if server.state == "up" else server.state].append(server)
     out = sum(len(alike) for state, alike in by_state.items() if state not in _NOT_OUT)
     severity: Severity = "page" if out > _SERVERS_OUT_SHARE * len(model.servers) else "ticket"
