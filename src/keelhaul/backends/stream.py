@@ -60,7 +60,7 @@ class Stream(Exchange):
         request = chat.request(
             chat_body(prompt, model, dialect),
             closing=self._asks_to_close,
-            traceparent=prompt.request.traceparent,
+            traceparent=attempt.traceparent or prompt.request.traceparent,
         )
         super().__init__(pool, chat.origin, request)
 

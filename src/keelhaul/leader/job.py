@@ -58,6 +58,8 @@ class LiveJob:
     appended_after_s: float = 0.0
     # Set while somebody watches its provisional text.
     drafting: Drafting | None = None
+    # For whoever observes its commits to keep what they need.
+    trace: object = None
 
     @property
     def due_at(self) -> float:

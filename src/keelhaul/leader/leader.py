@@ -74,6 +74,10 @@ class Leader:
         self._handout = Handout(replica, partition, partitions, self.jobs, self.find)
         self.executors = self._handout.executors
         self._timekeeping = Timekeeping(replica)
+        # If set, it is told of each record of a live job as that is committed.
+        self.observe: Callable[[LiveJob, Accepted | StepDone | Failed | Appended], None] | None = (
+            None
+        )
         self._replica = replica
         self._counters = counters
         self._on_bug = on_bug
@@ -310,6 +314,8 @@ class Leader:
             self._counters.commit_duration.observe(clock_s - entry.time_s)
             if (job := self.jobs.get(record.key_hash)) is not None:
                 try:
+                    if self.observe is not None:
+                        self.observe(job, record)
                     self._committed(now, job, record)
                 except Exception as error:
                     self._blame(now, job, error)

@@ -67,6 +67,8 @@ class Attempt:
     stop_loops: bool = True
     # Set by the driver once the server is done and the output is being checked or scored.
     is_being_judged: bool = False
+    # Set by the driver if the attempt has a span of its own.
+    traceparent: str | None = field(default=None, kw_only=True)
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):

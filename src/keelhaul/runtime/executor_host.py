@@ -18,6 +18,7 @@ from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
+from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.output_batching import OutputBatching
 from keelhaul.telemetry.counters import Counters, add
@@ -47,7 +48,8 @@ class ExecutorHost:
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
         self.load = load
-        self._client = ModelClient(self._finished, self._failed)
+        create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
+        self._client = create_client(self._finished, self._failed)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._counters = counters

@@ -30,6 +30,7 @@ from keelhaul.leader.protocol import Notice
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers import requests
+from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.coordinator import Coordinator
 from keelhaul.runtime.executor_host import ExecutorHost
@@ -77,6 +78,8 @@ class Partition:
             on_bug=log_job_bug,
             learned=executor.core.save,
         )
+        if spans := tracing.spans():
+            leader.observe = spans.committed
         self.guests = Guests(layout, number, leader, self._now, self._pump)
         self.peers = peers = PartitionPeers(
             own.identity,

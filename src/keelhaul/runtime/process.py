@@ -22,6 +22,7 @@ from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import CannotStart, ClusterLayout
+from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.service import NodeService
@@ -91,6 +92,8 @@ class Process(ABC):
         # A disk thread that has finished should not wait 5 ms for its turn to say so.
         sys.setswitchinterval(0.001)
         uvloop.run(self._run())
+        if spans := tracing.spans():
+            spans.close()
 
     def stop(self) -> None:
         """As on SIGTERM."""
