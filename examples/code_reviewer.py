@@ -53,4 +53,5 @@ with Client() as client:
         print(f"{job.id}, round {n}: revision {job.steps[-1].status}", file=sys.stderr)
         if job.steps[-1].status == "skipped":
             break
-    print(client.append(job, close=True).output)
+    print(answer := client.append(job, close=True).output)
+sys.exit(run_tests(answer, tests).startswith("FAIL") and "The tests still fail.")

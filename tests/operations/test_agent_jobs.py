@@ -204,3 +204,4 @@ async def test_the_reviewer_example_finishes_though_its_nodes_are_killed(stage, 
     killed.set()
     output, log = await reviewer.communicate()
     assert b"return 2 * x" in output and b"round 2: revision skipped" in log
+    assert reviewer.returncode == 0

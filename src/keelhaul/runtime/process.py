@@ -160,7 +160,8 @@ class Process(ABC):
 
     async def _reload(self) -> bool:
         try:
-            config = load_config(self._file)
+            # A file of many servers takes long enough to read to cost a leader its lead.
+            config = await asyncio.to_thread(load_config, self._file)
             self.check(config)
             settings = take_reloadable(self._settings, config, self._own)
         except (ConfigError, CannotStart) as error:
