@@ -17,7 +17,7 @@ and without slowing the jobs that use none of it.
 The router is told only of the next step that needs a server. It sees the skips as it passes them, and weighs each later
 conditional step by how often that workflow's kind has run.
 
-`benchmarks/routing/skipping.py` runs the same arrivals with and without the skip. On three seeds, misses fell from 11.0, 10.9
+A script (`benchmarks/routing/skipping.py` in f0b1078) ran the same arrivals with and without the skip. On three seeds, misses fell from 11.0, 10.9
 and 11.9% to 7.5, 8.5 and 8.8%, and the mean from 27.9, 28.3 and 26.7 s to 22.6, 23.1 and 21.7. The check's error rates are assumed. We
 did not separate what comes from freed slots, from sound work that no revision spoils, or from the router knowing of the skips.
 
@@ -55,3 +55,35 @@ A chunk costs about 0.7 ms of CPU over all nodes, which is too much for 5,000 st
 
 None meets the aim of 50 ms at 5,000 streams. The next thing to try is one poll for all of a node's watchers, which would take
 the cost of each stream off the leader.
+
+## Skipping in the simulator
+
+A script once stood in for this by drawing each verdict inside the engine. Now a check's instruction asks for a verdict, and the
+simulated server begins its answer with PASS or FAIL, at the same assumed rates: 90% of sound work passes, and 40% of flawed. So
+the virtual clock, `keelhaul load --skips` and `keelhaul chaos` all run the executor's own rule on real text, and the grade verifies each skip.
+
+`keelhaul bench routing --cases steady-70,skipping --routers ours --seeds 3` gave 11.1 and 8.2% misses, and means of 28.6 and
+23.0 s: 2.9 points and 20%. Requests a step fell from 1.29 to 1.07.
+
+## Spans
+
+| option | verdict |
+| --- | --- |
+| The executor records all three kinds | It never learns why a job ended, and a job that moves or is appended to would have several job spans. Not built. |
+| Span ids are stored with the job | Every job would pay for them on disk. Not built. |
+| **The leader records jobs and steps, the executor attempts, and ids derive from the job's id** | A trace stays whole through a restart. With no collector named, the SDK is not imported, and the cost is one test for each commit. |
+
+After a fail-over, the running step's span begins when the job did, since the new leader does not know better. Spans that a
+killed process had not yet sent are lost.
+
+## Lists by workflow
+
+The workflow is a column of the catalog, with no index. An index would cost each job a write and about 30 bytes, for a query
+that operators make now and then. So a rare workflow is found by scanning, in slices, and a list that runs out of time asks for a narrower time.
+
+## On llama.cpp
+
+Both examples were run against `llama-server` from conda-forge, with SmolLM2. The tutor streamed two turns, and its second answer
+recalled the first question. The reviewer was given an `add` that subtracts. With the 1.7B model it was repaired in one round, and the
+revision was skipped. The 360M model never repaired it: the job ran all three rounds, and the example printed the broken code
+and exited 0. It now exits 1 then.

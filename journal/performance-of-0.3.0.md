@@ -84,7 +84,7 @@ costs four to five times as much to read as over http: give such nodes a second 
 ### Sizing
 
 For each node, with jobs like these. Cores, memory and traffic are measured, on this page. Disk is
-worked out from the [measured](../docs/storage.md#figures) 2.6 KB for each kept job on every node. Leave twice the cores, for bursts and
+worked out from the [measured](../benchmarks/README.md#storage) 2.6 KB for each kept job on every node. Leave twice the cores, for bursts and
 for taking over from lost nodes. At 30,000, seven nodes of one worker have little to spare, so the default
 there is two workers where a node has the cores.
 

@@ -22,9 +22,29 @@ differ, when
 
 A suspect model is measured anew, and is named if it has lost 0.45 of probit to every other.
 
+## Prices
+
+A request has `r` predicted tokens left, revised as it streams, and its model's usual request has `u`.
+It outlasts a usual one with chance `h = r / (r + u)`. For a model with `c` slots:
+
+    load  = 2 × Σ h, over its running and waiting steps
+    price = (floor + level × exp((load − c) / (0.12 c + √c) − 0.3)) / a usual step's seconds
+            + the delay to its neighbours on a server
+
+`level` drifts until the model is just kept full. `floor` rises with the pool's queue, so second
+attempts give way to waiting jobs. The wait for a slot is predicted from the same tokens.
+
+## Silent requests
+
+| what happened | what follows |
+| --- | --- |
+| Silence for 3 s | The request reserves nothing, but keeps its slot. |
+| Silence for 4 times the model's usual, and 3 s or more | Another request starts elsewhere, up to three at once, and the first to finish wins. Before a model is measured, prefill gets 12 s. |
+| Silence for 10 times that again | The request is closed, uncounted. On a live server the oldest stays open, unless no second could start for 120 s (300 s before its first token). Each closing doubles these times. |
+
 ## The wait for a slot
 
-With `h`, `u` and `c` as in the manual:
+With `h`, `u` and `c` as above:
 
     wait  = (min(k, c) × u × Σ h / Σ (1 − h) + tokens of the k − c further steps) × time per token / c
 
