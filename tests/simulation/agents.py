@@ -1,13 +1,17 @@
 """The jobs workload with agent jobs: open ones, rival appends, skipped steps and watchers."""
 
+import asyncio
+import contextlib
+
 import msgspec
 
 from keelhaul.gateway import naming
+from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended, StepDone
 from keelhaul.jobs.request import Append, SkipIf, StepRequest
-from keelhaul.peers.requests import Read, ReadDraft
+from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
 from simulation.promises import Promises
@@ -109,7 +113,11 @@ class AgentWorkload(JobWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        if (draft := await front.read_draft(ReadDraft(_read_of(job), 0, 0))) is not None:
+        watcher = DraftFeed(front.ask_leader).watch(_read_of(job))
+        with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(2):
+                await watcher.wait()
+            draft = watcher.take()
             job_id, earlier = self._promises.shown[draft.text]
             require((job_id, len(earlier)) == (job.id, draft.step), "a draft is of its own step")
             self._cluster.counters["drafts read"] += 1

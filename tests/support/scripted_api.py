@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import socket
+from types import SimpleNamespace
 
 import aiohttp
 import msgspec
@@ -137,8 +138,8 @@ class ScriptedService:
         self._job(job_id, tenant)
         raise Problem(409, "conflict", "The job is not open.")
 
-    async def read_draft(self, job_id, tenant, source, offset):
-        await asyncio.sleep(2)
+    def watch(self, job_id, tenant):
+        return SimpleNamespace(wait=asyncio.Event().wait, close=lambda: None)
 
     async def cancel(self, job_id, tenant):
         job = self._job(job_id, tenant)

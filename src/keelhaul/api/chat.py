@@ -15,7 +15,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatFormat, Heading, ModelCard, ModelList, Outcome, ReplyFormat
 from keelhaul.api.chat_request import decode_chat, to_job
-from keelhaul.api.events import drafts, next_change
+from keelhaul.api.events import next_change, next_draft, watching
 from keelhaul.api.jobs import check_steps
 from keelhaul.api.parsing import decode_body
 from keelhaul.api.responses_reply import ResponsesFormat
@@ -215,8 +215,9 @@ async def _stream(call: Call, chat: _Chat) -> web.StreamResponse:
 async def _send_live(call: Call, chat: _Chat, stream: _LateStream, sent: list[str]) -> None:
     """Send one attempt's text. Another can follow it only if the process that ran it was lost."""
     source = None
-    with contextlib.suppress(ConnectionError):
-        async for draft in drafts(call, chat.job_id):
+    with watching(call, chat.job_id) as watcher:
+        while True:
+            draft = await next_draft(call, watcher)
             if draft.step != chat.live_step:
                 continue
             if source not in (None, draft.source):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import re
 import time
-from collections.abc import AsyncIterator
+from collections.abc import Iterator
 
 import msgspec
 from aiohttp import web
@@ -12,6 +12,7 @@ from aiohttp import web
 from keelhaul.api import limits, replies
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_query
+from keelhaul.api.service import DraftWatcher
 from keelhaul.api.shapes import EventsQuery
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft, Rendered
@@ -20,10 +21,6 @@ HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
 _PATIENCE_S = 5.0
 _PAUSE_S = 0.2
-# Each read of a draft costs its job's leader CPU. Past this rate a process's readers take turns,
-# and each read gathers more text. A first token never waits for a turn.
-_DRAFT_READS_PER_S = 800
-_DRAFT_BURST_S = 0.1
 
 
 async def next_change(call: Call, job_id: str, after_version: int | None) -> Rendered | None:
@@ -43,25 +40,20 @@ async def next_change(call: Call, job_id: str, after_version: int | None) -> Ren
             return job if is_news else None
 
 
-async def drafts(call: Call, job_id: str) -> AsyncIterator[Draft]:
-    """The job's provisional text as it comes, without end. An offset of 0 starts an attempt."""
-    source = offset = 0
-    while True:
-        try:
-            draft = await call.service.read_draft(job_id, call.tenant, source, offset)
-            call.check_key()
-        except Problem:
-            # Whoever follows the job itself meets the same trouble, and decides when to give up.
-            await asyncio.sleep(_PAUSE_S)
-            continue
-        if draft is not None:
-            source, offset = draft.source, draft.offset + len(draft.text)
-            yield draft
-            now = time.monotonic()
-            turn_at = max(call.shared.next_draft_read_at, now - _DRAFT_BURST_S)
-            call.shared.next_draft_read_at = turn_at + 1 / _DRAFT_READS_PER_S
-            if turn_at > now:
-                await asyncio.sleep(turn_at - now)
+@contextlib.contextmanager
+def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
+    """The block ends quietly on trouble, which whoever follows the job itself meets too."""
+    watcher = call.service.watch(job_id, call.tenant)
+    with contextlib.suppress(ConnectionError, Problem), contextlib.closing(watcher):
+        yield watcher
+
+
+async def next_draft(call: Call, watcher: DraftWatcher) -> Draft:
+    # An attempt's first text never waits. While any other does, more gathers behind it.
+    if await watcher.wait() and (wait_s := call.shared.draft_turns.take(time.monotonic())):
+        await asyncio.sleep(wait_s)
+    call.check_key()
+    return watcher.take()
 
 
 async def stream(call: Call) -> web.StreamResponse:
@@ -109,9 +101,11 @@ async def _follow(
 
 
 async def _send_drafts(call: Call, response: web.StreamResponse, writing: asyncio.Lock) -> None:
-    with contextlib.suppress(ConnectionError):
-        async for draft in drafts(call, call.id):
-            data = msgspec.json.encode(msgspec.structs.replace(draft, source=0))
+    with watching(call, call.id) as watcher:
+        while True:
+            draft = await next_draft(call, watcher)
+            draft.source = 0
+            data = msgspec.json.encode(draft)
             async with writing:
                 await response.write(b"event: draft\ndata: %b\n\n" % data)
 

@@ -72,6 +72,16 @@ class WorkerReport(msgspec.Struct):
     is_runner: bool = False
 
 
+class DraftWatcher(Protocol):
+    async def wait(self) -> int:
+        """Until there is text to take. Returns its offset, which is 0 if it starts an attempt."""
+
+    def take(self) -> Draft:
+        """After `wait`: all that has come since the last call."""
+
+    def close(self) -> None: ...
+
+
 class Service(Protocol):
     @property
     def config(self) -> Config:
@@ -101,13 +111,8 @@ class Service(Protocol):
         Without `after_version`, an open job that waits for more steps is returned too.
         """
 
-    async def read_draft(
-        self, job_id: str, tenant: str | None, source: int, offset: int
-    ) -> Draft | None:
-        """Provisional text after what the caller has, or None if none came within about 2 s.
-
-        Pass the last draft's `source` and the offset of its end, or zeros at first.
-        """
+    def watch(self, job_id: str, tenant: str | None) -> DraftWatcher:
+        """Follow the job's provisional text, through any fail-over, until that is closed."""
 
     async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered: ...
 

@@ -90,7 +90,7 @@ class Connection(Transport):
 
     def batch(self, *, known_to_close: bool) -> None:
         """Stop waking for each chunk, if the server will close at the end."""
-        if (known_to_close or not self._keep_alive) and self.is_open:
+        if (known_to_close or not self._keep_alive) and not self.is_batched:
             self._keep_alive = False
             self.set_low_water(LOW_WATER_BYTES)
             self.is_batched = True

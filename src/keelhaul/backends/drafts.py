@@ -26,6 +26,10 @@ class Draft:
         # Whether a closing tag has come since the text was last searched for an answer.
         self._has_new_closing = False
 
+    @property
+    def has_begun(self) -> bool:
+        return self._offset > 0
+
     def update(self, pieces: list[str], *, reasoned: bool) -> None:
         """`pieces` is all content so far. `reasoned` says that reasoning has a field of its own."""
         fresh = "".join(pieces[self._pieces_seen :])

@@ -27,6 +27,7 @@ class Stream(Exchange):
         "_answer",
         "_asks_to_close",
         "_batching",
+        "_has_turn_coming",
         "_on_outcome",
         "_sent_at",
         "attempt",
@@ -53,6 +54,7 @@ class Stream(Exchange):
         self._batching = batching
         self._answer = Answer(prompt, model)
         self.draft: Draft | None = None
+        self._has_turn_coming = False
         self._on_outcome = on_outcome
         self._sent_at = pool.loop.time()
         chat = route("POST", attempt.server, "/chat/completions", model.api_key)
@@ -71,17 +73,16 @@ class Stream(Exchange):
     def watch(self, draft: Draft) -> None:
         """From now on, read each token as it comes."""
         self.draft = draft
-        if self.connection is not None:
-            self.connection.stop_batching()
         self._answer.show(draft)
+        if self.attempt.streamed_chars:
+            # Not now, since reading may end the attempt, which its watcher is not ready for.
+            self._pool.loop.call_soon(self._take_turn)
 
     def sweep(self, now: float) -> None:
         """Decode what has gathered, and end a request that gets no further."""
         if (connection := self.connection) is not None:
             chars = self._answer.chars
-            connection.collect(now)
-            if self.connection is connection and connection.body:
-                self.on_body()
+            self._collect(connection, now)
             if self._answer.chars > chars and not self._answer.done:
                 return
         connection, answer = self.connection, self._answer
@@ -163,6 +164,31 @@ class Stream(Exchange):
                     self._read_lazily(connection)
             if self.draft is not None:
                 self._answer.show(self.draft)
+                if self.draft.has_begun and self.connection is not None:
+                    self._await_turn(connection)
+
+    def _await_turn(self, connection: Connection) -> None:
+        """While many streams are watched, each gathers its text until it has a turn."""
+        if self._has_turn_coming:
+            return
+        if wait_s := self._batching.watched_turns.take(self._pool.loop.time()):
+            self._has_turn_coming = True
+            self._pool.loop.call_later(wait_s, self._take_turn)
+            self._read_lazily(connection)
+        else:
+            connection.stop_batching()
+
+    def _take_turn(self) -> None:
+        self._has_turn_coming = False
+        if (connection := self.connection) is not None:
+            self._collect(connection, self._pool.loop.time())
+            if not self._has_turn_coming and self.connection is not None:
+                connection.stop_batching()
+
+    def _collect(self, connection: Connection, now: float) -> None:
+        connection.collect(now)
+        if self.connection is connection and connection.body:
+            self.on_body()
 
     def _read_lazily(self, connection: Connection) -> None:
         """Only the first token needs an exact time."""

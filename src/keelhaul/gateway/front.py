@@ -2,8 +2,7 @@
 
 import asyncio
 import time
-
-import msgspec
+from typing import Any
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.gateway.condition import Condition
@@ -24,17 +23,16 @@ from keelhaul.jobs.request import (
     JobRequest,
 )
 from keelhaul.jobs.steps import caller_of, first_objection
-from keelhaul.jobs.view import Draft, Rendered
+from keelhaul.jobs.view import Rendered
 from keelhaul.peers.requests import (
     Accept,
     AddSteps,
     Cancel,
     Erase,
     Feedback,
+    ForLeader,
     Label,
-    NextDraft,
     Read,
-    ReadDraft,
 )
 
 # An ended job is served without asking the leader if no deletion older than this can be unheard of.
@@ -107,14 +105,9 @@ class Front:
             doubt.raised = True
             return (await self._read(job)).render()
 
-    async def read_draft(self, read: ReadDraft) -> Draft | None:
-        job, shard = read.job, self._shard(read.job)
-        if (live := self._jobs.live(shard, job.key_hash)) is None or not _is_asked_for(live, job):
-            raise not_found()
-        wanted = NextDraft(shard, job.key_hash, job.job_id, read.source, read.offset)
+    async def ask_leader(self, passed_on: ForLeader) -> Any:
         async with in_time():
-            draft = await self._leaders.call(wanted, Doubt())
-        return draft if isinstance(draft, Draft | None) else msgspec.convert(draft, Draft)
+            return await self._leaders.call(passed_on.request, Doubt())
 
     async def delete(self, job: Read) -> None:
         async with in_time() as doubt:

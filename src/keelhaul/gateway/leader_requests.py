@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 
 from keelhaul.admission.controller import Controller, Storage
 from keelhaul.consensus.replica import Replica
+from keelhaul.gateway.leader_drafts import LeaderDrafts
 from keelhaul.gateway.local_jobs import LocalJobs, Signals
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
@@ -24,10 +25,19 @@ from keelhaul.jobs.records import (
     Labelled,
     Verdict,
 )
-from keelhaul.jobs.view import Draft
+from keelhaul.leader.drafts import Piece
 from keelhaul.leader.job import Stage
 from keelhaul.leader.leader import Leader
-from keelhaul.peers.requests import Accept, AddSteps, Cancel, Erase, Label, LeaderRequest, NextDraft
+from keelhaul.peers.requests import (
+    Accept,
+    AddSteps,
+    Cancel,
+    Erase,
+    Label,
+    LeaderRequest,
+    NextDrafts,
+    Subscribe,
+)
 from keelhaul.routing.interface import Refusal
 
 # Between workers only. The first says that nothing was done; the second, that something may be.
@@ -38,7 +48,6 @@ _MOVED = "The shard has moved."
 _LABELS_REMEMBERED = 16_384
 # A job with all that was appended to it is read, sent and stored as one piece.
 MAX_JOB_BYTES = 32 << 20
-_DRAFT_WAIT_S = 2.0
 
 
 class LeaderRequests:
@@ -63,15 +72,18 @@ class LeaderRequests:
         self._locked: set[bytes] = set()
         self._unlocked = Signals()
         self._decided = Signals()
-        self._drafted = Signals()
+        self._drafts = LeaderDrafts(leader, pump)
         self._labels: OrderedDict[Label, None] = OrderedDict()
 
-    async def serve(self, request: LeaderRequest) -> str | Draft | None:
+    async def serve(self, request: LeaderRequest) -> str | list[Piece] | None:
         """`Accept` returns the id of the key hash's job."""
         term = self._replica.shards[request.shard].term
         self._check(request.shard, term, NOT_LEADER)
-        if isinstance(request, NextDraft):
-            return await self._next_draft(request)
+        if isinstance(request, NextDrafts):
+            return await self._drafts.poll(request, term)
+        if isinstance(request, Subscribe):
+            self._drafts.subscribe(request, term)
+            return None
         if not isinstance(request, Accept):
             async with self._turn(request.key_hash):
                 await self._change(request, term)
@@ -98,8 +110,7 @@ class LeaderRequests:
             for key_hash in decided:
                 self._decided.wake(key_hash)
             decided.clear()
-        while self._leader.drafted:
-            self._drafted.wake(self._leader.drafted.pop())
+        self._drafts.review()
 
     @asynccontextmanager
     async def _turn(self, key_hash: bytes) -> AsyncIterator[None]:
@@ -183,19 +194,6 @@ class LeaderRequests:
         if not self._leader.append(self._now(), job, record):
             return conflict(f"The job has {steps} steps, not {record.after}.")
         return None
-
-    async def _next_draft(self, request: NextDraft) -> Draft | None:
-        job = self._leader.jobs.get(request.key_hash)
-        if job is None or job.record.job_id != request.job_id or job.stage is not Stage.ACCEPTED:
-            await asyncio.sleep(_DRAFT_WAIT_S)
-            return None
-        is_new = job.drafting is None
-        drafting = self._leader.watch(self._now(), job)
-        if is_new:
-            self._pump()
-        if (draft := drafting.after(request.source, request.offset)) is None:
-            await self._drafted.wait(request.key_hash, _DRAFT_WAIT_S)
-        return draft or drafting.after(request.source, request.offset)
 
     async def _label(self, label: Label, term: int) -> None:
         """Propose the job's verdict, unless it has one."""

@@ -46,7 +46,7 @@ class Relay:
         """Ask each node at most once. The caller bounds the time, with `in_time`."""
         began_at, tried = self._now(), set[int]()
         wait_s = request.wait_s if isinstance(request, requests.Read) else 0.0
-        is_wait, problem = wait_s > 0 or isinstance(request, requests.ReadDraft), None
+        is_wait, problem = wait_s > 0 or isinstance(request, requests.ForLeader), None
         while True:
             links = self._links()
             if (node := self._choose(links, tried)) is None:

@@ -47,18 +47,35 @@ class AddSteps(_Request, frozen=True, tag=6):
     record: Appended
 
 
-class NextDraft(_Request, frozen=True, tag=7):
-    """Waits a moment for text beyond `offset` in the attempt `source`, or for another attempt's."""
+class WantedDrafts(_Request, frozen=True):
+    """A watcher that has `offset` code points of the attempt `source`, or zeros at first."""
 
-    shard: int
+    number: int
     key_hash: bytes
     job_id: str
+    tenant: str | None
     source: int
     offset: int
 
 
+class Subscribe(_Request, frozen=True, tag=7):
+    feed: int
+    wanted: list[WantedDrafts]
+    # One node leads all of a partition's shards, so any of them finds it.
+    shard: int = 0
+
+
+class NextDrafts(_Request, frozen=True, tag=8):
+    """Waits a moment for the feed's new text. None means that subscriptions must be renewed."""
+
+    feed: int
+    # How many polls the caller has had answered.
+    answers: int
+    shard: int = 0
+
+
 # For a shard's leader.
-LeaderRequest = Accept | Cancel | Erase | Label | AddSteps | NextDraft
+LeaderRequest = Accept | Cancel | Erase | Label | AddSteps | Subscribe | NextDrafts
 
 
 class Submit(_Request, frozen=True, tag=10):
@@ -95,10 +112,8 @@ class Extend(_Request, frozen=True, tag=42):
     json: bytes
 
 
-class ReadDraft(_Request, frozen=True, tag=43):
-    job: Read
-    source: int
-    offset: int
+class ForLeader(_Request, frozen=True, tag=43):
+    request: Subscribe | NextDrafts
 
 
 class ListJobs(_Request, frozen=True, tag=15):
@@ -206,7 +221,7 @@ JobsRequest = (
     | Delete
     | Feedback
     | Extend
-    | ReadDraft
+    | ForLeader
     | ListJobs
     | ReadFeed
     | SumUp

@@ -78,8 +78,8 @@ class JobPath:
             case requests.Extend():
                 append = msgspec.json.decode(request.json, type=Append)
                 return await self.front.append(request.job, append)
-            case requests.ReadDraft():
-                return await self.front.read_draft(request)
+            case requests.ForLeader():
+                return await self.front.ask_leader(request)
             case requests.Delete():
                 return await self.front.delete(request.job)
             case requests.Feedback():

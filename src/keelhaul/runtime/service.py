@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable
+from functools import partial
 from typing import TypeVar, cast
 
 import msgspec
@@ -17,6 +18,7 @@ from keelhaul.api.service import (
 )
 from keelhaul.config.schema import Config
 from keelhaul.gateway.cursor import read_cursor, write_cursor
+from keelhaul.gateway.draft_feed import DraftFeed, Watcher
 from keelhaul.gateway.intake import Intake
 from keelhaul.gateway.listing import newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, partition_of, random_key_hash
@@ -25,14 +27,13 @@ from keelhaul.jobs.aggregates import Dimension, ReportRow, Sums, merged, report_
 from keelhaul.jobs.problem import Problem, not_found, unavailable
 from keelhaul.jobs.request import DEFAULT_TENANT, Append, JobRequest
 from keelhaul.jobs.trials import draw_trial
-from keelhaul.jobs.view import Draft, JobSummary, ListedStatus, Rendered
+from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.formation import Formation
 from keelhaul.peers import requests
 from keelhaul.runtime.worker import Worker
 from keelhaul.telemetry.counters import Counters
 
 _T = TypeVar("_T")
-_MAYBE_DRAFT = cast(type[Draft], Draft | None)
 # No further partition is asked for a page after this long.
 _FEED_S = 1.0
 _STATES_WORST_FIRST = ("down", "recovering", "up")
@@ -47,6 +48,7 @@ class NodeService:
         # Set in turn as the node starts.
         self.formation: Formation | None = None
         self.worker: Worker | None = None
+        self._feeds: dict[int, DraftFeed] = {}
         self._intake = Intake()
 
     async def submit(self, request: JobRequest, key: str | None) -> tuple[Rendered, bool]:
@@ -86,11 +88,11 @@ class NodeService:
         read = requests.Read(job.key_hash, job_id, tenant, wait_s, after_version, with_request)
         return await self._ask(partition, read, Rendered, wait_s=wait_s)
 
-    async def read_draft(
-        self, job_id: str, tenant: str | None, source: int, offset: int
-    ) -> Draft | None:
+    def watch(self, job_id: str, tenant: str | None) -> Watcher:
         partition, job = self._locate(job_id, tenant)
-        return await self._ask(partition, requests.ReadDraft(job, source, offset), _MAYBE_DRAFT)
+        if partition not in self._feeds:
+            self._feeds[partition] = DraftFeed(partial(self._ask, partition, result=object))
+        return self._feeds[partition].watch(job)
 
     async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
         partition, job = self._locate(job_id, tenant)

@@ -1,0 +1,65 @@
+"""The leader's end of the feeds that carry provisional text to its watchers' processes."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable
+
+from keelhaul.gateway.local_jobs import Signals
+from keelhaul.leader.drafts import WATCHED_S, Feed, Piece
+from keelhaul.leader.job import Stage
+from keelhaul.leader.leader import Leader
+from keelhaul.peers.requests import NextDrafts, Subscribe
+
+_POLL_S = 1.0
+
+
+class LeaderDrafts:
+    def __init__(self, leader: Leader, pump: Callable[[], None]) -> None:
+        self._leader = leader
+        self._pump = pump
+        self._now = asyncio.get_running_loop().time
+        # By term and id, the longest unused first. A term's jobs know nothing of earlier feeds.
+        self._feeds = OrderedDict[tuple[int, int], Feed]()
+        self._changed = Signals()
+
+    def subscribe(self, request: Subscribe, term: int) -> None:
+        now, feed = self._now(), self._feed(term, request.feed)
+        for wanted in request.wanted:
+            job = self._leader.jobs.get(wanted.key_hash)
+            if (
+                job is not None
+                and job.stage is Stage.ACCEPTED
+                and job.record.job_id == wanted.job_id
+                and wanted.tenant in (None, job.record.tenant)
+            ):
+                drafting = self._leader.watch(now, job)
+                drafting.subscribe(now, feed, wanted.number, wanted.source, wanted.offset)
+        if feed.changed:
+            self._changed.wake(feed)
+        self._pump()
+
+    async def poll(self, request: NextDrafts, term: int) -> list[Piece] | None:
+        feed = self._feed(term, request.feed)
+        if feed.answers != request.answers:
+            feed.answers = request.answers
+            return None
+        if not feed.changed:
+            await self._changed.wait(feed, _POLL_S)
+        feed.answers += 1
+        return feed.take()
+
+    def review(self) -> None:
+        if self._leader.drafted:
+            self._leader.drafted.clear()
+            for feed in self._feeds.values():
+                if feed.changed:
+                    self._changed.wake(feed)
+
+    def _feed(self, term: int, feed_id: int) -> Feed:
+        now, feeds = self._now(), self._feeds
+        feed = feeds.setdefault((term, feed_id), Feed(now))
+        feeds.move_to_end((term, feed_id))
+        feed.used_at = now
+        while next(iter(feeds.values())).used_at < now - WATCHED_S:
+            feeds.popitem(last=False)
+        return feed
