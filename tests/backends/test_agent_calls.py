@@ -19,6 +19,8 @@ from support.scripted_server import (
     until,
 )
 
+from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.turns import Turns
 from keelhaul.backends import batching, sweeps
 from keelhaul.backends.drafts import Draft
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -103,7 +105,7 @@ async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, w
         attempt = harness.send(server.url)
         if not watches_from_start:
             await until(lambda: attempt.streamed_chars)
-        harness.client.watch(attempt, lambda *draft: seen.append(draft))
+        harness.client.watch(attempt, lambda *draft: seen.append(draft), Turns(LoadSignal()))
         await until(lambda: seen == [(0, "\nOne")])
         more.set()
         await until(lambda: seen == [(0, "\nOne"), (4, " two")])

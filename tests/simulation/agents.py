@@ -5,6 +5,8 @@ import contextlib
 
 import msgspec
 
+from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.turns import Turns
 from keelhaul.gateway import naming
 from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result, unpack_steps
@@ -113,11 +115,10 @@ class AgentWorkload(JobWorkload):
 
     async def _watch(self, front, wait_s):
         job = self._promises.jobs[self._acknowledged[-1]]
-        watcher = DraftFeed(front.ask_leader).watch(_read_of(job))
+        watcher = DraftFeed(front.ask_leader, Turns(LoadSignal())).watch(_read_of(job))
         with contextlib.closing(watcher), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(2):
-                await watcher.wait()
-            draft = watcher.take()
+                draft = await watcher.next()
             job_id, earlier = self._promises.shown[draft.text]
             require((job_id, len(earlier)) == (job.id, draft.step), "a draft is of its own step")
             self._cluster.counters["drafts read"] += 1

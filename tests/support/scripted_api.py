@@ -139,7 +139,7 @@ class ScriptedService:
         raise Problem(409, "conflict", "The job is not open.")
 
     def watch(self, job_id, tenant):
-        return SimpleNamespace(wait=asyncio.Event().wait, close=lambda: None)
+        return SimpleNamespace(next=asyncio.Event().wait, close=lambda: None)
 
     async def cancel(self, job_id, tenant):
         job = self._job(job_id, tenant)

@@ -17,7 +17,6 @@ from keelhaul.api.connection import Connection
 from keelhaul.api.privacy import for_tenant
 from keelhaul.api.service import Service
 from keelhaul.config.schema import Key
-from keelhaul.eventloop.turns import Turns
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.view import Rendered
 
@@ -34,7 +33,6 @@ class Shared:
     # Waits, event streams and chats.
     waiting: set["Call"] = field(default_factory=set)
     stopping: bool = False
-    draft_turns: Turns = field(default_factory=lambda: Turns(limits.DRAFTS_PER_S))
 
 
 @dataclass(slots=True, eq=False)

@@ -15,7 +15,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
 from keelhaul.api.chat_reply import ChatFormat, Heading, ModelCard, ModelList, Outcome, ReplyFormat
 from keelhaul.api.chat_request import decode_chat, to_job
-from keelhaul.api.events import next_change, next_draft, watching
+from keelhaul.api.events import next_change, watching
 from keelhaul.api.jobs import check_steps
 from keelhaul.api.parsing import decode_body
 from keelhaul.api.responses_reply import ResponsesFormat
@@ -217,7 +217,8 @@ async def _send_live(call: Call, chat: _Chat, stream: _LateStream, sent: list[st
     source = None
     with watching(call, chat.job_id) as watcher:
         while True:
-            draft = await next_draft(call, watcher)
+            draft = await watcher.next()
+            call.check_key()
             if draft.step != chat.live_step:
                 continue
             if source not in (None, draft.source):

@@ -15,7 +15,7 @@ from keelhaul.api.parsing import decode_query
 from keelhaul.api.service import DraftWatcher
 from keelhaul.api.shapes import EventsQuery
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.view import Draft, Rendered
+from keelhaul.jobs.view import Rendered
 
 HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
@@ -46,14 +46,6 @@ def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
     watcher = call.service.watch(job_id, call.tenant)
     with contextlib.suppress(ConnectionError, Problem), contextlib.closing(watcher):
         yield watcher
-
-
-async def next_draft(call: Call, watcher: DraftWatcher) -> Draft:
-    # An attempt's first text never waits. While any other does, more gathers behind it.
-    if await watcher.wait() and (wait_s := call.shared.draft_turns.take(time.monotonic())):
-        await asyncio.sleep(wait_s)
-    call.check_key()
-    return watcher.take()
 
 
 async def stream(call: Call) -> web.StreamResponse:
@@ -103,7 +95,8 @@ async def _follow(
 async def _send_drafts(call: Call, response: web.StreamResponse, writing: asyncio.Lock) -> None:
     with watching(call, call.id) as watcher:
         while True:
-            draft = await next_draft(call, watcher)
+            draft = await watcher.next()
+            call.check_key()
             draft.source = 0
             data = msgspec.json.encode(draft)
             async with writing:

@@ -30,5 +30,3 @@ IDLE_S = 120.0
 # How long a client may leave a reply unread.
 UNREAD_S = 60
 HEARTBEAT_S = 10.0
-# For one process. Past this rate its streams take turns, and each draft holds more text.
-DRAFTS_PER_S = 8_000

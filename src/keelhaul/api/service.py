@@ -73,11 +73,8 @@ class WorkerReport(msgspec.Struct):
 
 
 class DraftWatcher(Protocol):
-    async def wait(self) -> int:
-        """Until there is text to take. Returns its offset, which is 0 if it starts an attempt."""
-
-    def take(self) -> Draft:
-        """After `wait`: all that has come since the last call."""
+    async def next(self) -> Draft:
+        """All that has come since the last call, once there is any. Offset 0 starts an attempt."""
 
     def close(self) -> None: ...
 

@@ -7,8 +7,6 @@ batched stream costs a new connection, and pays only where chunks come much fast
 
 from collections.abc import Sized
 
-from keelhaul.eventloop.turns import Turns
-
 # A stream is read and decoded this often, and at its first token and its end. To the router the
 # time between looks like a pause, and it waits for four usual pauses or 3 s before it doubts a
 # request. So a longer time would delay that.
@@ -20,9 +18,6 @@ SECURE_CONNECTION_COST_READS = 200
 SECURE_FROM_STREAMS = 100
 # Chunks that come faster than this arrive together anyway.
 MAX_READS_PER_S = 1_000
-# Each read of a watched stream also costs the leader and the watcher's node. Past this rate in one
-# process the streams take turns, except for their first text.
-WATCHED_READS_PER_S = 4_000
 
 # A server that does not close at once would delay every step. Chance does not give such a run.
 LATE_CLOSES_IN_A_ROW = 8
@@ -34,7 +29,6 @@ _WEIGHT_OF_NEWEST = 0.05
 
 class Batching:
     def __init__(self, streams: Sized) -> None:
-        self.watched_turns = Turns(WATCHED_READS_PER_S)
         self._streams = streams
         self._reads_saved_by_model: dict[str, float] = {}
         self._late_closes_by_server: dict[str, int] = {}

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from keelhaul.admission.turns import Turns
 from keelhaul.backends import ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import USUAL, Dialect
@@ -55,13 +56,13 @@ class ModelClient:
         learned_for, dialect = self._dialects.get(attempt.server, (None, USUAL))
         self._open(attempt, Prompt.of(attempt), model, dialect if learned_for is model else USUAL)
 
-    def watch(self, attempt: Attempt, watcher: Watcher) -> None:
+    def watch(self, attempt: Attempt, watcher: Watcher, turns: Turns) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
 
         It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
         """
         if (stream := self._streams.get(attempt)) is not None:
-            stream.watch(Draft(watcher, stream.model.reasoning_tag))
+            stream.watch(Draft(watcher, stream.model.reasoning_tag), turns)
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         stream = Stream(
@@ -127,7 +128,8 @@ class ModelClient:
         dialect = stream.dialect.amended(error, sent_system=has_system)
         if dialect is not None:
             self._open(stream.attempt, stream.prompt, stream.model, dialect)
-            self._streams[stream.attempt].draft = stream.draft
+            if stream.draft is not None and stream.turns is not None:
+                self._streams[stream.attempt].watch(stream.draft, stream.turns)
         return dialect is not None
 
     def _remember_dialect(self, stream: Stream) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from keelhaul.admission.turns import Turns
 from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
@@ -35,6 +36,7 @@ class Stream(Exchange):
         "draft",
         "model",
         "prompt",
+        "turns",
     )
 
     def __init__(
@@ -54,6 +56,7 @@ class Stream(Exchange):
         self._batching = batching
         self._answer = Answer(prompt, model)
         self.draft: Draft | None = None
+        self.turns: Turns | None = None
         self._has_turn_coming = False
         self._on_outcome = on_outcome
         self._sent_at = pool.loop.time()
@@ -70,9 +73,9 @@ class Stream(Exchange):
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 
-    def watch(self, draft: Draft) -> None:
+    def watch(self, draft: Draft, turns: Turns) -> None:
         """From now on, read each token as it comes."""
-        self.draft = draft
+        self.draft, self.turns = draft, turns
         self._answer.show(draft)
         if self.attempt.streamed_chars:
             # Not now, since reading may end the attempt, which its watcher is not ready for.
@@ -164,14 +167,14 @@ class Stream(Exchange):
                     self._read_lazily(connection)
             if self.draft is not None:
                 self._answer.show(self.draft)
-                if self.draft.has_begun and self.connection is not None:
-                    self._await_turn(connection)
+                if self.draft.has_begun and self.turns is not None and self.connection is not None:
+                    self._await_turn(connection, self.turns)
 
-    def _await_turn(self, connection: Connection) -> None:
+    def _await_turn(self, connection: Connection, turns: Turns) -> None:
         """While many streams are watched, each gathers its text until it has a turn."""
         if self._has_turn_coming:
             return
-        if wait_s := self._batching.watched_turns.take(self._pool.loop.time()):
+        if wait_s := turns.take(self._pool.loop.time()):
             self._has_turn_coming = True
             self._pool.loop.call_later(wait_s, self._take_turn)
             self._read_lazily(connection)

@@ -7,6 +7,7 @@ After each call, the driver performs `take_requests()` and sends `take_notices()
 """
 
 import heapq
+import itertools
 import math
 from collections.abc import Callable, Iterable, Sequence
 from random import Random
@@ -352,8 +353,11 @@ class Executor:
 
     def _watch(self, run: Run, *, is_watched: bool) -> None:
         run.is_watched = is_watched
-        for attempt, (step, number) in self.attempts.items() if run.requests else ():
-            if attempt.task is run and step == len(run.results):
+        # A watcher usually comes just after the step has begun, so the search starts at the newest.
+        own = (attempt for attempt in reversed(self.attempts) if attempt.task is run)
+        for attempt in reversed(list(itertools.islice(own, run.requests))):
+            step, number = self.attempts[attempt]
+            if step == len(run.results):
                 self._follow_text(run, attempt, number)
 
     def _follow_text(self, run: Run, attempt: Attempt, number: int) -> None:

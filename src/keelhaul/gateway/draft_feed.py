@@ -12,6 +12,7 @@ from collections import OrderedDict
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from keelhaul.admission.turns import Turns
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import MOST_CHARS_A_PIECE
@@ -43,19 +44,17 @@ class Watcher:
         self._is_behind = False
         self._woken: asyncio.Future[None] | None = None
 
-    async def wait(self) -> int:
-        """Until there is text to take. Returns its offset, which is 0 if it starts an attempt."""
+    async def next(self) -> Draft:
+        """All that has come since the last call, once there is any. Offset 0 starts an attempt."""
         while self._unread is None:
             if self._is_behind:
                 self._is_behind = False
                 self._feed.renew(self)
             self._woken = asyncio.get_running_loop().create_future()
             await self._woken
-        return self._unread.offset
-
-    def take(self) -> Draft:
+        if self._unread.offset and (wait_s := self._feed.turns.take(self._feed.now())):
+            await asyncio.sleep(wait_s)
         draft, self._unread = self._unread, None
-        assert draft is not None
         return draft
 
     def close(self) -> None:
@@ -88,9 +87,11 @@ class Watcher:
 
 
 class DraftFeed:
-    def __init__(self, ask: Callable[[ForLeader], Awaitable[Any]]) -> None:
+    def __init__(self, ask: Callable[[ForLeader], Awaitable[Any]], turns: Turns) -> None:
+        self.turns = turns
         self._ask = ask
         self._loop = asyncio.get_running_loop()
+        self.now = self._loop.time
         self._numbers = itertools.count()
         self._watchers: dict[int, Watcher] = {}
         # When each is to be renewed, the soonest first.

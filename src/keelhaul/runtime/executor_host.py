@@ -8,6 +8,7 @@ from random import Random
 from typing import Any
 
 from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.turns import Turns
 from keelhaul.backends.client import ModelClient
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
@@ -50,6 +51,7 @@ class ExecutorHost:
         self.load = load
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
+        self._turns = Turns(load)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
         self._counters = counters
@@ -145,7 +147,9 @@ class ExecutorHost:
                 count_usage(self._counters, request.attempt)
             self._client.close(request.attempt)
         elif isinstance(request, Follow):
-            self._client.watch(request.attempt, partial(self._drafted, request.attempt))
+            self._client.watch(
+                request.attempt, partial(self._drafted, request.attempt), self._turns
+            )
         else:
             self._spawn(self._probe(request))
 

@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable
-from functools import partial
+from functools import cached_property, partial
 from typing import TypeVar, cast
 
 import msgspec
@@ -91,7 +91,8 @@ class NodeService:
     def watch(self, job_id: str, tenant: str | None) -> Watcher:
         partition, job = self._locate(job_id, tenant)
         if partition not in self._feeds:
-            self._feeds[partition] = DraftFeed(partial(self._ask, partition, result=object))
+            ask = partial(self._ask, partition, result=object)
+            self._feeds[partition] = DraftFeed(ask, self._draft_turns)
         return self._feeds[partition].watch(job)
 
     async def append(self, job_id: str, tenant: str | None, append: Append) -> Rendered:
@@ -206,6 +207,10 @@ class NodeService:
             return NodeState(name, "recovering", self._starting())
         heard = self.formation is not None and name in self.formation.introductions.heard
         return NodeState(name, "recovering" if heard else "down")
+
+    @cached_property
+    def _draft_turns(self) -> Turns:
+        return Turns(next(iter(self._started().executors.values())).load)
 
     def _starting(self) -> str:
         if self._is_runner:
