@@ -72,8 +72,8 @@ def batched_tls(monkeypatch, tls):
 async def test_a_tls_stream_shows_progress_and_is_whole_after_few_reads(
     harness, batched_tls, monkeypatch
 ):
-    reads, receive = [], Connection.on_data
-    monkeypatch.setattr(Connection, "on_data", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.data_received
+    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
     more, burst = asyncio.Event(), framed(b"".join(map(delta, BURST)))
     script = [CLOSING_HEAD, *tokens(100), more, burst, ENDING, CLOSE]
     async with ScriptedServer(script, ssl=batched_tls) as server:
@@ -142,8 +142,8 @@ async def test_a_server_that_lingers_before_closing_is_no_longer_batched(
 async def test_a_server_that_does_not_confirm_is_judged_by_what_it_does(
     harness, batched, monkeypatch, last, closes
 ):
-    reads, receive = [], Connection.on_data
-    monkeypatch.setattr(Connection, "on_data", lambda *a: reads.append(receive(*a)))
+    reads, receive = [], Connection.data_received
+    monkeypatch.setattr(Connection, "data_received", lambda *a: reads.append(receive(*a)))
     monkeypatch.setattr(batching, "LATE_CLOSES_IN_A_ROW", 1)
     monkeypatch.setattr(stream, "CLOSING_S", 0.4)
     async with ScriptedServer([HEAD, *tokens(60), ENDING, last]) as server:

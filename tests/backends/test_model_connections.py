@@ -207,18 +207,19 @@ async def test_sending_in_the_same_turn_as_a_reset_of_the_idle_connection(harnes
 async def test_a_host_name_is_not_looked_up_for_every_connection(harness, monkeypatch):
     real, hosts = harness.client._pool.loop, []
 
-    async def getaddrinfo(host, port, **options):
+    async def create_connection(factory, host, port, **options):
         hosts.append(host)
-        return await real.getaddrinfo(host, port, **options)
+        return await real.create_connection(factory, host, port, **options)
 
-    names = ("time", "call_later", "create_task", "create_future")
-    spy = SimpleNamespace(getaddrinfo=getaddrinfo, **{n: getattr(real, n) for n in names})
+    names = ("time", "call_later", "create_task")
+    spy = SimpleNamespace(
+        create_connection=create_connection, **{n: getattr(real, n) for n in names}
+    )
     monkeypatch.setattr(harness.client._pool, "loop", spy)
     async with ScriptedServer([CLOSE]) as server:
         url = f"http://localhost:{server.port}/v1"
         for _ in range(2):
             await harness.run(url)
-    # The address is forgotten once it has failed.
-    for lookups in (1, 2):
+    for _ in range(2):
         assert (await harness.run(url))[0] is Fault.UNREACHABLE
-        assert hosts == ["localhost"] * lookups
+    assert hosts == ["localhost", "127.0.0.1", "127.0.0.1", "localhost"]

@@ -102,7 +102,7 @@ class ModelClient:
     async def aclose(self) -> None:
         self.close_all()
         self._pool.close()
-        await asyncio.sleep(0)  # A cancelled task closes its connection in the loop's next turn.
+        await asyncio.sleep(0.01)  # Transports close on later turns of the loop.
 
     def _on_outcome(self, stream: Stream, outcome: Outcome) -> None:
         attempt, model = stream.attempt, stream.model

@@ -1,12 +1,14 @@
 """One HTTP/1.1 connection, which carries one request at a time."""
 
+import asyncio
+import contextlib
+import os
 import re
-from typing import Protocol
+import socket
+import struct
+from typing import Protocol, cast
 
 import httptools
-
-from keelhaul.backends.poller import Poller
-from keelhaul.backends.transport import Address, Tls, Transport
 
 # A reader hears at once when this much of a body is waiting, so that a fast sender is bounded.
 HIGH_WATER_BYTES = 64 << 10
@@ -17,6 +19,8 @@ MAX_HEAD_BYTES = 16 << 10
 _MID_STREAM = b"\n\n\r\n"
 # At most this many reads, each under this size, are put by unparsed.
 _MOST_PUT_BY, _LARGEST_PUT_BY = 32, 2048
+# Linux's `struct tcp_info`, as far as `tcpi_last_data_recv`, which is in milliseconds.
+_LAST_DATA = struct.Struct("52xI")
 
 _FRAMING = "(?:transfer-encoding|content-length)"
 
@@ -28,15 +32,19 @@ class Reader(Protocol):
         """The response is over. `cause` says why if it was cut short."""
 
 
-class Connection(Transport):
+class Connection(asyncio.Protocol):
     """Gathers the body in `body` without waking the reader, unless the reader asks for that."""
 
     __slots__ = (
+        "_closed",
         "_complete",
         "_head",
         "_keep_alive",
         "_parser",
         "_reader",
+        "_socket",
+        "_time",
+        "_transport",
         "_unparsed",
         "body",
         "eager",
@@ -47,7 +55,7 @@ class Connection(Transport):
         "status",
     )
 
-    def __init__(self, poller: Poller, address: Address, tls: Tls | None) -> None:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.body = bytearray()
         self.status = 0
         self.heard_at = 0.0  # 0 until the first byte of this response
@@ -57,14 +65,20 @@ class Connection(Transport):
         self.is_collecting = False
         # httptools calls this for each piece of the body, and so runs no Python code for it.
         self.on_body = self.body.extend
+        self._time = loop.time
         # The reply's first bytes. Headers are rarely needed, so they are not parsed one by one.
         self._head = b""
         self._unparsed: list[bytes] = []
         self._reader: Reader | None = None
+        self._closed = False
         self._complete = False
         self._keep_alive = False
-        super().__init__(poller, address, tls)
         self._parser = httptools.HttpResponseParser(self)
+
+    @property
+    def is_open(self) -> bool:
+        # A reset closes the transport a turn before `connection_lost` says so.
+        return not self._closed and not self._transport.is_closing()
 
     def send(self, request: bytes, reader: Reader) -> None:
         self.body.clear()
@@ -74,14 +88,14 @@ class Connection(Transport):
         self.eager = True
         self._complete = False
         self._reader = reader
-        self.write(request)
+        self._transport.write(request)
 
     def close(self) -> None:
         """The reader hears no more."""
         self._reader = None
-        if not self.is_closed:
-            del self._parser  # it points back here, and cycles wait for the garbage collector
-            super().close()
+        if not self._closed:
+            self._closed = True
+            self._transport.abort()
 
     def header(self, name: str) -> str:
         head = self._head.partition(b"\r\n\r\n")[0].decode("latin-1")
@@ -90,28 +104,52 @@ class Connection(Transport):
 
     def batch(self, *, known_to_close: bool) -> None:
         """Stop waking for each chunk, if the server will close at the end."""
-        if (known_to_close or not self._keep_alive) and not self.is_batched:
-            self._keep_alive = False
-            self.set_low_water(LOW_WATER_BYTES)
-            self.is_batched = True
+        if (self._keep_alive and not known_to_close) or self.is_batched or not self.is_open:
+            return
+        self._keep_alive = False
+        self._socket = self._transport.get_extra_info("socket")
+        self._set_low_water(LOW_WATER_BYTES)
+        self.is_batched = True
 
     def stop_batching(self) -> None:
         self.eager = True
         if self.is_batched:
-            self.is_batched = False
-            self.set_low_water(1)
+            self.is_batched = self.is_collecting = False
+            self._set_low_water(1)
 
     def collect(self, now: float) -> None:
-        """Bring `body` up to date, even with what the kernel has held back."""
-        self.is_collecting = True
-        if self.is_batched:
-            self.on_ready(max(now - self.silent_s(), self.heard_at))
+        """Bring `body` up to date. Ends and errors still come through the loop."""
+        # Once the transport closes, the number may already belong to another file.
+        if self.is_batched and self.is_open:
+            info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
+            self._fetch_held(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.heard_at))
         if self._unparsed:
             self._parse()
-        self.is_collecting = False
 
-    def on_data(self, data: bytes, came_at: float) -> None:
-        self.heard_at = came_at
+    def _fetch_held(self, came_at: float) -> None:
+        try:
+            data = os.read(self._socket.fileno(), LOW_WATER_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            # The error is reported only once, so the transport would take it for a proper end.
+            self._lose("the connection was reset")
+            return
+        if data:
+            self.is_collecting = True
+            self.data_received(data, came_at)
+            self.is_collecting = False
+
+    def _set_low_water(self, size: int) -> None:
+        if self.is_open:
+            with contextlib.suppress(OSError):
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes, came_at: float = 0.0) -> None:
+        self.heard_at = came_at or self._time()
         unparsed = self._unparsed
         unparsed.append(data)
         # Most reads end here, having touched as little memory as they could.
@@ -122,22 +160,6 @@ class Connection(Transport):
             or len(unparsed) >= _MOST_PUT_BY
         ):
             self._parse()
-
-    def on_close(self, is_reset: bool, /) -> None:
-        # Finding the close is no sign that the server was late with it.
-        self.is_collecting = False
-        if self._unparsed:
-            self._parse()
-        reader, cause = self._reader, None
-        self.close()
-        if reader is None:
-            return
-        if is_reset:
-            cause = "the connection was reset"
-        # A body with no length and no chunks has no other way to end.
-        elif not self.status or self.header(_FRAMING):
-            cause = "the server closed the connection"
-        reader.on_end(reusable=False, cause=cause)
 
     def _parse(self) -> None:
         reader, data = self._reader, b"".join(self._unparsed)
@@ -155,9 +177,29 @@ class Connection(Transport):
             return
         if self._complete:
             self._reader, self.eager = None, True
-            reader.on_end(reusable=self._keep_alive and not self.has_unsent, cause=None)
-        elif len(self.body) > (0 if self.eager else HIGH_WATER_BYTES):
+            unsent = self._transport.get_write_buffer_size()
+            reader.on_end(reusable=self._keep_alive and not unsent, cause=None)
+        elif len(self.body) > (0 if self.eager or self.is_collecting else HIGH_WATER_BYTES):
             reader.on_body()
+
+    def eof_received(self) -> None:
+        if self._unparsed:
+            self._parse()
+        # A body with no length and no chunks has no other way to end.
+        is_proper = self._reader is not None and self.status and not self.header(_FRAMING)
+        self._lose(None if is_proper else "the server closed the connection")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._unparsed:
+            self._parse()
+        del self._parser  # it points back here, and cycles wait for the garbage collector
+        self._lose("the connection was reset")
+
+    def _lose(self, cause: str | None) -> None:
+        reader = self._reader
+        self.close()
+        if reader is not None:
+            reader.on_end(reusable=False, cause=cause)
 
     def on_headers_complete(self) -> None:
         if self._complete:
@@ -169,3 +211,24 @@ class Connection(Transport):
 
     def on_message_complete(self) -> None:
         self._complete = self.status != 0  # not after an interim reply such as 100 Continue
+
+
+class SecureConnection(Connection):
+    """Only the transport can decrypt, so a sweep has the kernel wake it once."""
+
+    __slots__ = ("_came_at",)
+
+    def _fetch_held(self, came_at: float) -> None:
+        self._came_at, self.is_collecting = came_at, True
+        self._set_low_water(1)
+
+    def data_received(self, data: bytes, came_at: float = 0.0) -> None:
+        if not self.is_collecting:
+            super().data_received(data)
+            return
+        super().data_received(data, self._came_at)
+        if self._unparsed:
+            self._parse()
+        self.is_collecting = False
+        if self.is_batched:
+            self._set_low_water(LOW_WATER_BYTES)

@@ -3,14 +3,11 @@
 import asyncio
 import contextlib
 import functools
-import socket
 import ssl
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from keelhaul.backends.connection import Connection
-from keelhaul.backends.poller import Poller
-from keelhaul.backends.transport import Address, Tls
+from keelhaul.backends.connection import Connection, SecureConnection
 
 # Model servers close theirs after 5 s. Expiry is checked each second.
 IDLE_S = 3.0
@@ -65,8 +62,8 @@ class Pool:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}
-        self._addresses: dict[Origin, tuple[float, Address]] = {}
-        self._poller = Poller(self.loop)
+        self._addresses: dict[Origin, tuple[float, str]] = {}
+        self._connecting_ahead: dict[Origin, asyncio.Task[None]] = {}
         self._expiry: asyncio.TimerHandle | None = None
 
     @functools.cached_property
@@ -76,8 +73,7 @@ class Pool:
     def take(self, origin: Origin) -> Connection | None:
         """The longest idle, so that spares stay open for the next burst."""
         idle = self._idle.get(origin)
-        # One that is still opening stays for a later request.
-        while idle and (idle[0][1].is_open or idle[0][1].is_closed):
+        while idle:
             _, connection = idle.pop(0)
             if connection.is_open:
                 return connection
@@ -85,47 +81,37 @@ class Pool:
 
     async def connect(self, origin: Origin) -> Connection:
         """Raises OSError."""
-        if (address := self._known_address(origin)) is not None:
-            try:
-                return await self._open(origin, address)
-            except BaseException:
-                self._addresses.pop(origin, None)
-                raise
-        found = await self.loop.getaddrinfo(origin.host, origin.port, type=socket.SOCK_STREAM)
-        *first, last = [Address(family, location) for family, *_, location in found]
-        for address in first:
-            with contextlib.suppress(OSError):
-                return await self._open(origin, address)
-        return await self._open(origin, last)
+        now = self.loop.time()
+        fresh_until, address = self._addresses.get(origin, (0.0, ""))
+        try:
+            transport, connection = await self.loop.create_connection(
+                lambda: (SecureConnection if origin.secure else Connection)(self.loop),
+                address if now < fresh_until else origin.host,
+                origin.port,
+                ssl=self._tls if origin.secure else None,
+                server_hostname=origin.host if origin.secure else None,
+            )
+        except BaseException:
+            self._addresses.pop(origin, None)
+            raise
+        if now >= fresh_until and connection.is_open:
+            if len(self._addresses) >= MAX_ROUTES:
+                self._addresses.clear()
+            if (peer := transport.get_extra_info("peername")) and "%" not in origin.host:
+                self._addresses[origin] = (now + ADDRESS_KEPT_S, peer[0])
+        return connection
 
     def connect_ahead(self, origin: Origin) -> None:
         """Have a connection ready, so that the next request need not wait for a handshake."""
-        if not self._idle.get(origin) and (address := self._known_address(origin)) is not None:
-            # A failure is left for the next request to meet and report.
-            with contextlib.suppress(OSError):
-                self.keep(origin, self._dial(origin, address))
+        if not self._idle.get(origin) and origin not in self._connecting_ahead:
+            self._connecting_ahead[origin] = self.loop.create_task(self._connect_idle(origin))
 
-    def _known_address(self, origin: Origin) -> Address | None:
-        fresh_until, address = self._addresses.get(origin, (0.0, None))
-        return address if self.loop.time() < fresh_until else None
-
-    def _dial(self, origin: Origin, address: Address) -> Connection:
-        tls = Tls(self._tls, origin.host) if origin.secure else None
-        return Connection(self._poller, address, tls)
-
-    async def _open(self, origin: Origin, address: Address) -> Connection:
-        connection = self._dial(origin, address)
-        connection.opening = self.loop.create_future()
-        try:
-            await connection.opening
-        except BaseException:
-            connection.close()
-            raise
-        if self._known_address(origin) is None:
-            if len(self._addresses) >= MAX_ROUTES:
-                self._addresses.clear()
-            self._addresses[origin] = self.loop.time() + ADDRESS_KEPT_S, address
-        return connection
+    async def _connect_idle(self, origin: Origin) -> None:
+        # A failure is left for the next request to meet and report.
+        with contextlib.suppress(OSError, ValueError):
+            async with asyncio.timeout(IDLE_S):
+                self.keep(origin, await self.connect(origin))
+        del self._connecting_ahead[origin]
 
     def keep(self, origin: Origin, connection: Connection) -> None:
         idle = self._idle.setdefault(origin, [])
@@ -137,10 +123,11 @@ class Pool:
             self._expiry = self.loop.call_later(1, self._expire)
 
     def close(self) -> None:
+        for connecting in self._connecting_ahead.values():
+            connecting.cancel()
         if self._expiry is not None:
             self._expiry.cancel()
         self._drop_older_than(float("inf"))
-        self._poller.close()
 
     def _expire(self) -> None:
         self._drop_older_than(self.loop.time() - IDLE_S)
