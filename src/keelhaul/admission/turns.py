@@ -9,7 +9,7 @@ from keelhaul.admission.load import LoadSignal
 _MOST_PER_S = 8_000
 _FEWEST_PER_S = 500
 # The rate is halved when timers are this late.
-_HALVED_AT_S = 0.002
+_HALVED_AT_S = 0.004
 _BURST_S = 0.02
 
 

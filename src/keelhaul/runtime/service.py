@@ -9,6 +9,7 @@ from typing import TypeVar, cast
 
 import msgspec
 
+from keelhaul.admission.turns import Turns
 from keelhaul.api.service import (
     ClusterHealth,
     MembershipChange,

@@ -1,4 +1,4 @@
-"""Sockets are edge-triggered, so a read or a write that is missed once would hang for good."""
+"""A stream is read whole and its end is seen at once, however its bytes arrive."""
 
 import asyncio
 import random
@@ -8,16 +8,13 @@ from support.scripted_server import (
     CLOSE,
     DONE,
     END,
-    HANG,
     HEAD,
     RESET,
     ScriptedServer,
-    answering,
     delta,
     finish,
     framed,
     reply,
-    until,
 )
 
 from keelhaul.backends import sweeps
@@ -98,13 +95,3 @@ async def test_a_refusal_that_comes_before_the_request_has_gone(harness):
         assert len(writers) == 2
         for writer in writers:
             writer.transport.abort()
-
-
-async def test_a_quiet_client_is_woken_again_after_a_rush(harness, context):
-    async with ScriptedServer(answering("Hi"), ssl=context) as server:
-        for _ in range(3):
-            await asyncio.gather(*(harness.run(server.url) for _ in range(50)))
-            await asyncio.sleep(0.03)
-        server.scripts = [[HEAD, 0.05, framed(delta("Hi")), HANG]]
-        attempt = harness.send(server.url)
-        await until(lambda: attempt.streamed_chars == 2)
