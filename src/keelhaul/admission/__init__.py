@@ -1,1 +1,1 @@
-"""Whether a new job is taken on."""
+"""Admission control: decides whether the scheduler has room for a new job."""

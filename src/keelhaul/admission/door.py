@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from keelhaul.jobs.problem import Problem
 from keelhaul.routing.interface import Refusal
 
-# Spare offers are allowed as if this many more jobs had been admitted, so new room is soon found.
+# Submissions are forwarded as if this many more jobs had been admitted, so that new room is soon
+# found.
 _PROBING_JOBS = 4
 _HALF_LIFE_S = 0.25
 
@@ -25,7 +26,7 @@ class _Lately:
 
 class Door:
     def __init__(self) -> None:
-        # Only tenants that were refused lately.
+        # This holds only the tenants that were refused lately.
         self._tenants: dict[str, _Lately] = {}
         self._aged_at = 0.0
 

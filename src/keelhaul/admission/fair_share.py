@@ -26,7 +26,7 @@ class FairShare:
         return held is None or is_within_share(held + amount, self.limit - self.used - amount)
 
     def add(self, tenant: Hashable, amount: int) -> None:
-        """A negative amount gives back."""
+        """A negative amount releases what the tenant held."""
         self.used += amount
         if held := self._held.pop(tenant, 0) + amount:
             self._held[tenant] = held

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.api import limits
 
-# Holds the connections that have shown no key yet, unfinished TLS handshakes included.
+# Stands in as the holder of all connections that have shown no key yet, including unfinished TLS
+# handshakes.
 STRANGERS = object()
 
 
@@ -56,7 +57,7 @@ class SharedLimit(FairShare):
             claim.amount = 0
 
     def mark_idle(self, claim: Claim) -> None:
-        """From now on the claim waits for its client."""
+        """Notes that the claim now waits for its client, and so may be evicted."""
         if claim.amount:
             idle = self._idle[claim.holder]
             idle[claim] = time.monotonic()

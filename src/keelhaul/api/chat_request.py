@@ -64,7 +64,7 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     # As at OpenAI, it stands in for a missing `prompt_cache_key`.
     user: str | None = None
 
-    # Only the values that ask for what happens anyway are taken.
+    # These are accepted only with values that ask for the default behaviour.
     n: Literal[1] | None = None
     functions: _Nothing | None = None
     function_call: Literal["auto", "none"] | None = None
@@ -72,7 +72,7 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     service_tier: Literal["auto", "default"] | None = None
     logprobs: bool | None = None
     top_logprobs: Literal[0] | None = None
-    # No value of these can change the answer.
+    # These are accepted and ignored, since no value of them can change the answer.
     store: bool | None = None
     safety_identifier: str | None = None
     prompt_cache_retention: str | None = None

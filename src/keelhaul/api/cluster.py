@@ -22,7 +22,8 @@ async def ready(call: Call) -> web.Response:
     is_stopping = call.shared.stopping
     cause = "This node is stopping." if is_stopping else (await call.service.health()).unready
     if cause is not None:
-        # Not raised, since a load balancer's probe must not count as a refused request.
+        # This is returned and not raised, since a load balancer's probe must not count as a refused
+        # request.
         return replies.refusal(Problem(503, "unavailable", cause))
     return replies.json(Health("ready", call.service.name))
 
@@ -77,7 +78,9 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
 
 
 def _is_majority(nodes: list[NodeState], reports: list[WorkerReport]) -> bool:
-    """Just after a cut, the node itself does not yet know that it is in a minority."""
+    """Counts the nodes that answered, since just after a cut the failure detector still shows them
+    up.
+    """
     voters = {node.name for node in nodes if node.votes}
     return 2 * len(voters & {r.node for r in reports if not r.is_runner}) > len(voters)
 

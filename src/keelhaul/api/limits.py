@@ -7,8 +7,8 @@ BODY_MARKS = 100_000
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
 
-# These two and `CONNECTIONS` are for one process, and its tenants share them.
-# Bodies that are arriving or being acted on.
+# These two and `CONNECTIONS` are limits for one process, which its tenants share. This one is for
+# bodies that are arriving or being acted on.
 UPLOAD_BYTES = 256 * 2**20
 # Replies and events that their clients have not yet taken.
 REPLY_BYTES = 128 * 2**20

@@ -63,7 +63,7 @@ class Listener:
             task.add_done_callback(functools.partial(self._opened, accepted, connection))
 
     async def _open(self, accepted: socket.socket, connection: Connection) -> None:
-        # A client that hangs up or fails its handshake is no news.
+        # A client that hangs up or fails its handshake is not worth a log line.
         with contextlib.suppress(OSError):
             accepted.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await self._loop.connect_accepted_socket(

@@ -24,7 +24,8 @@ def invalid(detail: str) -> Problem:
 
 
 def decode_body(body: bytes, shape: type[T]) -> T:
-    # Those inside strings are counted too, which is quick, and usually settles both limits.
+    # A mark is a comma or a bracket. This quick count includes those inside strings, and is usually
+    # low enough to settle both limits.
     most_marks = len(body.translate(None, _NOT_MARKS))
     if most_marks > limits.BODY_MARKS:
         _check_marks(body)
@@ -96,7 +97,8 @@ def _is_too_deep(value: Any) -> bool:
 def _check_marks(body: bytes) -> None:
     """Bound the number of values before the decoder builds any of them."""
     unescaped = body.replace(b"\\\\", b"").replace(b'\\"', b"")
-    # A mark goes with at most two strings, so a body with more quotes has too many marks as well.
+    # Each mark separates at most two strings, so a body with more quotes than that has too many
+    # marks as well.
     outside_strings = unescaped.split(b'"', 4 * limits.BODY_MARKS)[::2]
     if len(b"".join(outside_strings).translate(None, _NOT_MARKS)) > limits.BODY_MARKS:
         raise Problem(

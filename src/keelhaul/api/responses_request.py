@@ -72,14 +72,15 @@ class ResponsesRequest(msgspec.Struct):
     tools: list[_Tool] = []
     tool_choice: Literal["auto", "none", "required"] | _ToolChoice | None = None
     text: _Text | None = None
-    # Only the values that ask for what happens anyway are taken. No reply holds reasoning.
+    # These are accepted only with values that ask for the default behaviour. No reply holds
+    # reasoning.
     include: list[Literal["reasoning.encrypted_content"]] = []
     truncation: Literal["disabled"] | None = None
     background: bool = False
 
 
 def as_chat(given: _Fields) -> _Fields:
-    """`given` holds no nulls at its top."""
+    """`given` must hold no null at its top level."""
     if name := next((name for name in _STATEFUL if name in given), None):
         raise invalid(f"`{name}` is not supported. Send the whole history in `input`.")
     if isinstance(given.get("input"), list):

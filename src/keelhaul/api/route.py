@@ -25,5 +25,5 @@ class Route:
     reply: type | None = None
     media: str | None = None
     successes: tuple[int, ...] = (200,)
-    # Beside those that every route can give.
+    # Error statuses beyond those that every route can give.
     refusals: tuple[int, ...] = ()

@@ -18,7 +18,7 @@ from keelhaul.jobs.view import JobError, JobSummary, ListedStatus
 
 _PAGE_JOBS = 1000
 _JOBS_AT_ONCE = 250
-# No more jobs are begun after the first, and the reply goes by the second.
+# No further jobs are acted on after `_WORK_S`, and the reply is sent within `_REPLY_S`.
 _WORK_S, _REPLY_S = 4.0, 8.0
 
 
@@ -48,7 +48,9 @@ async def delete(call: Call) -> web.Response:
 async def _for_each(
     call: Call, status: ListedStatus | None, act: Callable[[JobSummary], Awaitable[bool]]
 ) -> web.Response:
-    """From the newest job back, so that jobs which arrive meanwhile cannot keep it from ending."""
+    """Goes from the newest job back, so that jobs which arrive meanwhile cannot keep it from
+    ending.
+    """
     named = decode_query(call.http.query, TagQuery).tenant
     tenant = acting_for(call.tenant, named or None) or DEFAULT_TENANT
     if len(call.id) > MAX_TAG_CHARS:

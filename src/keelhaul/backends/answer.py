@@ -49,7 +49,7 @@ class Answer:
         self._pieces: list[str] = []
         self._reasoning: list[str] = []
         self._reasoning_chars = 0
-        # What the server's finish_reason comes to, and how much text had come by then.
+        # The standard form of the server's finish_reason, and how much text had come by then.
         self._ending: str | None = None
         self._chars_at_finish = self._chars_at_first_finish = -1
         self._loop_check_at: float = RUNAWAY_CHARS
@@ -164,7 +164,8 @@ class Answer:
             self._ending, self._chars_at_finish = ending, chars
 
     def _add_chances(self, logprobs: Logprobs) -> None:
-        # A mean of chances, not of logs, which vLLM's floor of -9999 would wreck.
+        # The score is a mean of probabilities, since vLLM's floor of -9999 would dominate a mean of
+        # their logs.
         for token in logprobs.content or ():
             if token.logprob is not None and not math.isnan(token.logprob):
                 self._chance_sum += math.exp(min(token.logprob, 0.0))
@@ -176,7 +177,8 @@ class Answer:
 
     def completion(self) -> Completion:
         """The answer in a stream that has ended properly. Raises AttemptError if there is none."""
-        # A server that sent text after a finish_reason proves nothing with one.
+        # If text came after a finish_reason, that finish_reason does not show that the answer is
+        # whole.
         if self._ending is None or (self.chars > self._chars_at_first_finish and not self.done):
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
         if self._refused:

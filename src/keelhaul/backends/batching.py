@@ -19,9 +19,10 @@ SECURE_FROM_STREAMS = 100
 # Chunks that come faster than this arrive together anyway.
 MAX_READS_PER_S = 1_000
 
-# A server that does not close at once would delay every step. Chance does not give such a run.
+# A server that does not close at once would delay every step. This many late closes in a row do not
+# happen by chance.
 LATE_CLOSES_IN_A_ROW = 8
-# Some close when asked to without saying that they will. This is how long they have to show it.
+# Some servers close when asked to, without announcing it in a header. They get this long to do so.
 CLOSING_S = 0.1
 
 _WEIGHT_OF_NEWEST = 0.05

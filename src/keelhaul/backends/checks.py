@@ -12,7 +12,8 @@ from keelhaul.backends.loops import looped_to_limit
 from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.routing.interface import Fault
 
-# Servers have many names for each ending. One that is not known shows no cut, and is a stop.
+# Servers have many names for each ending. An unknown name is no evidence of a cut, so it counts as
+# "stop".
 _BROKEN_OFF = re.compile(
     r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
     r"|insufficient|incomplete|unfinished|overload|unload"

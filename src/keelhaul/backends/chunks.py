@@ -136,7 +136,8 @@ def _decode_leniently(data: bytes) -> Chunk:
     try:
         return msgspec.convert(json.loads(data, object_hook=_with_plain_content), NamedChunk)
     except _MALFORMED:
-        # Skipping it could leave a hole in the text.
+        # An event that cannot be decoded fails the attempt, since skipping it could leave a hole in
+        # the text.
         raise AttemptError(Fault.BROKEN, "the stream held a malformed chunk") from None
 
 

@@ -24,7 +24,10 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
     takes_stream_options: bool = True
 
     def amended(self, error: AttemptError, *, sent_system: bool) -> "Dialect | None":
-        """Another to try, if the error may be about a choice of ours. Each change is made once."""
+        """A dialect to try next, if the error may be about how we wrote the request.
+
+        Each change is tried once.
+        """
         # llama.cpp answers 500 when a chat template refuses the messages.
         if error.fault not in (Fault.REJECTED, Fault.BROKEN):
             return None

@@ -22,13 +22,14 @@ from keelhaul.routing.interface import Fault
 
 # A format is checked at once if that takes less CPU than this, and otherwise on a thread.
 QUICK_CHECK_S = 0.002
-# There it gets several times what any ordinary schema needs for the output's length.
+# On the thread, a check gets several times the CPU that an ordinary schema needs for an output of
+# that length.
 LONG_CHECK_S = 0.25
 LONG_CHECK_S_PER_CHAR = 20e-6
 
 _UNCHECKED = ("pattern", "format", "$dynamicRef", "$recursiveRef")
 _HAS_UNCHECKED = re.compile(r'"(pattern|format)": "|"patternProperties": |"\$ref": "[^#]')
-# These would turn a keyword that always passes into a false refusal.
+# Unchecked keywords always pass, so under one of these they could wrongly reject a valid output.
 _NEGATIONS = ("not", "if", "contains", "unevaluatedProperties", "unevaluatedItems")
 
 _deadline: ContextVar[float] = ContextVar("deadline")
@@ -93,7 +94,7 @@ def _first_error(value: object, schema: dict[str, Any]) -> jsonschema.Validation
 
 
 def _without_escapes(members: dict[str, Any]) -> dict[str, Any]:
-    """Drop what the library would act on behind the back of the keywords below."""
+    """Drops the schema members that would make the library bypass the guarded keywords below."""
     if isinstance(members.get("$schema"), str):
         del members["$schema"]  # it would switch to the library's own validator
     if members.pop("patternProperties", None) is not None:
@@ -126,7 +127,7 @@ def _timed(keyword: Keyword, *arguments: Any) -> Any:
 def _unique_items(
     validator: Any, wanted: bool, value: object, schema: object
 ) -> Iterator[jsonschema.ValidationError]:
-    """The library's own compares every pair of objects."""
+    """Takes linear time, where the library's own check compares every pair of objects."""
     if wanted and isinstance(value, list):
         distinct = {json.dumps(item, sort_keys=True) for item in value}
         if len(distinct) < len(value):

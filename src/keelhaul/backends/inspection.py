@@ -100,7 +100,8 @@ class _Inspector:
     async def _check_context(self, model: Model, card: Card, finding: Finding) -> None:
         window = _context_window(card)
         if window is None and ":" in str(card.get("id")):
-            # A tag suggests Ollama, which tells only of the models that a request has loaded.
+            # An id with a tag suggests Ollama, which reports a model's context only once a request
+            # has loaded it.
             window = await loaded_context(self._pool, finding.url, model)
         if window is not None and window < model.context_tokens:
             finding.warnings.append(
@@ -108,7 +109,7 @@ class _Inspector:
             )
 
     async def _check_sample(self, model: Model, finding: Finding) -> None:
-        """A real request, because a wrong key can pass every health check."""
+        """Sends a real request, because a wrong key can pass every health check."""
         outcome = await self._try(model, finding.url)
         for pause_s in BUSY_PAUSES_S:
             if isinstance(outcome, Failure) and outcome.fault is Fault.OVERLOADED:

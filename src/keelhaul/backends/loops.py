@@ -6,7 +6,7 @@ Near repetition is left alone: lists, tables and code are full of it.
 LEAST_REPEATS = 3
 # A stream is stopped only once this much of it repeats, since a false alarm costs a retry.
 RUNAWAY_CHARS = 1000
-# Text that also ran into a limit needs less.
+# Less repetition is enough for text that also ran into a token limit.
 AT_LIMIT_CHARS = 200
 # Text too short for that is a loop if half of it is one passage, this many times over.
 SHORT_TEXT_REPEATS = 24

@@ -43,7 +43,10 @@ class _Counted(msgspec.Struct):
 
 
 async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
-    """The context that the model is running with. Old versions and some proxies do not tell."""
+    """The context that the model is running with.
+
+    Old versions and some proxies do not report it.
+    """
     target = route("GET", server.rstrip("/").removesuffix("/v1"), "/api/ps", model.api_key)
     try:
         _, body = await fetch(pool, target, None, _LISTING_TIMEOUT_S)
@@ -56,7 +59,7 @@ async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
 
 
 async def require_whole_prompt(pool: Pool, stream: Stream, completion: Completion) -> None:
-    """Raises AttemptError, also when there is no telling."""
+    """Raises AttemptError if the prompt was cut, or if that cannot be ruled out."""
     read, written = completion.prompt_tokens, completion.output_tokens
     if read is None:
         raise AttemptError(Fault.BROKEN, "Ollama sent no usage, so a cut prompt would go unseen")

@@ -13,7 +13,7 @@ _CONTEXT_OVERFLOW = re.compile(
     r"|`inputs` (tokens \+|must have less)",
     re.IGNORECASE,
 )
-# llama.cpp's slots may share one cache. When it is full, every request that is running gets this.
+# llama.cpp's slots may share one cache. When it is full, every running request gets this error.
 _FULL_CACHE = re.compile(r"context size has been exceeded|\bKV (cache|size|slot)", re.IGNORECASE)
 _OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
 _TOO_LARGE = re.compile(

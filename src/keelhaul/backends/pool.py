@@ -9,7 +9,8 @@ from urllib.parse import urlsplit
 
 from keelhaul.backends.connection import Connection, SecureConnection
 
-# Model servers close theirs after 5 s. Expiry is checked each second.
+# Idle connections are dropped before model servers close them, which is after 5 s. Expiry is
+# checked each second.
 IDLE_S = 3.0
 MAX_IDLE_PER_ORIGIN = 512
 # A batched stream has a connection of its own, which must not mean a name lookup for every step.
@@ -71,7 +72,9 @@ class Pool:
         return ssl.create_default_context()
 
     def take(self, origin: Origin) -> Connection | None:
-        """The longest idle, so that spares stay open for the next burst."""
+        """Takes the connection that has been idle longest, so that spares stay open for the next
+        burst.
+        """
         idle = self._idle.get(origin)
         while idle:
             _, connection = idle.pop(0)

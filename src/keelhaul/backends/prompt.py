@@ -17,7 +17,7 @@ from keelhaul.routing.interface import Attempt
 
 _SYSTEM_ROLES = ("system", "developer")
 _GAP = "\n\n"
-# One token in every vocabulary, however often it is repeated.
+# This is one token in every vocabulary, however often it is repeated.
 _FILLER = " the"
 _USAGE = {"include_usage": True}
 _encode = msgspec.json.Encoder().encode
@@ -122,7 +122,9 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
 def _tool_answers(
     steps: tuple[StepRequest, ...], earlier: tuple[StepResult, ...]
 ) -> dict[int, dict[str, int]]:
-    """By the step that called tools and then by call: the step that first answered."""
+    """Maps each step that called tools, and each of its calls, to the step that first
+    answered it.
+    """
     answers: dict[int, dict[str, int]] = {}
     for index, result in enumerate(earlier):
         call_id = steps[index].tool_call_id

@@ -18,7 +18,8 @@ def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None
     closings = [match.span() for match in itertools.islice(found, _MOST_MENTIONS)]
     unquoted = (span for span in closings if not _is_quoted(text, *span))
     if text.lstrip().startswith(opening):
-        # Quotes may pair by chance, so in the end a quoted tag is better than none.
+        # Quotes may pair up by chance, so if every closing tag looks quoted, one of them is used
+        # anyway.
         _, end = next(itertools.chain(unquoted, closings if is_whole else ()), (0, len(text)))
         return text[end:].lstrip("\r\n")
     for start, end in unquoted:
@@ -34,7 +35,7 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
     if text.count("```", 0, start) % 2 and text.find("```", end) >= 0:
         return True
     before, after = text[:start].rpartition("\n")[2], text[end:].partition("\n")[0]
-    # An apostrophe is rarely a quote, so it counts only when it hugs the tag.
+    # An apostrophe is rarely a quote, so it counts as one only directly beside the tag.
     if before.endswith(("'", "\u2018", "`")) and after.startswith(("'", "\u2019", "`")):
         return True
     return any(

@@ -22,7 +22,8 @@ _PLAIN = re.compile(
     re.ASCII,
 )
 _OPENING, _CLOSING = "([{'\"`", ")]}'\"`,.:;!?"
-# What follows one of these is a name or a number that looks as plain as any other.
+# The word after one of these is hidden, since a host name or a port looks like any other word or
+# number.
 _INTRODUCTIONS = frozenset({"host", "hostname", "port", "bearer"})
 
 

@@ -8,7 +8,7 @@ from typing import cast
 
 import click
 
-# Our arrays are small, and a pool of threads in each of many processes only costs.
+# Our arrays are small, so a pool of BLAS threads in each of many processes would only waste CPU.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 # The package in `benchmarks/` adds these commands. It is not part of the wheel.

@@ -41,7 +41,8 @@ def command(data: Path, target: Path) -> None:
 def _require_every_worker(data: Path) -> None:
     if (identity := read_identity(data)) and identity.layout:
         if identity.current.stage is not Stage.STABLE:
-            # Partitions that were copied at different stages of it could not be restored.
+            # Partitions that were copied at different stages of a change of membership could not be
+            # restored.
             raise StorageError("A change of membership is under way")
         for partition in range(identity.layout.partitions):
             if not (folder := worker_folder(data, partition)).is_dir():

@@ -15,7 +15,7 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config
 
 _POLL_S = 0.25
-# For new nodes that are still starting.
+# How long to wait for new nodes that are still starting.
 _BEGIN_WITHIN_S = 20.0
 
 

@@ -46,7 +46,7 @@ async def command(
 
 
 def interval(hits: int, trials: int) -> tuple[float, float]:
-    """Wilson's, which holds for few trials and for shares near 0 or 1."""
+    """The Wilson score interval, which holds for small samples and for shares near 0 or 1."""
     middle = (hits + _Z**2 / 2) / (trials + _Z**2)
     half = _Z * math.sqrt(hits * (trials - hits) / trials + _Z**2 / 4) / (trials + _Z**2)
     return max(middle - half, 0.0), min(middle + half, 1.0)

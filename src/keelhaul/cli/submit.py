@@ -11,7 +11,7 @@ from keelhaul.cli._job_files import read_jobs
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError, OutcomeUnknown, Unavailable
 
-# After one of these, the remaining jobs would only meet the same.
+# After one of these errors the remaining jobs are not sent, since they would get the same.
 _HOPELESS = (Denied, Unavailable, OutcomeUnknown)
 
 

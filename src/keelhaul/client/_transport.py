@@ -1,4 +1,7 @@
-"""Getting one request answered by whichever node can: fail-over, back-off and doubt."""
+"""Gets one request answered by whichever node can, with fail-over and back-off.
+
+It also tracks whether a try that got no answer may have taken effect.
+"""
 
 import asyncio
 import logging

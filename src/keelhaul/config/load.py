@@ -66,7 +66,7 @@ def _parse(text: str) -> dict[str, Any]:
 
 
 def _culprit(text: str, error: str) -> str:
-    """Name a character pasted from a document, which looks just like the right one."""
+    """Names an invisible or look-alike character, such as one pasted from a document."""
     place = re.search(r"line (\d+), column (\d+)", error)
     found = text.split("\n")[int(place[1]) - 1][int(place[2]) - 1 :][:1] if place else ""
     if found.isascii():
@@ -109,7 +109,7 @@ def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
 
 def _suggestion(name: str, known: list[str]) -> str:
     nearest = difflib.get_close_matches(name.lower(), known, n=1, cutoff=0)[0]
-    # A key under the wrong heading is spelled right, so its nearest neighbour would mislead.
+    # A key under the wrong heading is spelled right, so suggesting a similar key would mislead.
     homes = [heading for heading, names in _keys_by_heading().items() if name in names]
     home = f' ("{name}" belongs under {" or ".join(homes)})' if homes else ""
     return f'the nearest known one is "{nearest}"{home}'
@@ -149,7 +149,7 @@ def _resolve_secrets(document: dict[str, Any], folder: Path) -> None:
 
 
 def _secret(written: str, folder: Path) -> str:
-    """Unlike the environment, a file can change under a running node, so keys can rotate."""
+    """Resolves `env:` and `file:`. A file is read at each reload, which lets keys rotate."""
     if written.startswith("env:"):
         variable = written.removeprefix("env:").strip()
         source = f"the environment variable {variable}"

@@ -48,7 +48,9 @@ def peer_client_context(config: Config) -> ssl.SSLContext | None:
 def _listening_context(
     config: Callable[[], Config], choose: Callable[[_Contexts], ssl.SSLContext]
 ) -> ssl.SSLContext | None:
-    """A socket keeps the context that it was opened with, so that one defers to the newest."""
+    """A socket keeps the context that it was opened with, so that context switches each new
+    connection to the newest certificates.
+    """
 
     def switch(connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
         if (tls := config().tls) is not None:
@@ -71,7 +73,7 @@ def _read(tls: Tls) -> _Contexts:
     api, server = (_identified(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), tls) for _ in range(2))
     client = _identified(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), tls)
     if tls.authority is None:
-        # Trusting this node's own certificate makes one self-signed one, on every node, enough.
+        # Trusting this node's own certificate lets all nodes share one self-signed certificate.
         client.load_default_certs()
         _trust(client, "certificate", tls.certificate)
     else:
@@ -107,7 +109,7 @@ def _identified(context: ssl.SSLContext, tls: Tls) -> ssl.SSLContext:
     _require_readable("certificate", tls.certificate)
     _require_readable("private_key", tls.private_key)
     try:
-        # An empty password, because OpenSSL would otherwise wait for one on the terminal.
+        # The password is empty, because OpenSSL would otherwise wait for one on the terminal.
         context.load_cert_chain(tls.certificate, tls.private_key, password=b"")
     except ssl.SSLError as error:
         raise ConfigError(

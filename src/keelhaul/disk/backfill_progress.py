@@ -16,7 +16,8 @@ class BackfillProgress:
         for page in pages:
             if page.rows:
                 self.jobs_copied += len(page.rows)
-                # From its first row, because those before it may have expired long ago.
+                # A page is counted from its first row, because the indexes before it may have
+                # expired long ago.
                 self._indexes_copied += page.through - page.rows[0].index + 1
 
     def jobs_left(self, shards: Iterable[Shard]) -> int:

@@ -39,12 +39,14 @@ class DiskMonitor:
             self._discount_copying()
             self.space.measure(now, disk.archive.used_bytes, disk.archive.reusable_bytes)
             self._commits.compact_if_due(now, short_of_space=self.space.low)
-            # A node that gives up a copy counts for nothing, so the others must be a majority.
+            # A node that discards its archive stops counting toward a majority, so it may do that
+            # only if the other nodes are one.
             whole = [n for n, f in replica.detector.up_peers().items() if not f.backfilling]
             spare = replica.membership.is_quorum(whole)
             if self._archiver.damaged and spare:
                 raise ArchiveDamaged
-            # These hold the text of jobs that may since have been deleted.
+            # Damaged files that were set aside may hold the text of jobs that have since been
+            # deleted.
             while disk.leftovers and (replica.up or (self.space.low and spare)):
                 await asyncio.to_thread(shutil.rmtree, disk.leftovers.pop(), ignore_errors=True)
             await self._mark(incomplete=replica.backfilling)

@@ -32,7 +32,7 @@ class WorkerDisk:
     replica: Replica
     # The router's saved state. It can be learned again, so damage only discards it.
     learned: bytes | None
-    # Damaged files that were set aside, and that peers can make redundant.
+    # Damaged files that were set aside. They are removed once the peers have replaced their data.
     leftovers: list[Path]
 
 
@@ -89,9 +89,10 @@ def _open_archive(folder: Path, *, dispensable: bool) -> Archive:
 
 
 def _cover_lone_log(folder: Path, identity: Identity, archive: Archive, *, vouched: bool) -> None:
-    """A replica drops a log that its archive falls short of, to copy both from peers.
+    """Keeps a lone node's log when its archive lacks jobs that the log counts on.
 
-    With no peers, that would lose the unfinished jobs along with the ended ones.
+    A replica normally drops such a log, and copies both from its peers. With no peers, that would
+    lose the unfinished jobs along with the ended ones.
     """
     outbox = Outbox()
     shards = [Shard(n, identity.founding, Coverage(), outbox) for n in range(identity.shards)]
@@ -112,7 +113,7 @@ def _cover_lone_log(folder: Path, identity: Identity, archive: Archive, *, vouch
 
 
 def _clock_id() -> str:
-    """The same for two starts only if the monotonic clock ran on between them."""
+    """An id that is equal for two starts only if the monotonic clock kept running between them."""
     try:
         boot = Path("/proc/sys/kernel/random/boot_id").read_text()
     except OSError:

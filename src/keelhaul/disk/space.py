@@ -12,7 +12,8 @@ _RESERVE_SHARE = 0.15
 _SAMPLE_EVERY_S = 5.0
 _SAMPLES = 120
 _LEAST_SAMPLES = 6
-# Longer than the logs take to grow and be compacted, which frees what they took.
+# A span must be longer than a log takes to grow and be compacted, or that cycle would look like a
+# trend.
 _SPAN_SAMPLES = 26
 
 
@@ -29,11 +30,12 @@ class DiskSpace:
         self.full_in_s: float | None = None
         self._folder = folder
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLES)
-        # How many of the newest show what the disk's other users normally take.
+        # How many of the newest samples were taken while no node on this disk was copying ended
+        # jobs.
         self._shared_samples = 0
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
-        """The last two are the archive's: what it holds, and the gaps that it will fill first."""
+        """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""
         usage = shutil.disk_usage(self._folder)
         reserve = min(_RESERVE_BYTES, _RESERVE_SHARE * usage.total)
         room = usage.free + reusable_bytes - reserve
@@ -46,7 +48,9 @@ class DiskSpace:
         self.full_in_s = max(0, room) / bytes_per_s if bytes_per_s > 0 else None
 
     def discount_copying(self, *, is_own: bool) -> None:
-        """Ended jobs that this worker or a neighbour copies from peers are no lasting growth."""
+        """Discards samples taken while ended jobs were copied from peers, as that growth will not
+        last.
+        """
         self._shared_samples = 0
         if is_own:
             self._samples.clear()

@@ -1,4 +1,4 @@
-"""A thread for blocking calls that are frequent enough for an executor's futures to cost."""
+"""A thread for blocking calls that are so frequent that a thread pool's futures cost too much."""
 
 import asyncio
 import threading

@@ -11,18 +11,18 @@ import time
 _BATCH_WAIT_S = 0.001
 # A turn of the loop that is this short found nothing to do.
 _EMPTY_TURN_S = 0.000_025
-# EventBatching starts once this many events have come within the time below.
+# Batching starts once this many events have come within the time below.
 _BUSY_EVENTS = 20
 _BUSY_WITHIN_S = 0.025
 
-# Held all the time, so that trying to take it is a sleep that another thread can end.
+# This lock is always held, so waiting for it is a sleep that another thread can cut short.
 _alarm = threading.Lock()
 _alarm.acquire()
 _alarm_guard = threading.Lock()
 
 
 def end_batch_wait() -> None:
-    """For a thread whose result a commit is waiting for."""
+    """Wakes the loop early. A thread calls this when a commit is waiting for its result."""
     with _alarm_guard:
         if _alarm.locked():
             _alarm.release()
@@ -38,7 +38,7 @@ class EventBatching:
         self._just_napped = False
 
     def stir(self, now: float) -> None:
-        """Something happened."""
+        """Counts one event, and starts batching if events have become frequent."""
         if self._watching:
             return
         if now - self._counting_since > _BUSY_WITHIN_S:

@@ -1,10 +1,10 @@
 """Collects cyclic garbage in short pauses, and only while there is any.
 
 Left alone, the collector scans every job in flight every few seconds, which stops a worker for a
-tenth of a second. Nearly everything here is freed by reference counts, and even one look at each
-new object takes a twentieth of a worker's time. So a sample of them gets a look, and the others are
-set aside unseen unless the sample held garbage. All are scanned when memory has grown or minutes
-have passed.
+tenth of a second. Nearly everything here is freed by reference counts, and even scanning each new
+object once takes a twentieth of a worker's time. So only the objects made in a short sample period
+are scanned, and the others are frozen unscanned unless the sample held garbage. All are scanned
+when memory has grown or minutes have passed.
 """
 
 import asyncio
@@ -14,13 +14,15 @@ import resource
 import time
 
 _LOOK_S = 0.1
-# Between samples, while they hold no garbage.
+# The time between samples, while the samples hold no garbage.
 _UNSEEN_S = 1.9
-# Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
+# The largest share of the time to spend scanning. In a flood each scan meets thousands of requests
+# in flight, so scans become rarer.
 _MOST_SHARE = 0.02
-# While jobs pile up, a longer gap means a longer look, and so a longer gap again.
+# The gap has a bound, because while jobs pile up a longer gap means a longer scan, and so a longer
+# gap again.
 _LONGEST_GAP_S = 0.3
-# A range, so that nodes which start together do not pause together.
+# The interval is drawn at random, so that nodes which start together do not pause together.
 _FULL_SCAN_S = (300, 600)
 _GROWTH_KIB = 256 << 10
 

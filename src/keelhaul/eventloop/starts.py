@@ -9,9 +9,11 @@ import asyncio
 import time
 from collections.abc import Callable
 
-# In CPU time, since no holding back shortens a turn that another process interrupts.
+# The budget for one turn. It is in CPU time, because starting fewer steps cannot shorten a turn
+# that another process interrupts.
 _TURN_S = 0.004
-# Of the rest of a turn that is too long already, so that a flood of requests cannot stop all jobs.
+# A turn that is already over budget still spends this share of its length on starting steps, so
+# that a flood of requests cannot stop all jobs.
 _LEAST_SHARE = 1 / 8
 
 

@@ -119,7 +119,7 @@ class LocalCluster:
         return [self.children[name] for name in names or self.children]
 
     def _is_ready_beside(self, name: str, others: Sequence[str]) -> bool:
-        # A cluster forms only with every node, so the one to blame may be another.
+        # A cluster forms only when every node is up, so the cause may be in another node's log.
         for other in others:
             self.children[other].require_alive(f"Node {other}")
         return self.is_ready(name)

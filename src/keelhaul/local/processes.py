@@ -62,7 +62,7 @@ class Child:
         return self.exit_code is None
 
     def signal(self, number: int) -> None:
-        """Signal the first process only, as a service manager would."""
+        """Signals the first process only, as a service manager would."""
         self._process.send_signal(number)
 
     def pause(self) -> None:
@@ -160,7 +160,7 @@ def _guardian_pipe() -> int:
 
 
 def _dismiss_guardian(parent: int, process: subprocess.Popen[bytes], pipe: int) -> None:
-    """So that after a normal exit, nothing of ours is left even for an instant."""
+    """Stops the guardian at a normal exit, so that no process of ours outlives this one."""
     if os.getpid() == parent:
         with contextlib.suppress(BrokenPipeError):
             os.write(pipe, b"\n")

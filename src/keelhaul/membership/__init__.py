@@ -1,1 +1,1 @@
-"""Whose a data folder is, and how nodes find each other and form a cluster."""
+"""Which node a data folder belongs to, and how nodes find each other and form a cluster."""

@@ -1,4 +1,4 @@
-"""Getting a node a layout: by founding a new cluster, or from the peers of an existing one."""
+"""Founds a new cluster, or learns the layout of an existing one from its members."""
 
 import asyncio
 import logging
@@ -85,10 +85,13 @@ class Formation:
         return {n.name: n.peer for n in self._config().nodes if n.name != self._identity.name}
 
     def _remember(self, peer: Identity) -> None:
-        """Otherwise new nodes could found a second cluster with a member that lost its disk."""
+        """Saves that this node has met a cluster.
+
+        Otherwise new nodes could found a second one together with a member that lost its disk.
+        """
         if peer.layout is not None and self._identity.met is None:
             self._identity = replace(self._identity, met=peer.layout.id)
-            # Not in a thread: the peer may act on this greeting at once.
+            # The write blocks the loop on purpose, since the peer may act on this greeting at once.
             self._identity.save(self._data)
             self.introductions.mesh.greeting = encode_greeting(self._identity, 0)
 
@@ -160,7 +163,8 @@ class Formation:
         ports = min([MAX_WORKERS, *(b[1] - a[1] for a, b in pairwise(peers) if a[0] == b[0])])
         workers = config.cluster.workers
         if workers is None and len(peers) == 1:
-            # With no peers a partition costs no messages, and a worker with its own saves two hops.
+            # A lone node's partitions cost no messages, and a worker that keeps its own saves two
+            # hops.
             workers = default_workers(config.models, 1, len(os.sched_getaffinity(0)))
         return config.cluster.partitions or default_partitions(config.models, workers, ports)
 

@@ -1,4 +1,4 @@
-"""Whose disk a data folder is, and how a worker introduces itself to its peers."""
+"""Which node a data folder belongs to, and how a worker introduces itself to its peers."""
 
 import os
 from collections.abc import Callable, Mapping
@@ -23,7 +23,7 @@ DISK_FORMAT = FORMAT_VERSION
 
 
 class CannotStart(Exception):
-    """The operator has to change something first."""
+    """The process cannot start until the operator changes something."""
 
 
 class ClusterLayout(msgspec.Struct, frozen=True):
@@ -31,9 +31,11 @@ class ClusterLayout(msgspec.Struct, frozen=True):
 
     id: bytes
     partitions: int = msgspec.field(name="workers")
-    # The disks that were empty then. One that has not yet joined has lost nothing.
+    # The ids of the disks that were empty at formation. A node with one of these that has not yet
+    # joined has lost nothing.
     founders: tuple[bytes, ...]
-    # In each partition. Disk format 1 leaves it out, and has one for each founder.
+    # The number of logs in each partition. Disk format 1 leaves it out, and has one for each
+    # founder.
     shards: int | None = None
 
     def require_same(self, other: "ClusterLayout") -> None:
@@ -57,7 +59,7 @@ class Identity(msgspec.Struct, frozen=True):
     layout: ClusterLayout | None = msgspec.field(default=None, name="charter")
     # The folder holds data but had lost this file, so it must not help to found a new cluster.
     orphaned: bool = False
-    # These are left out while they are those of the founding.
+    # These two are None until the membership has changed since the cluster formed.
     id: int | None = None
     membership: Membership | None = None
     # The id of the first cluster that this node was in touch with while it waited to join one.
@@ -101,7 +103,7 @@ class Identity(msgspec.Struct, frozen=True):
         return {m.name: m.peer or self.addresses.get(m.name, "") for m in members}
 
     def emptied(self) -> "Identity":
-        """That of a node which waits to join this cluster afresh."""
+        """The identity with which this node waits to join the same cluster afresh."""
         met = self.met if self.layout is None else self.layout.id
         return Identity(DISK_FORMAT, self.name, (self.name,), os.urandom(16), met=met)
 

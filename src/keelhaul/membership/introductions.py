@@ -62,13 +62,13 @@ class Introductions:
         raise Unwelcome("")
 
     def connected(self, peer: int, link: Link) -> None:
-        """Nobody is welcome."""
+        """Never called, since every connection is closed after the greetings."""
 
     def received(self, link: Link, message: memoryview) -> None:
-        """Nobody is welcome, so nothing arrives."""
+        """Never called, since no connection is kept."""
 
     def disconnected(self, link: Link) -> None:
-        """Nobody is welcome, so nobody leaves."""
+        """Never called, since no connection is kept."""
 
     def _numbered(self) -> dict[int, tuple[str, int]]:
         return dict(enumerate(map(split_address, self._addresses().values())))

@@ -14,7 +14,7 @@ from keelhaul.membership.introductions import Introductions
 
 _log = logging.getLogger(__name__)
 _ASK_PEERS_S = 2.0
-# Any member dials a node several times in this long.
+# Within this time, any live member dials a node several times.
 _LISTEN_S = 0.5
 
 

@@ -10,10 +10,11 @@ from typing import cast
 from keelhaul.clock import PauseAwareClock
 
 FORMAT = b"keelhaul-peer-2\n"
-# A quiet connection may have carried nothing for a second before its peer even stalls.
+# A connection is closed after this much silence. It allows for a second without traffic before the
+# peer even stalls.
 SILENCE_S = 3.5
 ROUND_S = 0.25
-# Two rounds, even if the second comes a little early.
+# A keep-alive is due every second round, even if that round comes a little early.
 _PULSE_S = 0.45
 _NONCE_BYTES = 16
 _PROOF_BYTES = 32
@@ -118,7 +119,7 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if time.monotonic() - self._pulsed_at > SILENCE_S:
-            # What piled up while this process was stopped is too old to pass for news.
+            # Messages that piled up while this process was stopped are too old to act on.
             self.close()
             return
         if self.peer is not None:
@@ -158,7 +159,8 @@ class Link(asyncio.Protocol):
             self.close("its cluster secret differs")
             return
         if not self.dialled:
-            # Only now, so that a stranger who dials in learns nothing.
+            # The greeting is sent only after the other end's proof, so a stranger who dials in
+            # learns nothing.
             self._greet()
         self._limit = _MAX_MESSAGE_BYTES
         self.on_message = Link._ignore

@@ -55,7 +55,7 @@ class Mesh:
         listener: Listener,
     ) -> None:
         """`addresses` says whom to dial, and may change at any time."""
-        # For new connections. The owner may replace it.
+        # It is sent on each new connection, and the caller may replace it.
         self.greeting = greeting
         self.outgoing: dict[int, Link] = {}
         # By peer: why the last connection to it was refused, by either end.
@@ -101,7 +101,7 @@ class Mesh:
                 link.close()
 
     def pulse(self) -> None:
-        """Show on every quiet connection that this process runs."""
+        """Sends a keep-alive on every connection that has been quiet."""
         now = time.monotonic()
         for link in self._links:
             link.pulse(now)
@@ -118,7 +118,7 @@ class Mesh:
                 link.write(data)
 
     def send_when_encoded(self, peer: int, message: asyncio.Future[bytes]) -> None:
-        """Keeps its place: whatever is sent to that peer meanwhile waits behind it."""
+        """Sends a message that is still being encoded. Later ones to that peer wait behind it."""
         if (link := self.outgoing.get(peer)) is not None:
             self._queued.setdefault(link, deque()).append(message)
             message.add_done_callback(lambda _: self._send_queued(link))
@@ -146,13 +146,13 @@ class Mesh:
         )
 
     async def _keep_accepting(self, listening: socket.socket, tasks: asyncio.TaskGroup) -> None:
-        """Anyone can connect, so the oldest that has proved nothing makes room for the next."""
+        """Anyone can connect, so at the limit the oldest unauthenticated connection is closed."""
         listening.setblocking(False)
         while True:
             try:
                 accepted, _ = await asyncio.get_running_loop().sock_accept(listening)
             except OSError:
-                # As when the process is out of file descriptors.
+                # This happens when the process is out of file descriptors, for example.
                 await asyncio.sleep(_REDIAL_S)
                 continue
             if len(self._strangers) >= _MAX_STRANGERS:

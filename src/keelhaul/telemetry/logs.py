@@ -14,7 +14,7 @@ LEVEL_VARIABLE = "KEELHAUL_LOG_LEVEL"
 MAX_FIELD_CHARS = 2_000
 
 _BUILT_IN = {*vars(logging.makeLogRecord({})), "message", "asctime"}
-# A second line of defence: callers do not log these in the first place.
+# These fields are never written, in case a caller logs one by mistake.
 _WITHHELD = {
     *("input", "instruction", "output", "prompt", "text", "body", "metadata"),
     *("token", "secret", "api_key", "authorization", "password"),
