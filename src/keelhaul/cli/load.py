@@ -30,7 +30,9 @@ _SECONDS = Number(0, 1e6)
 @click.option("--world", "world_name", type=click.Choice(list(WORLDS)), default=QUILLMARK.name)
 @click.option("--speed", type=POSITIVE, default=1.0, help="The same as the servers'.")
 @click.option("--seed", type=int, default=1, help="Chooses the jobs and their times.")
-@click.option("--follow", type=click.Choice(["poll", "events"]), default="poll")
+@click.option("--follow", type=click.Choice(["poll", "events", "feed"]), default="poll")
+@click.option("--labelled", type=Number(0, 1), default=0.0, help="The share that gets feedback.")
+@click.option("--background", is_flag=True, help="Submit background jobs, as the tenant batch.")
 @click.option("--processes", type=click.IntRange(1, 256), help="Default: follows the rate.")
 @click.option("--steps", type=click.IntRange(1, MAX_STEPS), help="Give every job this many.")
 @click.option("--input-chars", type=click.IntRange(1, 1 << 24), help="Give every input this size.")
@@ -54,7 +56,9 @@ def command(config: Path | None, urls: tuple[str, ...], as_json: bool, **fields:
     else:
         Console(markup=False).print(timeline_table(report), figures_table(figures(report)))
     if not report.kept_promises:
-        raise click.ClickException("Jobs were lost, or their chains of outputs were broken.")
+        raise click.ClickException(
+            "Jobs were lost or repeated, or their chains of outputs were broken."
+        )
     if not report.total.completed:
         raise click.ClickException("No job completed.")
 

@@ -38,7 +38,7 @@ def add_ended_jobs(nodes: Sequence[Path], job: Sequence[JobRecord], count: int) 
     partitions = len(list(nodes[0].glob("worker-*")))
     ids = []
     for partition in range(partitions):
-        disks = [_open(node, partition) for node in nodes]
+        disks = [open_disk(node, partition) for node in nodes]
         first = disks[0]
         first.archive.store(first.replica.unarchived())
         copies = zip(*(disk.replica.shards for disk in disks), strict=True)
@@ -58,14 +58,14 @@ def add_ended_jobs(nodes: Sequence[Path], job: Sequence[JobRecord], count: int) 
             first.archive.store(list(map(Run, range(len(logs)), rows, indexes)))
             ids.append(rows[shard][0].job_id)
         for disk in disks:
-            _skip_to(disk, indexes, [log.last for log in logs])
+            skip_to(disk, indexes, [log.last for log in logs])
         for disk in disks[1:]:
             shutil.rmtree(disk.folder / "archive")
             shutil.copytree(first.folder / "archive", disk.folder / "archive")
     return ids
 
 
-def _open(node: Path, partition: int) -> WorkerDisk:
+def open_disk(node: Path, partition: int) -> WorkerDisk:
     if (identity := read_identity(node)) is None:
         raise FileNotFoundError(f"{node} is not a node's folder")
     folder = worker_folder(node, partition)
@@ -85,7 +85,7 @@ def _copy(job: Sequence[JobRecord], key_hash: bytes, index: int, last: Entry) ->
     return ledger.newest_row[key_hash]
 
 
-def _skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> None:
+def skip_to(disk: WorkerDisk, indexes: list[int], last_entries: list[Entry]) -> None:
     """Leaves the log as if it had held the new jobs, and been trimmed since."""
     for shard, index, last in zip(disk.replica.shards, indexes, last_entries, strict=True):
         image = replace(shard.ledger.image(index), last_ended_s=last.time_s)

@@ -1,6 +1,7 @@
 """One job from a client's side: submit it, wait for its end and grade it."""
 
 import asyncio
+import itertools
 import random
 import time
 import uuid
@@ -10,6 +11,7 @@ import aiohttp
 import msgspec
 
 from keelhaul.jobs.request import JobRequest
+from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import NodeLink, Nodes
 from keelhaul.sim.load.plan import LoadPlan
@@ -42,7 +44,15 @@ _SETBACKS = (_Refused, aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 
 
 class Customer:
-    def __init__(self, plan: LoadPlan, nodes: Nodes, ledger: Ledger, started_at: float) -> None:
+    def __init__(
+        self,
+        plan: LoadPlan,
+        nodes: Nodes,
+        ledger: Ledger,
+        started_at: float,
+        feed: Feed | None = None,
+    ) -> None:
+        self._feed, self._labelled, self._is_patient = feed, plan.labelled, plan.background
         self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
         self._model_ids = dict(plan.model_ids)
@@ -53,6 +63,8 @@ class Customer:
         """When cancelled, notes the job as unanswered or unfinished."""
         self._note(Event.OFFERED, due_s)
         event = Event.UNANSWERED
+        if self._feed is not None:
+            request = msgspec.structs.replace(request, tags=(self._feed.tag,))
         try:
             event, job, node = await self._submit(request)
         finally:
@@ -77,17 +89,39 @@ class Customer:
             self._ledger.notes.tell(f"{job.id} ended differently for two clients")
             self._note(Event.BROKEN, due_s)
         else:
-            self._grade(request, first, due_s)
+            is_right = self._grade(request, first, due_s)
+            self._ledger.notes.count_in_trial(first.trial, ended=1, right=is_right)
+            if random.random() < self._labelled:
+                await self._label(first, is_right)
 
     async def _watch(
         self, job: SeenJob, home: NodeLink | None, input_digest: str, due_s: float
     ) -> SeenJob | None:
-        ended = job if job.ended else await self._await_end(job.id, home)
-        after_s, waits = self._since(due_s), ended.slot_waits if ended else 0
+        if self._feed is not None:
+            ended: SeenJob | None = await self._feed.end_of(job.id)
+        else:
+            ended = job if job.ended else await self._await_end(job.id, home)
         self._ledger.add(
-            Event.NOTIFIED, due_s, after_s, job=int(input_digest, 16), slot_waits=waits
+            Event.NOTIFIED,
+            due_s,
+            self._since(due_s),
+            job=int(input_digest, 16),
+            slot_waits=ended.slot_waits if ended else 0,
+            notice_s=time.time() - ended.created_at - (ended.duration_s or 0) if ended else 0,
         )
         return ended
+
+    async def _label(self, job: SeenJob, is_right: bool) -> None:
+        path, body = f"/v1/jobs/{job.id}/feedback", {"correct": is_right}
+        for tries in itertools.count(1):
+            node = self._nodes.next()
+            try:
+                async with node.request("POST", path, json=body, timeout=_SUBMIT_TIMEOUT) as reply:
+                    await _require_success(node, reply)
+                self._ledger.notes.count_in_trial(job.trial, labelled=1, correct=is_right)
+                return
+            except _SETBACKS as error:
+                await self._back_off("feedback", node, error, tries)
 
     async def _submit(self, request: JobRequest) -> tuple[Event, SeenJob | None, NodeLink | None]:
         body = msgspec.json.encode(request)
@@ -103,9 +137,10 @@ class Customer:
                     await _require_success(node, reply)
                     return Event.ACKNOWLEDGED, decode_job(await reply.read()), node
             except _SETBACKS as error:
-                if isinstance(error, _Refused) and error.code == "busy":
+                is_busy = isinstance(error, _Refused) and error.code == "busy"
+                if is_busy and not self._is_patient:
                     return Event.BUSY, None, None
-                if isinstance(error, _Refused) and error.status < 500:
+                if isinstance(error, _Refused) and error.status < 500 and not is_busy:
                     self._ledger.notes.count(f"rejected: {error}")
                     return Event.REJECTED, None, None
                 tries += 1
@@ -157,7 +192,7 @@ class Customer:
         self._ledger.notes.count(f"{action} repeated: {cause}")
         await asyncio.sleep(random.uniform(0, min(1.0, 0.05 * 2 ** min(tries, 5))))
 
-    def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> None:
+    def _grade(self, request: JobRequest, job: SeenJob, due_s: float) -> bool:
         after_s = self._since(due_s)
         grade = grade_job(self._world, request, job, self._model_ids)
         event = Event.COMPLETED
@@ -170,6 +205,7 @@ class Customer:
         on_time = request.deadline_s is None or after_s <= request.deadline_s
         outcome = len(job.committed), grade.right, on_time
         self._ledger.add(event, due_s, after_s, *outcome, deadline_s=request.deadline_s)
+        return grade.right
 
     def _note(self, event: Event, due_s: float) -> None:
         self._ledger.add(event, due_s, self._since(due_s))
@@ -180,5 +216,5 @@ class Customer:
 
 async def _require_success(node: NodeLink, reply: aiohttp.ClientResponse) -> None:
     node.heard()
-    if reply.status not in (200, 202):
+    if reply.status not in (200, 202, 204):
         raise _Refused(reply.status, await reply.read())

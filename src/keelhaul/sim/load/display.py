@@ -33,6 +33,11 @@ def figures(report: Report) -> dict[str, str]:
     rows["acknowledgement"] = _times(total.acknowledgement_s, "ms")
     if total.busy:
         rows["busy reply"] = _times(total.busy_reply_s, "ms")
+    rows["end until noticed"] = _times(total.notice_s, "ms")
+    for trial, counts in sorted(report.trials.items()) if any(report.trials) else ():
+        rows[f"trial {trial}" if trial else "no trial"] = ", ".join(
+            f"{count:,} {name}" for name, count in counts.items()
+        )
     rows["generator's lag"] = _times(total.lag_s, "ms")
     rows |= {cause: f"{count:,}" for cause, count in report.causes.items()}
     return rows | {f"violation {i}": text for i, text in enumerate(report.examples, 1)}

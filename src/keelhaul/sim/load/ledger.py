@@ -44,6 +44,8 @@ ROW = np.dtype(
         # See `SeenJob.slot_waits`.
         ("slot_waits", "u4"),
         ("deadline_s", "f4"),
+        # From the job's end until its client knew. It needs the nodes' wall clocks to be right.
+        ("notice_s", "f4"),
     ]
 )
 Rows = NDArray[np.void]
@@ -52,8 +54,15 @@ Rows = NDArray[np.void]
 class Notes(msgspec.Struct):
     # Why jobs failed or were rejected, and why requests had to be repeated.
     causes: dict[str, int] = {}
-    # Jobs that were lost or broken.
+    # Jobs that were lost or broken, or came twice in the feed.
     examples: list[str] = []
+    # By trial, or "" for none: the jobs that `ended`, were `right`, `labelled` and `correct`.
+    trials: dict[str, dict[str, int]] = {}
+
+    def count_in_trial(self, trial: str | None, **counts: int) -> None:
+        totals = self.trials.setdefault(trial or "", {})
+        for name, count in counts.items():
+            totals[name] = totals.get(name, 0) + count
 
     def count(self, cause: str) -> None:
         self.causes[cause] = self.causes.get(cause, 0) + 1
@@ -83,9 +92,10 @@ class Ledger:
         job: int = 0,
         slot_waits: int = 0,
         deadline_s: float | None = None,
+        notice_s: float = 0.0,
     ) -> None:
         row = event, due_s, after_s, steps, right, on_time, job, slot_waits, deadline_s or math.inf
-        self._pending.append(row)
+        self._pending.append((*row, notice_s))
 
     def flush(self) -> None:
         with self._path.open("ab") as file:
@@ -110,4 +120,8 @@ def read_notes(folder: Path) -> Notes:
     parts = [msgspec.json.decode(path.read_bytes(), type=Notes) for path in folder.glob("*.notes")]
     causes = sum((Counter(part.causes) for part in parts), Counter[str]())
     examples = [example for part in parts for example in part.examples]
-    return Notes(dict(causes.most_common()), examples[:_EXAMPLES_KEPT])
+    notes = Notes(dict(causes.most_common()), examples[:_EXAMPLES_KEPT])
+    for part in parts:
+        for trial, counts in part.trials.items():
+            notes.count_in_trial(trial, **counts)
+    return notes

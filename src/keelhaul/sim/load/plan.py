@@ -17,6 +17,7 @@ _JOBS_PER_S_A_PROCESS = 400
 _CONNECTIONS_A_PROCESS = 4000
 _USUAL_JOB_S = 20
 _MOST_PROCESSES = 64
+BACKGROUND_TENANT = "batch"
 
 
 class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,7 +39,11 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
     # Jobs offered before this are left out of the report's `warm` figures.
     warmup_s: float = 0.0
     interval_s: float = 10.0
-    follow: Literal["poll", "events"] = "poll"
+    follow: Literal["poll", "events", "feed"] = "poll"
+    # The share of completed jobs whose grade is sent as feedback.
+    labelled: float = 0.0
+    # Background jobs come from a tenant of their own, and have no deadline.
+    background: bool = False
     # Clients that wait for each job, each at the next node in turn.
     waiters: int = 1
     # Wait at the node that acknowledged the job, for a system whose nodes share nothing cheaply.
@@ -77,7 +82,14 @@ class LoadPlan(msgspec.Struct, frozen=True, kw_only=True):
                 tenant=tenant, stretch=self.stretch, input_chars=self.input_chars
             )
             request = _with_steps(job.request, self.steps) if self.steps else job.request
-            yield with_skips(request) if self.skips else request
+            request = with_skips(request) if self.skips else request
+            yield _in_the_background(request) if self.background else request
+
+
+def _in_the_background(request: JobRequest) -> JobRequest:
+    return msgspec.structs.replace(
+        request, priority="background", tenant=BACKGROUND_TENANT, deadline_s=None
+    )
 
 
 def _with_steps(request: JobRequest, count: int) -> JobRequest:

@@ -55,6 +55,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     job_s: Spread | None
     acknowledgement_s: Spread | None
     busy_reply_s: Spread | None
+    # From a job's end until a waiting client knew.
+    notice_s: Spread | None = None
     # How late the generator itself was. If this is large, it was the limit.
     lag_s: Spread | None
 
@@ -68,10 +70,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     timeline: list[Summary]
     causes: dict[str, int]
     examples: list[str]
+    trials: dict[str, dict[str, int]] = {}
 
     @property
     def kept_promises(self) -> bool:
-        return not (self.total.lost or self.total.broken)
+        return not (self.total.lost or self.total.broken or self.examples)
 
 
 def summarize(rows: Rows, start_s: float = 0.0, end_s: float = math.inf) -> Summary:
@@ -88,6 +91,7 @@ def summarize(rows: Rows, start_s: float = 0.0, end_s: float = math.inf) -> Summ
         job_s=spread(completed["after_s"]),
         acknowledgement_s=spread(of[Event.ACKNOWLEDGED]["after_s"]),
         busy_reply_s=spread(of[Event.BUSY]["after_s"]),
+        notice_s=spread(of[Event.NOTIFIED]["notice_s"]),
         lag_s=spread(of[Event.OFFERED]["after_s"]),
     )
 
@@ -105,6 +109,7 @@ def build_report(plan: LoadPlan, rows: Rows, notes: Notes) -> Report:
         ],
         causes=notes.causes,
         examples=notes.examples,
+        trials=notes.trials,
     )
 
 

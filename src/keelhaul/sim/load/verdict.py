@@ -30,6 +30,10 @@ class SeenJob(msgspec.Struct, gc=False):
     steps: list[SeenStep]
     output: str | None = None
     error: SeenError | None = None
+    created_at: float = 0.0
+    duration_s: float | None = None
+    tags: tuple[str, ...] = ()
+    trial: str | None = None
 
     @property
     def ended(self) -> bool:

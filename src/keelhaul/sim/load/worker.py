@@ -3,6 +3,7 @@
 import asyncio
 import sys
 import time
+import uuid
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,9 +12,10 @@ import uvloop
 
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.sim.load.customer import Customer
+from keelhaul.sim.load.feed import Feed
 from keelhaul.sim.load.ledger import Event, Ledger
 from keelhaul.sim.load.nodes import Nodes
-from keelhaul.sim.load.plan import LoadPlan
+from keelhaul.sim.load.plan import BACKGROUND_TENANT, LoadPlan
 
 PLAN_FILE = "plan.json"
 # Holds the `time.monotonic()` at which every process begins.
@@ -31,7 +33,10 @@ async def generate(folder: Path, process: int) -> None:
     while not (folder / START_FILE).exists():
         await asyncio.sleep(0.01)
     started_at = float((folder / START_FILE).read_text())
-    customer = Customer(plan, nodes, ledger, started_at)
+    tenant = BACKGROUND_TENANT if plan.background else None
+    feed = Feed(nodes, ledger, f"load {uuid.uuid4()}", tenant) if plan.follow == "feed" else None
+    follower = asyncio.create_task(feed.follow() if feed else asyncio.sleep(0))
+    customer = Customer(plan, nodes, ledger, started_at, feed)
     arrivals = plan.arrivals(process)
     with suppress(TimeoutError):
         limit_s = started_at + plan.duration_s + plan.drain_s - time.monotonic()
@@ -49,6 +54,7 @@ async def generate(folder: Path, process: int) -> None:
         ledger.notes.count("never sent: the generator fell behind")
         for event in (Event.OFFERED, Event.UNANSWERED):
             ledger.add(event, due_s, plan.duration_s + plan.drain_s - due_s)
+    follower.cancel()
     flusher.cancel()
     collector.cancel()
     ledger.close()
