@@ -28,7 +28,9 @@ class Supply:
         engine.watch, engine._end = self._top_up, self._end
 
     def _top_up(self):
-        engine = self._engine
+        engine, case = self._engine, self._engine.case
+        if engine.now > case.lead_in_s + case.measured_s + case.lead_out_s:
+            return
         while self._held < window(engine.routers[0].background_room(engine.now)):
             job = self._jobs.next_job()
             job.request = replace(job.request, priority="background", deadline_s=None)

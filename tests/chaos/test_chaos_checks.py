@@ -193,6 +193,13 @@ BREACHES = [
     ("lists_are_whole", [page(120, 110, is_last=True)]),
     ("lists_are_whole", [page(120, "completed", 110)]),
     ("lists_are_whole", [page(120, "completed", "completed")]),
+    ("feedback_is_kept", [call("feedback", 105, status=204)]),
+    ("feedback_is_kept", {"audit": call("audit", 300, view("x", "y", correct=False))}),
+    (
+        "feedback_is_kept",
+        [call("feedback", 299, status=204), call("read", 301, view("x", "y", correct=True))],
+    ),
+    ("tags_cover_their_jobs", [call("cancel", 101, code="done")]),
     ("feed_is_exact", [FeedPage("acme", "c", 120, 120.1, [], more=False)]),
     ("feed_is_exact", [FeedPage("acme", n, 120, 120.1, ["job_1"], more=True) for n in "bc"]),
     ("lists_are_current", [page(120, "in_progress")]),

@@ -1,3 +1,4 @@
+import math
 from random import Random
 
 import pytest
@@ -111,18 +112,18 @@ def test_the_second_router_goes_when_background_jobs_stop_and_returns_with_them(
         assert all(server.twin is None for server in pool.router.state.servers.values())
 
 
-@pytest.mark.parametrize("slope", [0.0, 0.5, 4.0])
+@pytest.mark.parametrize("slope", [0.0, 0.5, 2.0])
 def test_the_cost_of_a_full_batch_is_measured(slope):
     batching, random = Batching(), Random(0)
     assert batching.slope == USUAL_SLOPE
     for _ in range(1000):
         fill = random.choice([0.3, 0.4, 1.0])
-        batching.observe(fill, 0.02 * (1 + slope * fill) * random.uniform(0.9, 1.1))
+        batching.observe(fill, 0.02 * math.exp(slope * fill) * random.uniform(0.9, 1.1))
     assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.03)
 
 
 def test_the_quota_falls_as_normal_load_and_the_cost_of_batching_rise():
-    quotas = [[spare_slots(n, 320, 20, slope) for n in (10, 100, 310)] for slope in (0.01, 0.7, 4)]
+    quotas = [[spare_slots(n, 320, 20, slope) for n in (10, 100, 310)] for slope in (0.01, 0.5, 2)]
     for series in *quotas, *zip(*quotas, strict=True):
         assert list(series) == sorted(series, reverse=True)
-    assert quotas[0][1] > 180 > 60 > quotas[1][1] > quotas[2][1] > quotas[2][2] == 1
+    assert quotas[0][1] > 180 > 70 > quotas[1][1] > quotas[2][1] > quotas[2][2] == 1

@@ -14,6 +14,7 @@ from keelhaul.jobs.records import (
     Appended,
     Deleted,
     Failed,
+    Labelled,
     Reconfigured,
     RetrySpent,
     StepDone,
@@ -245,7 +246,7 @@ def _outcome(entries):
     live, ended = {}, {}
     for index, entry in enumerate(entries, start=1):
         record = entry.record
-        if type(record) is Deleted:
+        if type(record) in (Deleted, Labelled):
             ended[index] = record.key_hash, None
         elif type(record) is Accepted:
             live.setdefault(record.key_hash, [entry])

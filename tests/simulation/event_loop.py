@@ -6,6 +6,8 @@ from contextlib import contextmanager
 from contextvars import copy_context
 from itertools import count
 
+from keelhaul.jobs.problem import Problem
+
 
 class _Future(asyncio.Future):
     """Hashes by age and not by address, so that a set of them is walked in one order."""
@@ -83,7 +85,11 @@ class EventLoop(asyncio.AbstractEventLoop):
 
     def _ended(self, task):
         del self._tasks[task]
-        if not task.cancelled() and self._process.alive:
+        # These are run side by side for a request, which is then refused if one of them is.
+        is_gathered = task.get_coro().__qualname__ in ("ReadBarrier.catch_up", "LocalJobs.correct")
+        if task.cancelled() or (is_gathered and isinstance(task.exception(), Problem)):
+            return
+        if self._process.alive:
             task.result()
 
     def _enqueue(self, handle):

@@ -6,6 +6,7 @@ from simulation import endings
 from simulation.agents import AgentWorkload
 from simulation.clients import JobWorkload
 from simulation.cluster import Cluster
+from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
 from simulation.storm import Storm
@@ -16,6 +17,7 @@ WORKLOADS = {
     "changes": RecordWorkload,
     "jobs": JobWorkload,
     "agents": AgentWorkload,
+    "production": ProductionWorkload,
 }
 _ENDINGS = {
     endings.all_recover: 9,

@@ -27,6 +27,8 @@ from simulation.schedule import run_schedule
         ("jobs", 5, 10),
         ("agents", 1, 10),
         ("agents", 3, 30),
+        ("production", 1, 5),
+        ("production", 3, 25),
     ],
 )
 def test_seeded_schedules_keep_every_property(workload, size, count):

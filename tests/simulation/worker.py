@@ -68,7 +68,7 @@ class Worker:
         self.leader.executors.connected(LOCAL)
         with self.loop.running():
             self.calls = Calls(self._serve)
-            self._path = JobPath(
+            self.path = JobPath(
                 replica,
                 self.leader,
                 _Archiver(process),
@@ -78,11 +78,11 @@ class Worker:
                 disk_trouble=self._disk_trouble,
                 pump=process.settle,
             )
-            self.front = self._path.front
+            self.front = self.path.front
 
     def handle(self, event):
         self.leader.handle(self.process.now, event)
-        self._path.handle(event)
+        self.path.handle(event)
 
     def pump(self):
         now, executor = self.process.now, self.executor
@@ -104,11 +104,11 @@ class Worker:
         if executor.attachment.outbox and not self._will_send:
             self._will_send = True
             self.loop.call_soon(self._send_notices)
-        self._path.review()
+        self.path.review()
 
     def tick(self):
         now = self.process.now
-        self._path.tick()
+        self.path.tick()
         self.leader.tick(now, self._retention_s)
         if self.process.replica.leaving:
             self.executor.drain(now)
@@ -151,7 +151,7 @@ class Worker:
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
             self._cluster.counters["reads of a peer's archive"] += 1
-        return self._path.serve(request)
+        return self.path.serve(request)
 
     def _disk_trouble(self):
         return "The disk is failing." if self.process.node.disk_failures else ""
@@ -260,3 +260,22 @@ class _Archiver:
         found = self._archive.find(key_hash)
         await asyncio.sleep(self._process.disk_delay_s() / 2)
         return found
+
+    async def scan(self, query):
+        """Only for the feed. As in the real archive, a deletion removes the rows before it."""
+        await asyncio.sleep(self._process.disk_delay_s() / 2)
+        through = self._archive.coverage[query.shard].end_of_run(query.after)
+        rows = [
+            row
+            for index, row in sorted(self._archive.rows[query.shard].items())
+            if query.after < index <= through and self._archive.find(row.key_hash) is row
+        ]
+        await asyncio.sleep(self._process.disk_delay_s() / 2)
+        return (
+            (rows[: query.limit], rows[query.limit - 1].index)
+            if rows[query.limit :]
+            else (rows, through)
+        )
+
+    def may_hold(self, key_hash):
+        return True

@@ -8,8 +8,8 @@ import msgspec
 from keelhaul_chaos.checks.history import History, Job
 from keelhaul_chaos.record import Fault
 
-# Their clients cut these jobs short, or give up at the first refusal.
-_NOT_MEANT_TO_FINISH = ("cancel", "time_out", "once", "keyless")
+# Their clients cut these jobs short, or give up at the first refusal, or are in no hurry.
+_NOT_MEANT_TO_FINISH = ("cancel", "time_out", "once", "keyless", "tag", "background", "label")
 _STALL_WINDOW_S = 10.0
 
 

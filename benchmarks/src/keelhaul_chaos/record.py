@@ -32,6 +32,8 @@ Operation = Literal[
     "delete",
     "foreign_read",
     "foreign_cancel",
+    "feedback",
+    "contrary_feedback",
 ]
 Role = Literal[
     "wait",
@@ -46,6 +48,9 @@ Role = Literal[
     "once",
     "keyless",
     "append",
+    "background",
+    "label",
+    "tag",
     "skip",
 ]
 
@@ -96,6 +101,8 @@ class View(msgspec.Struct, array_like=True, gc=False):
     checksum: int
     created_at: float = 0
     waiting: bool = False
+    # Left out of `checksum`, since it changes without a new version.
+    correct: bool | None = None
     # Skipped steps are left out of `outputs`, as they are left out of later prompts.
     skipped: int = 0
 
@@ -113,7 +120,7 @@ class Call(Line):
     sent: float
     answered: float
     status: int
-    # The problem's code, or what went wrong with the connection.
+    # The problem's code, what went wrong with the connection, or "done" for a tag's last call.
     code: str = ""
     view: View | None = None
     wait_s: float = 0

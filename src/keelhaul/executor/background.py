@@ -1,5 +1,6 @@
 """How many background jobs an executor takes from its leader, and which it gives back."""
 
+import heapq
 import math
 from collections.abc import Collection
 
@@ -10,26 +11,32 @@ from keelhaul.routing.interface import BackgroundRoom
 _JOBS_A_REQUEST = 1.5
 _SPARE_JOBS = 32
 _STUCK_S = 3.0
+_MOST_GIVEN_BACK = 1000
 
 
 def window(room: BackgroundRoom) -> int:
     return math.ceil(_JOBS_A_REQUEST * (room.running + room.free)) + _SPARE_JOBS
 
 
-class StuckJobs:
-    """Finds the jobs that wait for a busy model, and keep out others that could use an idle one."""
+class SurplusJobs:
+    """Finds the jobs to give back.
+
+    Some are left over when normal jobs have taken their room. Others wait for a busy model, and
+    keep out jobs that could use an idle one.
+    """
 
     def __init__(self) -> None:
         self._flowing_at = -math.inf
 
     def find(self, now: float, room: BackgroundRoom, runs: Collection[Run]) -> list[Run]:
-        if room.free <= room.running / 4:
-            self._flowing_at = now
-        if now - self._flowing_at < _STUCK_S:
-            return []
-        self._flowing_at = now
+        """Call about once a second."""
         held = [run for run in runs if run.is_background]
-        if len(held) < window(room) - _SPARE_JOBS / 2:
-            return []
+        if room.free <= room.running / 4 or len(held) < window(room) - _SPARE_JOBS / 2:
+            self._flowing_at = now
         # Only this router knows which servers a step has failed on, or may have crashed.
-        return [run for run in held if run.may_move(now) and not run.has_failed]
+        waiting = [run for run in held if run.may_move(now) and not run.has_failed]
+        if now - self._flowing_at >= _STUCK_S:
+            self._flowing_at = now
+            return waiting[:_MOST_GIVEN_BACK]
+        excess = min(len(held) - 2 * window(room), _MOST_GIVEN_BACK)
+        return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))

@@ -16,7 +16,7 @@ from typing import cast
 from keelhaul.admission.load import LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
-from keelhaul.executor.background import StuckJobs, window
+from keelhaul.executor.background import SurplusJobs, window
 from keelhaul.executor.drafting import Drafting, Follow
 from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.ready import Ready
@@ -77,7 +77,7 @@ class Executor:
         # The open requests to model servers, each with its step and its number among that step's.
         self.attempts: dict[Attempt, tuple[int, int]] = {}
         self._drafting = Drafting(random)
-        self._stuck = StuckJobs()
+        self._surplus = SurplusJobs()
         self._profile = profile
         self._create_router = create_router
         self._random = random
@@ -187,7 +187,9 @@ class Executor:
         if (probes := self.assignment.survey(now)) is not None:
             self._requests += probes
             self._report(now, self.router.share(now))
-            for run in self._stuck.find(now, self.router.background_room(now), self.runs.values()):
+            for run in self._surplus.find(
+                now, self.router.background_room(now), self.runs.values()
+            ):
                 self._release(now, run)
             for run in self.runs.values():
                 if run.obstacle != run.told_obstacle:

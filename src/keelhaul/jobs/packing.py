@@ -7,6 +7,7 @@ which is about a third smaller, and every replica archives that.
 
 import struct
 from importlib import resources
+from itertools import starmap
 from typing import Any
 
 import msgspec
@@ -14,6 +15,7 @@ import zstandard
 from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
+from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
@@ -98,10 +100,12 @@ def unpack_result(body: bytes) -> StepResult:
         return format_1.decode_result(encoded)
     fields: list[Any] = _from_json(encoded)
     for decision in fields[_ROUTING]:
-        decision[_OPTIONS] = tuple([Option(*option) for option in decision[_OPTIONS]])
-    fields[_ROUTING] = [Decision(*decision) for decision in fields[_ROUTING]]
-    named = dict(zip(StepResult.__struct_fields__, fields, strict=False))
-    return msgspec.convert(named, StepResult)
+        decision[_OPTIONS] = tuple(starmap(Option, decision[_OPTIONS]))
+    fields[_ROUTING] = tuple(starmap(Decision, fields[_ROUTING]))
+    result = StepResult(*fields)
+    if result.tool_calls is None:
+        return result
+    return replace(result, tool_calls=msgspec.convert(result.tool_calls, tuple[ToolCall, ...]))
 
 
 def model_and_tokens(body: bytes) -> tuple[str, int]:

@@ -5,12 +5,12 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
 
-from keelhaul_chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe
+from keelhaul_chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe, refused
 from keelhaul_chaos.checks.timing import ANSWER_S
-from keelhaul_chaos.record import View
+from keelhaul_chaos.record import Offer, View
 
 RANK = {"accepted": 0, "in_progress": 1, "completed": 2, "failed": 2}
-DELETION_S = 5.0
+DELETION_S = FEEDBACK_S = 5.0
 _EXPIRY_SLACK_S = 5.0
 
 
@@ -74,7 +74,7 @@ def no_false_404(history: History) -> Iterator[Violation]:
 def _held_open_until(job: Job, history: History) -> float:
     """A job whose last output came while there was no majority ended after that outage."""
     ends = [a.end for a in job.attempts if a.output and a.step == job.offer.steps - 1]
-    if not ends or job.made("delete") or job.offer.role in ("cancel", "time_out"):
+    if not ends or job.made("delete") or job.offer.role in ("cancel", "time_out", "tag"):
         return -math.inf
     faults = history.timeline.throughout(min(ends) - CLOCK_SKEW_S, min(ends))
     outages = (f for f in faults if len(f.isolated) == len(history.run.nodes))
@@ -106,6 +106,26 @@ def deletion_holds(history: History) -> Iterator[Violation]:
                     yield job.violation(
                         call.sent, f"{describe(call)}: {view.status} {after_s:.1f} s after deletion"
                     )
+
+
+def feedback_is_kept(history: History) -> Iterator[Violation]:
+    """A job shows its first feedback within 5 s, through any fault, and never another."""
+    for job in history.jobs:
+        sent = [call for call in job.made("feedback") if not refused(call)]
+        first_sent = min((call.sent for call in sent), default=math.inf)
+        saved = min((call.answered for call in sent if call.status == 204), default=math.inf)
+        for call, view in job.sightings:
+            if view.correct is None:
+                is_wrong = call.sent > saved + FEEDBACK_S and view.ended
+            else:
+                is_wrong = call.answered < first_sent or view.correct != verdict_on(job.offer)
+            if is_wrong:
+                yield job.violation(call.sent, f"{describe(call)} showed correct: {view.correct}")
+
+
+def verdict_on(offer: Offer) -> bool:
+    """What a client's first feedback says."""
+    return int(offer.marker, 36) % 2 == 0
 
 
 def tenants_apart(history: History) -> Iterator[Violation]:

@@ -99,6 +99,15 @@ def one_job_a_key(history: History) -> Iterator[Violation]:
                 yield job.violation(call.sent, f"{describe(call)} {wrong}")
 
 
+def tags_cover_their_jobs(history: History) -> Iterator[Violation]:
+    """Once the cancelling of a tag is done, no job that had it before is unfinished."""
+    for job in history.jobs:
+        done = min((c.answered for c in job.made("cancel") if c.code == "done"), default=math.inf)
+        for call, view in job.sightings:
+            if call.sent > done and not view.ended:
+                yield job.violation(call.sent, f"{describe(call)} was {view.status} after its tag")
+
+
 def cancelling_ends(history: History) -> Iterator[Violation]:
     """Cancel returns an ended job and closes its request. Nothing else cancels a job."""
     timeline = history.timeline

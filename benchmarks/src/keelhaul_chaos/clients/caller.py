@@ -82,7 +82,11 @@ class Caller:
             ) as reply:
                 body = await reply.read()
                 call.answered, call.status = time.time(), reply.status
-            if reply.status in (200, 202):
+            if reply.status == 200 and request.path.startswith("/v1/tags/"):
+                if msgspec.json.decode(body)["done"]:
+                    # A tag that is erased promises what a job's 204 does.
+                    call.code, call.status = "done", 204 if request.method == "DELETE" else 200
+            elif reply.status in (200, 202):
                 job = msgspec.json.decode(body)
                 call.view = view_of(job)
             elif reply.status != 204:

@@ -53,6 +53,9 @@ _SPECIAL_ROLES: dict[Role, int] = {
     "append": 4,
     "skip": 4,
 }
+# These come on top, in a stream of their own, and are short.
+_EXTRA_ROLES: tuple[Role, ...] = ("background", "background", "label", "tag")
+_MOST_EXTRA_PER_S, _EXTRA_SHARE, _EXTRA_TOKENS = 3.0, 0.2, 50
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -146,6 +149,8 @@ class _Load:
         plan = self._plan
         due = start = time.time()
         async with asyncio.TaskGroup() as users:
+            if self._index == 0:
+                users.create_task(self._offer_extra_jobs(fleet, users))
             while not self._stop.is_set():
                 bursting = 0 <= due - start - plan.warm_s < 1
                 rate = plan.jobs_per_s + plan.burst * bursting
@@ -158,6 +163,25 @@ class _Load:
                     request = replace(request, metadata={"": os.urandom(plan.ballast_bytes).hex()})
                 users.create_task(self._use(fleet, offer, request))
             fleet.give_up_at = time.time() + self._plan.drain_s
+
+    async def _offer_extra_jobs(self, fleet: Fleet, users: asyncio.TaskGroup) -> None:
+        """Background, labelled and tagged jobs, of the tenant whose feed is followed."""
+        plan, rng = self._plan, random.Random(f"{self._plan.seed} extra")
+        traffic, tenant = worlds.Traffic(plan.world, rng.getrandbits(64)), plan.world.tenants[-1]
+        while not self._stop.is_set():
+            request, role = traffic.next_job(tenant=tenant).request, rng.choice(_EXTRA_ROLES)
+            marker = digest(request.input)
+            request = replace(
+                request,
+                steps=tuple(replace(step, max_tokens=_EXTRA_TOKENS) for step in request.steps),
+                priority="background" if role == "background" or rng.random() < 0.5 else "normal",
+                tags=(marker,),
+            )
+            timeout_s, deadline_s = request.time_limits_s
+            limits = len(request.steps), deadline_s, timeout_s
+            offer = Offer(marker, role, tenant.name, time.time(), *limits)
+            users.create_task(self._use(fleet, offer, request))
+            await asyncio.sleep(1 / min(_MOST_EXTRA_PER_S, _EXTRA_SHARE * plan.jobs_per_s))
 
     def _next_job(self, due: float) -> tuple[Offer, JobRequest]:
         request = self._traffic.next_job().request

@@ -29,9 +29,10 @@ def view_of(job: Document) -> View:
         output=None if job["output"] is None else digest(job["output"]),
         error_code=error.get("code"),
         has_reason=bool(error.get("code") and error.get("message")),
-        checksum=_checksum(job),
+        checksum=_checksum(job | {"correct": None}),
         created_at=job["created_at"],
         waiting=job.get("waiting", False),
+        correct=job.get("correct"),
         skipped=len(settled) - len(done),
     )
 

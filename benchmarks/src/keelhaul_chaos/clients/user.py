@@ -9,7 +9,7 @@ import msgspec
 
 from keelhaul.jobs.request import Append, JobRequest
 from keelhaul_chaos.checks.history import refused
-from keelhaul_chaos.checks.reads import DELETION_S
+from keelhaul_chaos.checks.reads import DELETION_S, FEEDBACK_S, verdict_on
 from keelhaul_chaos.clients.caller import Reply, Request
 from keelhaul_chaos.clients.fleet import Fleet
 from keelhaul_chaos.clients.replies import Document
@@ -49,6 +49,10 @@ class User:
             self._read_elsewhere(accepted)
         if role in ("repeat", "reuse", "snoop", "cancel", "delete"):
             self._fleet.begin(self._meddle())
+        if role == "tag":
+            fleet = self._fleet
+            await asyncio.sleep(fleet.rng.uniform(0, 1))
+            await fleet.insist(self._of_tag("cancel", "POST", "/cancel"), _is_done)
         await self._append_steps()
         if role in ("poll", "time_out"):
             ended = await self._poll(_POLL_GAP_S if role == "poll" else 5 * _POLL_GAP_S)
@@ -65,8 +69,10 @@ class User:
             self._read_elsewhere(ended)
         if role == "repeat":
             self._fleet.begin(self._meddle())
-        if role == "delete":
+        if role in ("delete", "tag"):
             self._fleet.begin(self._delete())
+        if role == "label":
+            self._fleet.begin(self._label())
         return ended.job
 
     async def revisit(self, retention_s: float) -> None:
@@ -76,7 +82,7 @@ class User:
         # A submit that came after deletion or retention would start the job again.
         if offer.role == "wait" and int(offer.marker, 16) % 4 == 0:
             requests.append(self._request("delete", "DELETE"))
-        elif offer.role not in ("keyless", "delete") and (
+        elif offer.role not in ("keyless", "delete", "tag") and (
             time.time() + _HELD_UP_S < offer.at + retention_s
         ):
             requests += [self._submission()._replace(operation="submit_again")] * 2
@@ -193,8 +199,25 @@ class User:
 
     async def _delete(self) -> None:
         fleet = self._fleet
-        await fleet.insist(self._request("delete", "DELETE"), is_definite)
-        await asyncio.sleep(DELETION_S + 0.05)
+        if self._offer.role == "tag":
+            await fleet.insist(self._of_tag("delete", "DELETE"), _is_done)
+        else:
+            await fleet.insist(self._request("delete", "DELETE"), is_definite)
+        await self._read_everywhere_after(DELETION_S)
+
+    async def _label(self) -> None:
+        def feedback(operation: Operation, correct: bool) -> Request:
+            request = self._request(operation, "POST", "/feedback")
+            return request._replace(body=msgspec.json.encode({"correct": correct}))
+
+        fleet, verdict = self._fleet, verdict_on(self._offer)
+        if await fleet.insist(feedback("feedback", verdict), is_definite):
+            fleet.begin(fleet.caller.send(fleet.pick(), feedback("contrary_feedback", not verdict)))
+            await self._read_everywhere_after(FEEDBACK_S)
+
+    async def _read_everywhere_after(self, seconds: float) -> None:
+        fleet = self._fleet
+        await asyncio.sleep(seconds + 0.05)
         for node in fleet.nodes:
             fleet.begin(fleet.caller.send(node, self._request("read")))
 
@@ -213,12 +236,20 @@ class User:
         other = msgspec.json.encode(msgspec.structs.replace(self._job, metadata={"other": True}))
         return self._submission()._replace(operation="submit_other_body", body=other)
 
+    def _of_tag(self, operation: Operation, method: str, suffix: str = "") -> Request:
+        path = f"/v1/tags/{self._job.tags[0]}{suffix}?tenant={self._offer.tenant}"
+        return self._request(operation, method)._replace(path=path)
+
     def _request(
         self, operation: Operation, method: str = "GET", suffix: str = "", wait_s: float = 0
     ) -> Request:
         headers = {"Authorization": f"Bearer {self._token}"}
         path = self._path + suffix
         return Request(self._offer.marker, operation, method, path, headers, wait_s=wait_s)
+
+
+def _is_done(reply: Reply, *_: object) -> bool:
+    return reply.call.code == "done"
 
 
 def is_definite(reply: Reply, *_: object) -> bool:

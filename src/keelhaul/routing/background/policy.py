@@ -29,6 +29,10 @@ class BackgroundPolicy(Planner):
             return 0
         return max(self.quotas[model.name].requests - model.running, 0)
 
+    def priority(self, now: float, step: Step) -> float:
+        """The oldest first, so that few jobs are half done at any time."""
+        return step.job.task.accepted_at
+
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         """The best model that has room. If none has, each keeps a short queue ready."""
         ready = [c for c in choices if self.room(now, c.model) > len(c.model.waiting)]

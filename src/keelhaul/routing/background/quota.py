@@ -10,18 +10,18 @@ import math
 from keelhaul.routing.pool.model import ModelState
 
 # How much slower a normal request may become.
-SLOWDOWN = 0.03
+SLOWDOWN = 0.04
 # Normal requests are averaged over this long, and forgotten after a pause of the second length.
 AVERAGE_OVER_S = 3.0
 IDLE_S = 5.0
 # Slots are kept free for this many standard deviations of the number of normal requests.
 HEADROOM = 1.5
-# Until it is measured, a full batch is taken to make a token this much slower than an empty one.
-USUAL_SLOPE = 0.7
-# That guess counts for as much as about ten requests at different batch sizes.
+# A guess at `Batching.slope`, for which a full server is 1.65 times as slow as an empty one.
+USUAL_SLOPE = 0.5
+# The guess counts for as much as about ten requests at different batch sizes.
 USUAL_WEIGHT = 0.5
 REMEMBERED_REQUESTS = 2000
-LEAST_SLOPE, MOST_SLOPE = 0.01, 20.0
+LEAST_SLOPE = 0.01
 
 
 class Quota:
@@ -48,7 +48,7 @@ def spare_slots(normal: float, slots: int, servers: int, slope: float) -> int:
     """The quota beside this many normal requests. It is at least 1, so that work goes on."""
     size = slots / servers
     batch = max(normal / servers, 1.0)
-    bearable = min(batch + SLOWDOWN * (size / slope + batch), size)
+    bearable = min(batch + SLOWDOWN * size / slope, size)
     # An arriving request finds the usual number there, and adds itself.
     kept = min(math.ceil((normal + 1) / bearable), servers)
     spare = slots - kept * size + kept * bearable - max(normal + 1, kept)
@@ -56,27 +56,22 @@ def spare_slots(normal: float, slots: int, servers: int, slope: float) -> int:
 
 
 class Batching:
-    """A linear regression of the time for a token on how full the server is."""
+    """A linear regression of the logarithm of a token's time on how full the server is."""
 
     def __init__(self) -> None:
         self._count = 0
-        self._fill = self._token_s = self._variance = self._covariance = 0.0
+        self._fill = self._log_s = self._variance = self._covariance = 0.0
 
     def observe(self, fill: float, token_s: float) -> None:
         self._count += self._count < REMEMBERED_REQUESTS
-        rate, fill_gap = 1 / self._count, fill - self._fill
+        rate, fill_gap, log_s = 1 / self._count, fill - self._fill, math.log(token_s)
         self._fill += rate * fill_gap
-        self._token_s += rate * (token_s - self._token_s)
+        self._log_s += rate * (log_s - self._log_s)
         self._variance += rate * (fill_gap * (fill - self._fill) - self._variance)
-        self._covariance += rate * (fill_gap * (token_s - self._token_s) - self._covariance)
+        self._covariance += rate * (fill_gap * (log_s - self._log_s) - self._covariance)
 
     @property
     def slope(self) -> float:
-        """What a full batch adds to a token's time, over that time on an empty server."""
-        if not self._variance or self._token_s <= 0:
-            return USUAL_SLOPE
-        added_s = self._covariance / self._variance
-        alone_s = max(self._token_s - added_s * self._fill, self._token_s / MOST_SLOPE)
-        weight = self._count * self._variance
-        slope = (weight * added_s / alone_s + USUAL_WEIGHT * USUAL_SLOPE) / (weight + USUAL_WEIGHT)
-        return min(max(slope, LEAST_SLOPE), MOST_SLOPE)
+        """Filling 1% more of a server's slots makes each token this many percent slower."""
+        evidence = self._count * self._covariance + USUAL_WEIGHT * USUAL_SLOPE
+        return max(evidence / (self._count * self._variance + USUAL_WEIGHT), LEAST_SLOPE)

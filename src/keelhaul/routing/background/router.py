@@ -26,7 +26,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.routing.model_choice.planner import Planner
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import Run
+from keelhaul.routing.pool.work import Run, Step
 from keelhaul.routing.router import PolicyRouter
 from keelhaul.routing.state import RouterState
 
@@ -50,6 +50,8 @@ class BackgroundRouter(PolicyRouter):
         super().__init__(seed, BackgroundPolicy)
         self.used_at = self._ticked_at = -math.inf
         self._normal = normal
+        # These queue again at the next tick, so that the normal router's call only frees slots.
+        self._preempted: list[Step] = []
         self._within_quota_at: dict[str, float] = {}
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
@@ -67,6 +69,10 @@ class BackgroundRouter(PolicyRouter):
         for model in self._normal.models:
             if model.waiting or self._normal.shared_queue.places:
                 self.make_way(now, model)
+        preempted, self._preempted = self._preempted, []
+        for step in preempted:
+            if step.job.step is step and step.ticket is None and not step.runs:
+                (self._dispatcher.route if step.drafts else self._dispatcher.start)(now, step)
         super().tick(now)
         for action in self.state.actions[:]:
             if isinstance(action, Probe) and self._answer_probe(now, action):
@@ -90,14 +96,14 @@ class BackgroundRouter(PolicyRouter):
         requests.abandon(self.state, now, run)
         step.attempts -= 1
         if not step.runs:
-            self._dispatcher.postpone(step, now)
+            self._preempted.append(step)
 
     def time_tokens(self, now: float, run: Run, completion: Completion) -> None:
         server, tokens = run.host, completion.output_tokens
-        if tokens >= TIMED_TOKENS and run.first_heard_at and server.twin and server.slots:
+        decode_s = now - (run.first_heard_at or now)
+        if tokens >= TIMED_TOKENS and decode_s > 0 and server.twin and server.slots:
             fill = min((len(server.runs) + len(server.twin.runs)) / server.slots, 1.0)
-            batching = self.policy.quotas[run.model].batching
-            batching.observe(fill, (now - run.first_heard_at) / tokens)
+            self.policy.quotas[run.model].batching.observe(fill, decode_s / tokens)
 
     def _review_quotas(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
