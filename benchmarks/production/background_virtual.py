@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from keelhaul.executor.background import window
 from keelhaul.routing.interface import Task
 from keelhaul_bench.routing import stored, trial
-from keelhaul_bench.routing.arrivals import Arrival
+from keelhaul_bench.routing.arrivals import Arrival, Fate
 from keelhaul_bench.routing.summary import run_and_summarise
 
 
@@ -23,7 +23,7 @@ class Supply:
     """Plays the leader and the executor: keeps the router's window of background jobs full."""
 
     def __init__(self, engine, seed):
-        self.ended, self._engine, self._held, self._ids = [], engine, 0, count()
+        self.ended, self._engine, self._held, self._ids = [], engine, {}, count()
         self._jobs, self._end_normal = engine.ground.jobs(1000 + seed, training=False), engine._end
         engine.watch, engine._end = self._top_up, self._end
 
@@ -31,12 +31,21 @@ class Supply:
         engine, case = self._engine, self._engine.case
         if engine.now > case.lead_in_s + case.measured_s + case.lead_out_s:
             return
-        while self._held < window(engine.routers[0].background_room(engine.now)):
+        router = engine.routers[0]
+        wanted = window(router.background_room(engine.now))
+        if len(self._held) > 2 * wanted:
+            waiting = [arrival for arrival in reversed(self._held) if not arrival.open_steps]
+            for arrival in waiting[: len(self._held) - 2 * wanted]:
+                del self._held[arrival]
+                arrival.fate = Fate.REFUSED
+                router.drop(engine.now, arrival.task)
+        while len(self._held) < wanted:
             job = self._jobs.next_job()
             job.request = replace(job.request, priority="background", deadline_s=None)
-            task = Task(f"background_{next(self._ids)}", job.request, engine.now)
+            number = next(self._ids)
+            task = Task(f"background_{number}", job.request, accepted_at=number * 1e-6)
             engine.arrivals[task.id] = arrival = Arrival(job, task, -1, [engine.ground.world.lives])
-            self._held += 1
+            self._held[arrival] = None
             engine._advance(arrival)
 
     def _end(self, arrival, fate):
@@ -44,7 +53,7 @@ class Supply:
             self._end_normal(arrival, fate)
             return
         arrival.fate, case = fate, self._engine.case
-        self._held -= 1
+        del self._held[arrival]
         if 0 <= self._engine.now - case.lead_in_s < case.measured_s:
             self.ended.append(arrival)
 

@@ -9,6 +9,7 @@ from playwright.async_api import async_playwright, expect
 from support.scripted_api import JOB, scripted_api
 
 from keelhaul.config.schema import Key
+from keelhaul.jobs.aggregates import ReportRow
 from keelhaul.jobs.result import Decision
 
 CHROMIUM = shutil.which("chromium")
@@ -79,6 +80,43 @@ async def test_a_link_shows_a_whole_job_with_its_waits_and_cuts_on_any_screen():
             await page.set_viewport_size({"width": width, "height": 720})
             for box in await page.locator("html, .scroll").all():
                 assert await box.evaluate("box => box.scrollWidth <= box.clientWidth"), width
+
+
+async def test_the_report_compares_a_trial_with_the_rest_and_keeps_its_place_in_the_address():
+    markup, asked = "<img src=x>", []
+
+    async def report(tenant, by, since_s):
+        asked.append((by, since_s))
+        tokens = {"small": 123_456, "large": 7}
+        rows = [ReportRow(None, 950_000, 900_000, 0, 0, 2.5, 40.0, tokens)]
+        return [*rows, ReportRow(markup, 50, 40, 4, 3, 3.0, 9.0, tokens)] if by == "trial" else rows
+
+    async with dashboard() as (api, page):
+        api.service.report = report
+        await page.goto(api.url)
+        rows = page.locator("#report tbody tr")
+        await expect(rows).to_contain_text(["no workflow"])
+        await page.select_option("#filter-by", "trial")
+        await page.select_option("#filter-since_s", "86400")
+        await page.goto(page.url)
+        await expect(rows).to_contain_text(["no trial", markup])
+        await expect(rows.last).to_contain_text("75.0% 30.1% to 95.4%")
+        await expect(rows.last).to_contain_text("small 123K")
+        assert asked[-1] == ("trial", 86_400)
+        for width in (1280, 375):
+            await page.set_viewport_size({"width": width, "height": 720})
+            for box in await page.locator("html, #report").all():
+                assert await box.evaluate("box => box.scrollWidth <= box.clientWidth"), width
+
+
+async def test_a_background_job_is_not_late_without_a_deadline():
+    async with dashboard() as (api, page):
+        job = api.service.jobs[await submit(api)]
+        job.priority, job.duration_s, job.tags, job.correct = "background", 500.0, ("night",), True
+        await page.goto(f"{api.url}/#{job.id}")
+        for fact in ("background", "tag night", "labelled right"):
+            await expect(page.locator("#job")).to_contain_text(fact)
+        await expect(page.locator("#job")).not_to_contain_text("late")
 
 
 async def test_a_node_that_hangs_or_dies_is_not_shown_as_live_or_empty():

@@ -45,6 +45,7 @@ class Archiver:
         ask_peers: Callable[[CopyRow], Awaitable[list[msgspec.Raw]]],
     ) -> None:
         self._archive = archive
+        self.may_hold = archive.may_hold
         self.damaged = False
         # By kind of write. A failure stops new jobs, so its end must not wait for one to be stored.
         self._failures: dict[str, str] = {}

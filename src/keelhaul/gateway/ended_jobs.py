@@ -36,6 +36,10 @@ class EndedJobs:
         self._calls = calls
         self._turn = 0
 
+    def may_hold(self, number: int, key_hash: bytes) -> bool:
+        """False only if `find` has no row for it."""
+        return self._archiver.may_hold(key_hash) or self._replica.shards[number].lacks_rows
+
     async def find(self, number: int, key_hash: bytes) -> Row | None:
         missing_through = self._replica.shards[number].missing_through
         row = await self._archiver.find(key_hash)

@@ -201,7 +201,9 @@ class LeaderRequests:
         job = await self._jobs.row(shard, key_hash)
         is_first = await self._jobs.correct(shard, key_hash, label.job_id) is None
         self._check(shard, term, NOT_LEADER)
-        if job is not None and is_first:
+        if job is None:
+            raise not_found()  # It has just expired.
+        if is_first:
             verdict = Verdict(label.correct)
             if isinstance(facts := job.facts, Facts):
                 verdict = Verdict(label.correct, job.ended_s, facts.workflow, facts.trial)

@@ -9,9 +9,10 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs import aggregates
-from keelhaul.jobs.history import history_of
+from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import Rendered
@@ -19,8 +20,8 @@ from keelhaul.peers.requests import ArchiveRows, ArchiveSums, ReadFeed, SumUp
 
 # Of jobs as they are shown. A page holds at least one job, however large.
 PAGE_BYTES = 8 << 20
-# The loop turns after this many jobs, which take a few milliseconds to render.
-_JOBS_A_TURN = 32
+# The loop turns after this much, which takes about two milliseconds to render.
+_BYTES_A_TURN = 256 << 10
 _ORDER = ("tenant", "workflow", "trial")
 
 
@@ -100,21 +101,32 @@ class Results:
             and row.ended_s > ledger.expired_through_s
             and newest.get(row.key_hash, row).index <= row.index
         ]
-        for start in range(0, len(rows), _JOBS_A_TURN):
-            some = rows[start : start + _JOBS_A_TURN]
-            for row, correct in zip(some, await self._verdicts(shard, some), strict=True):
-                if _is_full(part, read):
-                    return
-                job = await self._jobs.unpack(history_of(row))
-                job.correct = correct
-                part.jobs.append(rendered := job.render())
-                part.size += len(rendered.json)
-                part.positions[shard.number] = row.index
+        verdicts = await self._verdicts(shard, rows[:room])
+        turn_at = part.size + _BYTES_A_TURN
+        for row in rows:
+            if _is_full(part, read):
+                return
+            if part.size > turn_at:
+                turn_at = part.size + _BYTES_A_TURN
+                await asyncio.sleep(0)
+            job = JobState.from_history(history_of(row))
+            job.correct = verdicts.get(row.job_id)
+            part.jobs.append(rendered := job.render())
+            part.size += len(rendered.json)
+            part.positions[shard.number] = row.index
         part.positions[shard.number] = max(through, after)
 
-    async def _verdicts(self, shard: Shard, rows: list[Row]) -> list[bool | None]:
-        found = (self._jobs.correct(shard.number, row.key_hash, row.job_id) for row in rows)
-        return await asyncio.gather(*found)
+    async def _verdicts(self, shard: Shard, rows: list[Row]) -> dict[str, bool | None]:
+        """By job id. Most jobs have none, and the archive's filter shows that without a read."""
+        number, in_memory = shard.number, shard.ledger.newest_row
+        rows = [
+            row
+            for row in rows
+            if (key_hash := verdict_key_hash(row.key_hash, row.job_id)) in in_memory
+            or self._archived.may_hold(number, key_hash)
+        ]
+        found = (self._jobs.correct(number, row.key_hash, row.job_id) for row in rows)
+        return dict(zip([row.job_id for row in rows], await asyncio.gather(*found), strict=True))
 
 
 def _is_full(part: FeedPart, read: ReadFeed) -> bool:

@@ -13,7 +13,17 @@ FILES = {
     "/assets/icon.svg": ("icon.svg", "image/svg+xml"),
     **{
         f"/assets/{script}.js": (f"{script}.js", "text/javascript")
-        for script in ("main", "address", "elements", "history", "chart", "cluster", "list", "job")
+        for script in (
+            "main",
+            "address",
+            "elements",
+            "history",
+            "chart",
+            "cluster",
+            "list",
+            "job",
+            "report",
+        )
     },
 }
 _HEADERS = {

@@ -1,6 +1,6 @@
 // What the reader is looking at lives in the page's address, so that a link shows the same.
 
-const DEFAULTS = { status: "completed", tenant: "", workflow: "", cursor: "" };
+const DEFAULTS = { status: "completed", tenant: "", workflow: "", cursor: "", by: "workflow", since_s: "3600" };
 
 export function filters() {
   return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };

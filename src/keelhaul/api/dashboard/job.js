@@ -16,7 +16,7 @@ export function showNoJob(cause) {
 }
 
 export function showJob(job) {
-  if (job.id === drawn.id && job.version === drawn.version) return;
+  if (job.id === drawn.id && job.version === drawn.version && job.correct === drawn.correct) return;
   const wasOpen = [...byId("job").querySelectorAll("details")].map((details) => details.open);
   const opened = job.id === drawn.id ? wasOpen : [true];
   drawn = job;
@@ -32,8 +32,10 @@ export function showJob(job) {
   );
 }
 
-function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated, waiting }) {
-  const late_s = duration_s - (deadline_s ?? USUAL_DEADLINE_S);
+function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
+  const isBackground = priority === "background";
+  const late_s = duration_s - (deadline_s ?? (isBackground ? Infinity : USUAL_DEADLINE_S));
+  const labels = [tenant, workflow, isBackground && "background", trial && `trial ${trial}`, ...tags.map((tag) => `tag ${tag}`)];
   return [
     span(status, status.replace("_", " ")),
     duration_s === null ? "" : ` in ${seconds(duration_s)}`,
@@ -41,7 +43,8 @@ function headline({ status, duration_s, deadline_s, tenant, workflow, error, tru
     late_s > 0 ? span("warn", `, late by ${seconds(late_s)}`) : "",
     waiting ? ", waiting for more steps" : "",
     truncated ? span("warn", ", with an output that was cut short") : "",
-    ...[tenant, workflow].filter(Boolean).map((label) => span("soft", " · ", el("bdi", {}, label))),
+    correct === null ? "" : span(correct ? "good" : "bad", `, labelled ${correct ? "right" : "wrong"}`),
+    ...labels.filter(Boolean).map((label) => span("soft", " · ", el("bdi", {}, label))),
     error ? el("div", { className: "bad" }, `${error.code}: ${error.message}`) : "",
   ];
 }

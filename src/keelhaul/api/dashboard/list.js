@@ -4,7 +4,7 @@ import { filters, setFilters } from "./address.js";
 import { byId, el, span, table } from "./elements.js";
 
 const PAGE_JOBS = 25;
-const FIELDS = ["status", "tenant", "workflow"];
+const FIELDS = ["status", "tenant", "workflow", "by", "since_s"];
 let drawnQuery = null;
 let nextCursor = null;
 

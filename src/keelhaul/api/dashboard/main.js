@@ -5,14 +5,18 @@ import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
 import { isShown, showJob, showNoJob } from "./job.js";
 import { listQuery, showList, showListError, watchFilters } from "./list.js";
+import { reportQuery, showReport, showReportError } from "./report.js";
 
 const POLL_MS = 2000;
+// The report moves in steps of 10 s, and costs the node more than the rest of the page.
+const REPORT_MS = 10000;
 // A sound node answers sooner than this, even while it waits for a silent peer's report.
 const SLOW_MS = 2500;
 const ANSWER_MS = 11000;
 // Shown until the reader picks a job.
 let sampleJobId = null;
 let scrolledToId = null;
+let reported = { query: null, at: 0 };
 
 async function ask(path) {
   const key = sessionStorage.getItem("key");
@@ -103,8 +107,22 @@ async function refreshJob(isListed) {
   }
 }
 
+async function refreshReport() {
+  const query = reportQuery();
+  if (query === reported.query && performance.now() < reported.at + REPORT_MS) return;
+  reported = { query, at: performance.now() };
+  try {
+    const report = await ask(`v1/report?${query}`);
+    if (query === reportQuery()) showReport(query, report);
+  } catch (error) {
+    if (query === reportQuery()) showReportError(query, error.message);
+  }
+}
+
 async function refreshJobs() {
-  await refreshJob(await refreshList());
+  // The report comes above the job, so it is drawn before the page scrolls there.
+  const [isListed] = await Promise.all([refreshList(), refreshReport()]);
+  await refreshJob(isListed);
 }
 
 async function poll() {

@@ -36,14 +36,20 @@ class BackgroundPolicy(Planner):
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
         """The best model that has room. If none has, each keeps a short queue ready."""
         ready = [c for c in choices if self.room(now, c.model) > len(c.model.waiting)]
-        ready = ready or [c for c in choices if len(c.model.waiting) < QUEUE_LOOKAHEAD]
-        choice = super().choose(now, step, ready or choices)
+        longest = max(min([len(c.model.waiting) for c in choices]), QUEUE_LOOKAHEAD - 1)
+        ready = ready or [c for c in choices if len(c.model.waiting) <= longest]
+        choice = super().choose(now, step, ready)
         step.companions = ()
         return choice
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         is_patient = now - step.drafts[-1].ended_at < SECOND_ATTEMPT_S
-        ready = [c for c in choices if self.room(now, c.model) or (is_patient and c.model.running)]
+        ready = [
+            choice
+            for choice in choices
+            if len((model := choice.model).waiting) < 2 * QUEUE_LOOKAHEAD
+            and (self.room(now, model) or (is_patient and model.running))
+        ]
         return super().try_again(now, step, ready) if ready else None
 
     def pick_server(self, now: float, step: Step, choice: Choice) -> Server | None:
