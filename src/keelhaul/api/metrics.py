@@ -143,6 +143,8 @@ def _node(config: Config, reports: list[WorkerReport]) -> Iterator[Metric]:
     # A runner has no disk, which must not read as a full one.
     if reports[0].is_runner:
         return
+    waiting = load.background_jobs_waiting
+    yield _gauge("background_jobs_waiting", "Background jobs that no executor has yet.", waiting)
     yield _gauge(
         "backfill_jobs_left", "Ended jobs still to copy, roughly.", load.backfill_jobs_left
     )

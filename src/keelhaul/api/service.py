@@ -70,6 +70,7 @@ class WorkerReport(msgspec.Struct):
     backfill_jobs_copied: int = 0
     backfill_jobs_left: int = 0
     is_runner: bool = False
+    background_jobs_waiting: int = 0
 
 
 class DraftWatcher(Protocol):

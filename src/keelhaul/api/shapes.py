@@ -139,6 +139,8 @@ class NodeLoad(msgspec.Struct):
     disk_full_in_s: float | None
     backfill_jobs_left: int
     counters: Counters
+    # Those that no executor has yet. Their leaders count them.
+    background_jobs_waiting: int = 0
 
 
 class NodeStatus(NodeState):

@@ -81,5 +81,6 @@ def node_total(config: Config, workers: Sequence[WorkerReport]) -> NodeLoad:
         # Growth stops when old jobs start to expire, so a later date never comes.
         disk_full_in_s=min((s for s in forecasts if s < config.cluster.retention_s), default=None),
         backfill_jobs_left=sum(worker.backfill_jobs_left for worker in workers),
+        background_jobs_waiting=sum(worker.background_jobs_waiting for worker in workers),
         counters=combine([worker.counters for worker in workers]),
     )

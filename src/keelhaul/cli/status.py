@@ -26,6 +26,8 @@ async def command(client: AsyncClient, as_json: bool) -> None:
         (_model_row(model, status) for model in status.models),
     )
     click.echo()
+    if waiting := sum(node.load.background_jobs_waiting for node in status.nodes if node.load):
+        click.echo(f"Background jobs waiting: {waiting:,}")
     for warning in status.warnings:
         click.secho(harmless(warning), fg="yellow")
     if not status.warnings:
@@ -40,7 +42,7 @@ def _node_row(node: NodeStatus, *, is_runner: bool = False) -> tuple[object, ...
         node.name,
         "runner" if is_runner else node.state,
         load.jobs_in_flight,
-        load.counters.jobs_completed,
+        load.counters.jobs_completed + load.counters.background_jobs_completed,
         sum(load.counters.jobs_failed.values()),
         sum(load.counters.requests_refused.get(code, 0) for code in TURNED_AWAY),
         *(() if is_runner else _disk_cells(load)),

@@ -14,13 +14,15 @@ from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
 from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.jobs.ledger import Ledger, acceptance, steps_done
+from keelhaul.jobs.ledger import History, Ledger, acceptance, steps_done
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.records import Entry
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
 _PAGE = 1000
+# Hundreds of thousands of background jobs may be waiting, and the loop must not stop for all.
+_LIVE_A_TURN = 2000
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
 _MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
 _RARE_WORKFLOW = "Too many jobs of other workflows were in the way. Narrow the list by time."
@@ -43,11 +45,16 @@ async def list_jobs(
     expired: dict[int, float] = {}
     for shard in replica.shards:
         ledger = shard.ledger
-        found = newest([*found, *_in_memory(ledger, query, _floor(found, query))], query.limit)
-        superseded.update(ledger.live, ledger.newest_row)
+        found = newest([*found, *_ended(ledger, query, _floor(found, query))], query.limit)
+        superseded.update(ledger.newest_row)
         expired[shard.number] = ledger.expired_through_s
-        # A partition may have tens of thousands of live jobs, and the loop must not wait for all.
-        await asyncio.sleep(0)
+        live = [] if query.status in ("completed", "failed") else list(ledger.live.values())
+        # The newest come last, and once they fill the page, each older one costs one comparison.
+        while live:
+            some = _unfinished(live[-_LIVE_A_TURN:], query, _floor(found, query))
+            found = newest([*found, *some], query.limit) if some else found
+            del live[-_LIVE_A_TURN:]
+            await asyncio.sleep(0)
     if query.status in ("accepted", "in_progress", "unfinished"):
         return found
     failed = None if query.status is None else query.status == "failed"
@@ -61,7 +68,9 @@ async def list_jobs(
             while True:
                 listed = await archived.summaries(page)
                 stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in superseded]
-                stored = [job for job in stored if _matches(job, query)]
+                # One that has ended since it was found in memory is here too.
+                known = {job.id for job in found}
+                stored = [job for job in stored if _matches(job, query) and job.id not in known]
                 found = newest(found + stored, query.limit)
                 if (
                     listed.before is None
@@ -80,15 +89,20 @@ def _floor(found: list[JobSummary], query: ListJobs) -> float:
     return found[-1].created_at if len(found) == query.limit else query.created_since
 
 
-def _in_memory(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
+def _unfinished(live: list[History], query: ListJobs, floor: float) -> list[JobSummary]:
     ceiling = math.inf if query.before is None else query.before[0]
     jobs = [
         JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at, job.workflow)
-        for history in (() if query.status in ("completed", "failed") else ledger.live.values())
+        for history in live
         if floor <= (job := acceptance(history)).created_at <= ceiling
         and (query.tag is None or query.tag in job.tags)
     ]
-    jobs += [
+    return [job for job in jobs if _matches(job, query)]
+
+
+def _ended(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
+    ceiling = math.inf if query.before is None else query.before[0]
+    jobs = [
         JobSummary(
             row.job_id,
             "failed" if row.failed else "completed",

@@ -87,6 +87,10 @@ class Leader:
         # Or earlier. It spares most sweeps a look at every job.
         self._first_time_out_at = math.inf
 
+    @property
+    def background_jobs_waiting(self) -> int:
+        return sum(map(len, self._handout.background.tenants.values()))
+
     def offer(self, now: float, shard: int, record: Accepted, affinity: int = 0) -> LiveJob:
         """Begin to accept a job. Its slot shows in `decided` when its stage is final."""
         job = LiveJob.of(record, shard, now, Stage.OFFERED)

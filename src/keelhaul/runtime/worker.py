@@ -174,6 +174,7 @@ class Worker:
             disk_full_in_s=min(full_in, default=None),
             backfill_jobs_copied=sum(p.backfill.jobs_copied for p in kept),
             backfill_jobs_left=sum(p.backfill.jobs_left(p.replica.shards) for p in kept),
+            background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
             is_runner=self._profile.is_runner,
             vitals=self._vitals.report(now),
             alerts=self.alerts,

@@ -28,12 +28,16 @@ function showTiles({ nodes, runners, models, servers }, recent) {
   const onTime = recent.count("onTime") / (recent.count("completed") + recent.count("failed"));
   const refused = recent.count("refused") / (recent.count("refused") + recent.count("accepted"));
   const inFlight = sum([...nodes, ...runners].map((node) => node.load?.jobs_in_flight ?? 0));
+  const background = sum(nodes.map((node) => node.load?.background_jobs_waiting ?? 0));
   byId("tiles").replaceChildren(
     tile("Accepted a minute", whole(60 * recent.rate("accepted")), `over the last ${whole(recent.span_s)} s`),
     tile("On time", percent(onTime), `${whole(recent.count("failed"))} failed`, onTime < 0.9 ? "warn" : ""),
     tile("Mean job time", seconds(recent.mean_s()), `p99 about ${seconds(recent.quantile_s(0.99))}`),
     tile("Refused", percent(refused), `${whole(60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
     tile("Jobs in flight", whole(inFlight), `${whole(sum(models.map((m) => m.waiting)))} steps wait for a slot`),
+    ...(background || recent.count("background")
+      ? [tile("Background jobs waiting", whole(background), `${whole(60 * recent.rate("background"))} complete a minute`)]
+      : []),
     tile("Nodes up", `${up(nodes)} of ${nodes.length}`, `${whole(up(servers))} of ${whole(servers.length)} servers up`,
       up(nodes) < nodes.length ? "warn" : ""),
   );

@@ -11,6 +11,7 @@ function countersOf({ counters, cpu_s }, turnedAway) {
     cpu_s,
     accepted: counters.jobs_accepted,
     completed: counters.jobs_completed,
+    background: counters.background_jobs_completed,
     onTime: counters.jobs_on_time,
     failed: sum(Object.values(failures)),
     refused: sum(turnedAway.map((code) => counters.requests_refused[code] ?? 0)),

@@ -10,6 +10,7 @@ from collections.abc import Mapping, Sequence
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.attempts import requests
+from keelhaul.routing.attempts.dispatch import QUEUE_LOOKAHEAD
 from keelhaul.routing.background.policy import BackgroundPolicy, apartness
 from keelhaul.routing.interface import (
     Action,
@@ -32,8 +33,6 @@ from keelhaul.routing.state import RouterState
 
 # After a normal step has needed a model's slot, no background request starts there for this long.
 PAUSE_S = 1.0
-# A normal step may pass over a free slot. After this long, it needs one of the others.
-CHOOSY_S = 1.0
 # Requests beyond a quota are left to end, unless there are this many times too many for this long.
 # This part of them is then preempted in each tick.
 EXCESS, EXCESS_S, EXCESS_A_TICK = 1.25, 2.0, 0.05
@@ -81,7 +80,10 @@ class BackgroundRouter(PolicyRouter):
     def make_way(self, now: float, normal: ModelState) -> int:
         """Preempt a request for each normal step that waits for the model. Returns how many."""
         steps = len(normal.waiting) + len(self._normal.shared_queue.places)
-        if normal.open and all(now - step.ready_at < CHOOSY_S for step in normal.queue.front(1)):
+        if normal.open:
+            # Of the steps that pass over a free slot, only those that it has failed need another.
+            steps = sum([bool(step.avoided) for step in normal.queue.front(QUEUE_LOOKAHEAD)])
+        if not steps:
             return 0
         self.policy.paused_until[normal.name] = now + PAUSE_S
         model = self.state.models[normal.rank]
