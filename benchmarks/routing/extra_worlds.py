@@ -7,7 +7,7 @@ from dataclasses import replace
 from statistics import NormalDist
 
 from keelhaul.sim.world.quillmark import QUILLMARK
-from keelhaul.sim.world.spec import ModelSpec
+from keelhaul.sim.world.spec import DEFAULT_MAX_TOKENS, ModelSpec
 from keelhaul.sim.world.tuning import REGULAR
 from keelhaul_bench.routing.ground import Ground
 
@@ -15,21 +15,21 @@ STRICT = tuple(replace(kind, harm=1.0, repair=0.0) for kind in QUILLMARK.kinds)
 
 
 class Rescored(Ground):
-    def __init__(self, name, score, skills=None, **changes):
-        if skills:
-            pairs = zip(QUILLMARK.models, skills, strict=True)
-            changes["models"] = tuple(replace(model, skill=skill) for model, skill in pairs)
-        super().__init__(replace(QUILLMARK, name=name, **changes))
+    """`score` is written for three models, and is told which of those a model is most like."""
+
+    def __init__(self, world, score):
+        super().__init__(world)
         self._score = score
 
     def pairing(self, job, step, model, skill_drop=0.0):
         pairing = super().pairing(job, step, model, skill_drop)
         attempt, chance = pairing.attempt, pairing.chance
 
-        def rescored(lives, nonce, max_tokens):
+        def rescored(lives, nonce, max_tokens=DEFAULT_MAX_TOKENS):
             outcome = attempt(lives, nonce, max_tokens)
             key = job.truth.seed, step, model, nonce if self.world.fresh_noise else 0
-            score = self._score(random.Random(hash(key)), model, outcome.right, chance)
+            like = round(2 * model / (len(self.world.models) - 1))
+            score = self._score(random.Random(hash(key)), like, outcome.right, chance)
             return replace(outcome, score=round(min(1, max(0, score)), 3))
 
         pairing.attempt = rescored
@@ -94,8 +94,18 @@ def blend(rng, model, right, chance):
     return (0.2, 0.1, 0.05)[model] + 0.35 * chance + 0.3 * right + rng.gauss(0, 0.14)
 
 
+SHAPES = (clipped, beta, graded, noisy, flip, unif, wide, blend, rubric, warp, vague, clear)
+
+
+def _like_quillmark(name, score, skills=None, **changes):
+    if skills:
+        pairs = zip(QUILLMARK.models, skills, strict=True)
+        changes["tiers"] = tuple(replace(model, skill=skill) for model, skill in pairs)
+    return Rescored(replace(QUILLMARK, name=name, **changes), score)
+
+
 _SHAPES = tuple(
-    Rescored(
+    _like_quillmark(
         score.__name__,
         score,
         ((1.4, 2.0, 2.6), (1.0, 1.8, 2.6))[index % 2],
@@ -109,7 +119,7 @@ _SHAPES = tuple(
 )
 _EXTRA = (
     # A model always gives the same output for a step.
-    Rescored(
+    _like_quillmark(
         "fixed",
         noisy,
         (1.3, 2.0, 2.8),
@@ -120,7 +130,7 @@ _EXTRA = (
         size_follows_difficulty=0.1,
     ),
     # A right step usually mends the job, so the last steps matter most.
-    Rescored(
+    _like_quillmark(
         "last",
         clipped,
         (0.6, 1.3, 2.0),
@@ -129,7 +139,7 @@ _EXTRA = (
         fresh_noise=0.3,
         wrong_stretch=1,
     ),
-    Rescored(
+    _like_quillmark(
         "clip",
         clipped,
         (1.3, 2.0, 2.7),
@@ -139,7 +149,7 @@ _EXTRA = (
         wrong_stretch=1,
         size_follows_difficulty=0,
     ),
-    Rescored(
+    _like_quillmark(
         "chance",
         only_the_chance,
         (1.3, 2.1, 2.9),
@@ -149,7 +159,7 @@ _EXTRA = (
         step_spread=0.7,
         wrong_stretch=1,
     ),
-    Rescored(
+    _like_quillmark(
         "beta",
         beta,
         shared_noise=0.2,
@@ -161,8 +171,10 @@ _EXTRA = (
             ModelSpec("l", 24, 64, 10, 1.2, 8_000, skill=2.4),
         ),
     ),
-    Rescored("swap", clear, (1.5, 2.7, 1.7), kinds=STRICT, shared_noise=0.3, fresh_noise=0.4),
-    Rescored(
+    _like_quillmark(
+        "swap", clear, (1.5, 2.7, 1.7), kinds=STRICT, shared_noise=0.3, fresh_noise=0.4
+    ),
+    _like_quillmark(
         "latent",
         graded,
         (1.0, 1.8, 2.5),
