@@ -100,7 +100,7 @@ SHAPES = (clipped, beta, graded, noisy, flip, unif, wide, blend, rubric, warp, v
 def _like_quillmark(name, score, skills=None, **changes):
     if skills:
         pairs = zip(QUILLMARK.models, skills, strict=True)
-        changes["tiers"] = tuple(replace(model, skill=skill) for model, skill in pairs)
+        changes["models"] = tuple(replace(model, skill=skill) for model, skill in pairs)
     return Rescored(replace(QUILLMARK, name=name, **changes), score)
 
 

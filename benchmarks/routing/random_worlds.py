@@ -5,12 +5,12 @@ from dataclasses import replace
 from random import Random
 
 from extra_worlds import SHAPES, Rescored
-from keelhaul_bench.routing.ground import Ground
 
 from keelhaul.sim.world import QUILLMARK
 from keelhaul.sim.world.irregular import ATRIUM, BAZAAR, CELLAR
 from keelhaul.sim.world.spec import Kind, ModelSpec, Tenant, Workflow, World
 from keelhaul.sim.world.text import TOPIC_NAMES
+from keelhaul_bench.routing.ground import Ground
 
 
 def random_ground(number):
@@ -104,8 +104,8 @@ def _difficulty(rng):
         "step_spread": rng.uniform(0.2, 0.7),
         "affinity_spread": rng.uniform(0, 0.35),
         "job_affinity_spread": rng.choice((0, 0, 0.2, 0.5)),
-        "fresh_luck": fresh,
-        "shared_luck": (1 - fresh) * rng.uniform(0.1, 0.7),
+        "fresh_noise": fresh,
+        "shared_noise": (1 - fresh) * rng.uniform(0.1, 0.7),
         "difficulty_shape": rng.choice((float, float, float, CELLAR.difficulty_shape)),
         "text_reveals_difficulty": rng.uniform(0.1, 0.85),
     }

@@ -34,7 +34,7 @@ def test_scales_that_are_due_together_are_weighed_in_turn():
         scale.add(rng.random(), 0.8)
     for fitted in range(1, 4):
         score_scale.calibrate(scales)
-        assert sum(scale.separation > 0 for scale in scales) == fitted
+        assert sum(scale.estimate is not None for scale in scales) == fitted
 
 
 def test_one_event_routes_only_a_few_of_the_waiting_steps():

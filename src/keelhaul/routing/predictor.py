@@ -18,7 +18,7 @@ from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.decline import Declines
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.labels import Labels
-from keelhaul.routing.quality_signals.validity import SequentialTest, Traces, Validity
+from keelhaul.routing.quality_signals.validity import Evidence, Traces, Validity
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.statistics import score_scale
 from keelhaul.routing.statistics.features import FeatureReader
@@ -26,7 +26,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
 
-FORMAT = 6
+FORMAT = 8
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -46,7 +46,7 @@ class _Saved(msgspec.Struct):
     quality: SavedRegression
     models: dict[str, tuple[Speed, score_scale.Histogram]]
     grants: dict[str, int]
-    test: SequentialTest
+    validity: Evidence
     traits: Traits
     variances: Variances
 
@@ -64,7 +64,7 @@ class Predictor:
         self._declines = Declines(models, regression)
         self._validity = Validity(models)
         self._stakes = Stakes(self._table, regression)
-        self.judge = Judge(self.quality, self._declines, self._validity)
+        self.judge = Judge(self.quality, self._declines, self._validity, self._calibration)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
         self._labels = Labels(
             self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
@@ -117,27 +117,21 @@ class Predictor:
             self._calibrate()
             return
         self._declines.tick(now)
-        is_vouched_for = self._calibration.has_measured_scores or any(
-            model.scale.is_clear for model in self._models
-        )
-        if self._validity.review(is_vouched_for):
-            self.quality.forget_scores()
-            self._declines.forget()
+        self._validity.review()
         while self._ended:
             self._conclude(self._ended.popleft())
 
     def _conclude(self, forecast: Forecast) -> None:
         words = forecast.features.words
         self.lengths.conclude(words, forecast.size)
-        # A long job may end after the scores that it read were found to be useless.
-        if not forecast.favour or any(model.scale.separation for model in self._models):
-            self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+        self.quality.regression.conclude(words, forecast.ease, forecast.topics)
 
     def _calibrate(self) -> None:
         score_scale.calibrate([model.scale for model in self._models])
         self.quality.follow_lengths(self.lengths.variances.step)
+        trace = self._validity.trace
         for model in self._models:
-            self._calibration.correct(model, self._validity.test.is_lost)
+            self._calibration.correct(model, trace)
 
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
@@ -165,7 +159,7 @@ class Predictor:
             self.quality.regression.save(),
             {model.name: (model.speed, model.scale.save()) for model in self._models},
             {model.name: model.allowance.grant for model in self._models},
-            self._validity.test,
+            self._validity.evidence,
             self.quality.traits,
             self.lengths.variances,
         )
@@ -178,7 +172,7 @@ class Predictor:
         self.lengths.regression.restore(saved.lengths)
         self.lengths.variances = saved.variances
         self.quality.regression.restore(saved.quality)
-        self.quality.traits, self._validity.test = saved.traits, saved.test
+        self.quality.traits, self._validity.evidence = saved.traits, saved.validity
         for model in self._models:
             if model.name in saved.models:
                 model.speed, histogram = saved.models[model.name]

@@ -157,6 +157,7 @@ def test_a_clear_scale_gives_away_its_error_rate(error_rate):
     for _ in range(2000):
         scale.add(0.3 + 0.4 * (rng.random() > error_rate) + rng.gauss(0, 0.1), 0.84)
     score_scale.calibrate([scale])
+    scale.read_as(scale.estimate.margin, scale.estimate.separation)
     assert score_scale.chance(-scale.margin) == pytest.approx(error_rate, abs=0.05)
     assert scale.odds(0.3) < 0.05 < 20 < scale.odds(0.7)
 
@@ -175,7 +176,7 @@ def test_a_scale_of_another_shape_does_not_mislead(right, wrong):
     for _ in range(3000):
         scale.add((right if rng.random() > 0.15 else wrong)(rng), 0.85)
     score_scale.calibrate([scale])
-    assert 0.1 < score_scale.chance(-scale.margin) < 0.25
+    assert 0.1 < score_scale.chance(-scale.estimate.margin) < 0.25
 
 
 def test_a_job_stays_with_the_model_that_suits_it():

@@ -56,7 +56,6 @@ def separations(pool):
 @pytest.mark.parametrize("separation,is_read", [(0.0, False), (1.5, True)])
 def test_a_useless_score_is_found_out_with_no_labels(separation, is_read, monkeypatch):
     monkeypatch.setattr(validity, "LEARNING", 1000)
-    monkeypatch.setattr(validity, "FEWEST", 3000)
     pool = scored_pool(separation)
     pool.work(150)
     assert any(task.results[0].attempts > 1 for task in pool.work(10)) == is_read
@@ -67,11 +66,11 @@ def test_a_useless_score_is_found_out_with_no_labels(separation, is_read, monkey
 
 @pytest.mark.parametrize(("servers", "is_lost"), [(10, True), (300, False)])
 def test_scores_are_not_judged_while_a_large_pool_fills(servers, is_lost):
-    test = validity.Validity(ScriptedPool(models(servers, 32)).router.state.models)
+    found = validity.Validity(ScriptedPool(models(servers, 32)).router.state.models)
     for _ in range(50):
-        test.absorb(validity.Traces(count=1000, total=-30))
-        test.review(is_vouched_for=False)
-    assert test.test.is_lost == is_lost
+        found.absorb(validity.Traces(count=1000, in_mean=-30))
+        found.review()
+    assert (found.trace < 0.02) == is_lost
 
 
 @pytest.mark.parametrize("separation", [0.5, 1.5, 2.8])

@@ -14,8 +14,10 @@ from keelhaul.routing.queueing import preferences
 LEAST_GAIN = 0.004
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
 COMMITMENT = 0.6
-# The share of later mistakes that second attempts will leave.
-UNMENDED = 0.85
+# Mistakes cluster in hard jobs, and most of the rest are mended or avoided when they come. So only
+# this share of the later steps' risk counts, and the earlier steps' only to this power.
+LATER_RISK = 0.6
+EARLIER_RISK = 0.5
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
 TIME_VARIANCE = 0.05
 
@@ -35,7 +37,9 @@ class ExpectedUtility:
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
         self._slack_s = (job.due_at - now) * math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
-        self.if_wrong, self.stake = job.forecast.stakes(step.index)
+        self.if_wrong, self.stake = job.forecast.stakes(
+            step.index, job.forecast.sound**EARLIER_RISK
+        )
         self.later_s = 0.0
         if later:
             plan = step.plan = step.plan or _plan(step, later, choices)
@@ -71,7 +75,7 @@ def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
             fastest = choice
     # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
     wrong = (1 - usual.prospect.chance) * math.pow(later, -usual.prospect.persistent)
-    wrong *= UNMENDED if usual.model.scale.separation else 1.0
+    wrong *= LATER_RISK
     plan = Plan(mended=0.0, kept=1.0)
     for harm, repair in step.job.forecast.consequences[step.index + 1 :]:
         mending = repair * (1 - wrong)

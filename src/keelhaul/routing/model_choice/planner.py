@@ -15,9 +15,11 @@ LEAST_DOUBT = 0.04
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
 # A second output also tells more about the first, which the arithmetic leaves out.
-SECOND_OPINION = 0.2
+SECOND_OPINION = 0.4
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
-MOST_MENDED = 0.55
+MOST_MENDED = 0.45
+# And the arithmetic overrates it, by ignoring the noise that two scores share.
+REALISED = 0.75
 # Second attempts are ranked as if about this part of the needless ones were made.
 FALSE_ALARMS = 0.3
 # The part of a job's spare time that one step may lose on a slow server.
@@ -48,7 +50,7 @@ class Planner(Pacing):
             if hope <= most:
                 break
             gain = harmless_doubt = 0.0
-            if choice.model.scale.separation:
+            if choice.model.scale.is_telling:
                 gain, harmless_doubt = _second_chance(choice, choices, utility, if_right)
             second = None
             if comparison is not None and comparison.is_trusted and not step.attempts:
@@ -119,9 +121,7 @@ class Planner(Pacing):
 
 
 def _has_score(draft: Draft) -> bool:
-    return (
-        draft.completion.quality_score is not None and draft.run.choice.model.scale.separation > 0
-    )
+    return draft.completion.quality_score is not None and draft.run.choice.model.scale.is_telling
 
 
 def _second_chance(
@@ -149,4 +149,4 @@ def _second_chance(
             if won > 0 and (promise := won * won / (won + FALSE_ALARMS * lost)) > most:
                 best, most = (won, lost), promise
     looking = probability.worth_of_looking(*best, first.model.scale.separation) if best else 0.0
-    return looking, harmless_doubt / (1 + SECOND_OPINION)
+    return REALISED * looking, harmless_doubt / 1.2

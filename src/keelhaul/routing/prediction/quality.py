@@ -1,7 +1,7 @@
 """Predicts whether a model will get a step right.
 
 An attempt is right if its margin outweighs its noise. The margin is the model's place in the
-configured order, plus what has been learned of the model, of the step's labels and of the job. Luck
+configured order, plus what is learned of the model, of the step's labels and of the job. Noise
 has a variance of 1, split between the job, the step and the attempt, and between the models.
 """
 
@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.statistics import probability
@@ -19,27 +18,17 @@ from keelhaul.routing.statistics.features import FeatureReader, Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import (
-    DETAILS,
-    GROUPS,
-    KINDS,
-    MARGIN_PRIOR,
-    MODELS,
-    OVERALL,
-    PAIRS,
-    TOPICS,
-    WORDS,
-    Table,
-)
+from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 
 # Before anything is learned: the weakest model's margin, and how much higher the strongest's is.
-WEAKEST_MARGIN = 0.55
-MARGIN_RANGE = 1.3
+WEAKEST_MARGIN = 0.72
+MARGIN_RANGE = 1.0
 MOST_MARGIN = 3.2
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
-SHARED_NOISE = 0.5
+SHARED_NOISE = 0.4
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
-SIZE_SLOPE = -0.18
+SIZE_SLOPE = -0.09
+BULK_SLOPE = -0.18
 # Steps whose log lengths vary less than this within a job are taken to be one task, repeated.
 REPEATED_VARIANCE = 0.05
 
@@ -59,7 +48,7 @@ def _bounds(lasting_noise: float, job_spread: float, random_effect_spread: float
 
 
 # A job's scores share noise as well as rightness, so they overstate how alike its attempts are.
-USUAL_BOUNDS = _bounds(0.7, 0.6, 0.3)
+USUAL_BOUNDS = _bounds(0.8, 0.6, 0.3)
 REPEATED_BOUNDS = _bounds(0.95, 9.0, 9.0)
 
 
@@ -101,11 +90,11 @@ class Quality:
         total = 1 + job + random_effect
         return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
 
-    def forget_scores(self) -> None:
-        """Scores have proved useless, so what they taught is noise."""
-        taught = [OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS, TOPICS]
-        self.regression.forget(np.concatenate([r.start + np.arange(r.size) for r in taught]))
-        self.traits = Traits()
+    def predicted_ease(self, forecast: Forecast, index: int, model: ModelState) -> float:
+        """How much easier than the model's usual step other jobs suggest that this one is."""
+        weights, (_, kind, detail) = self.regression.weights, forecast.features.steps[index]
+        by_job = forecast.ease.prior_mean + forecast.topics.get(model.position, 0.0)
+        return float(by_job + weights[kind] + weights[detail])
 
     def noise(self, forecast: Forecast) -> Effect:
         """Of a new step, as far as another attempt would share it."""
@@ -123,7 +112,7 @@ class Quality:
         weights, workflow = self.regression.weights, forecast.features.workflow
         overall, kind, detail = forecast.features.steps[index]
         base = weights[overall] + weights[kind] + weights[detail]
-        base += SIZE_SLOPE * (forecast.size.mean + forecast.bulks[index])
+        by_length = SIZE_SLOPE * forecast.size.mean + BULK_SLOPE * forecast.bulks[index]
         ease, noise, step_mean = forecast.ease, forecast.noise, 0.0
         step_shared, step_own, fresh = self._split_noise(forecast)
         prospects = {}
@@ -137,7 +126,7 @@ class Quality:
                 step_mean, step_shared, step_own = noise.on(position)
             total = job_shared + job_own + step_shared + step_own + fresh
             deviation = math.sqrt(total)
-            margin = (model.margin + learned + job_mean + step_mean) / deviation
+            margin = (model.margin + by_length + learned + job_mean + step_mean) / deviation
             margin = probability.bounded(margin, MOST_MARGIN)
             prospects[model] = Prospect(
                 margin,

@@ -1,10 +1,12 @@
-"""What each model's signals are worth, as verdicts have shown it.
+"""Decides how each model's scores are read: how often it is wrong, and how well they show it.
 
-A verdict is news of an output that does not come from its own score or length: other models'
-answers to the same step, or a label on its job. Each correction is the sum of a weight for all
-models and one for the model.
+Three things say. The histogram's shape does if it has two bells. The traces that `validity` finds
+say whether the scores mean anything. And verdicts correct both. A verdict is news of an output that
+does not come from its own score or length: other models' answers to the same step, or a label on
+its job. Each correction is the sum of a weight for all models and one for the model.
 """
 
+import math
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -13,20 +15,35 @@ from keelhaul.routing.pool.work import Signals
 from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.regression import Regression
+from keelhaul.routing.statistics.score_scale import Estimate
 from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
 
+# The separation is the root of the trace times this, and more the wider the histogram's bells are.
+BY_TRACE = 4.4
+BY_WIDTH = 3.0
+# Scores that grade smoothly show no bells and yet tell much, so a trace alone can give this.
+SMOOTH_SEPARATION = 2.0
+# A histogram understates the separation by about this factor.
+UNDERSTATEMENT = 1.1
+# Its bells are believed without any trace as the chance that they are real rises past this.
+LEAST_CLARITY = 0.9
+# Scores are always read a little, so that they can be found out if they start to mean something.
+LEAST_SEPARATION = 0.12
+# A grader that is sure of itself is still wrong at times.
+MOST_SEPARATION = 3.2
+# Mean token probability follows the topic more than the truth: its AUC is about 0.6.
+LOGPROBS_SEPARATION = 0.5
+# Between these separations, scores come to be trusted to show an error rate.
+UNTRUSTED, TRUSTED = 0.3, 1.2
+# Until then, each output draws its model's level back toward its scale's with this precision.
+ANCHORING = 0.2
+LEVEL_RATE = 0.05
 # Each correction's size for a weight of 1. They are in a score's deviations, and in log-odds for a
 # unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
-# Scores miss some mistakes, so their histogram understates the error rate by about this margin.
-PESSIMISM = 0.2
 LENGTH_UNIT = 0.5
-# The precision at which verdicts say more about scores than anything else does.
-MEASURED = 100.0
-# Mean token probability has an AUC of about 0.6, so it starts out as a weak score.
-LOGPROBS_SEPARATION = 0.4
 # Clients are likelier to report a failure than a success, so an error rate moves only this far.
-MOST_MARGIN = 0.5
+MOST_MARGIN = 0.6
 # Log-odds rise about this much faster than a margin does.
 _LOG_ODDS_A_MARGIN = 1.9
 
@@ -43,39 +60,50 @@ class Calibration:
         self._regression = regression
         self._positions = lru_cache(CACHED)(self._locate)
         table.on_eviction.append(self._positions.cache_clear)
+        # By model: the separation before it is kept in its range, and the mean learned margin.
+        self._separations: dict[int, float] = {}
+        self._levels: dict[int, float] = {}
 
-    @property
-    def has_measured_scores(self) -> bool:
-        return bool(self._regression.precisions[self._positions(0).separation[0]] > MEASURED)
-
-    def correct(self, model: ModelState, is_useless: bool) -> None:
-        """`is_useless` says that the pool's scores have failed the test that needs no verdicts."""
-        positions = self._positions(model.position)
-        presumed = LOGPROBS_SEPARATION if model.config.quality == "logprobs" else None
-        model.scale.correct(
-            self._sum(positions.margin) - PESSIMISM,
-            SEPARATION_UNIT * self._sum(positions.separation),
-            0.0 if is_useless else presumed,
-        )
+    def correct(self, model: ModelState, trace: float) -> None:
+        positions, estimate = self._positions(model.position), model.scale.estimate
         model.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
+        if estimate is None:
+            return
+        separation = _unaided_separation(estimate, trace)
+        if model.config.quality == "logprobs":
+            separation = min(separation, LOGPROBS_SEPARATION)
+        separation += SEPARATION_UNIT * self._sum(positions.separation)
+        self._separations[model.position] = separation
+        margin = estimate.expected_margin + self._sum(positions.margin)
+        margin += _trust(separation) * (estimate.margin - estimate.expected_margin)
+        model.scale.read_as(margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION))
+
+    def anchor(self, model: ModelState, learned: float, weight: int) -> None:
+        """Weak scores say so little of a model's level that any bias would carry it away."""
+        scale, position = model.scale, model.position
+        if scale.estimate is not None and (distrust := 1 - _trust(scale.separation)):
+            level = self._levels.get(position, learned)
+            self._levels[position] = level = level + LEVEL_RATE * (learned - level)
+            residual = scale.margin - scale.estimate.expected_margin - level
+            self._regression.observe((position,), residual, 1 / (ANCHORING * distrust * weight))
 
     def learn(
         self, model: ModelState, signals: Signals, lesson: Lesson, *, of_output: bool
     ) -> None:
         """`lesson` is for the log-odds that the output is right.
 
-        A verdict that is not `of_output` alone, but of its whole job, corrects only what all
-        models' scores share. It would blame the model that is called in on jobs already spoiled.
+        A verdict that is not `of_output` alone, but of its whole job, is too faint to tell how the
+        models' separations differ.
         """
         positions, learn = self._positions(model.position), self._regression.learn
-        count = 2 if of_output else 1
         if signals.rank is not None:
             # A correction that has nothing left to correct must not wind up further.
-            if model.scale.can_move(lesson[0] * signals.rank):
-                learn(positions.separation[:count], SEPARATION_UNIT * signals.rank, lesson)
+            separation = self._separations.get(model.position, TRUSTED)
+            if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
+                learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)
             margin = self._sum(positions.margin)
-            if model.scale.separation and (abs(margin) < MOST_MARGIN or margin * lesson[0] < 0):
-                learn(positions.margin[:count], _LOG_ODDS_A_MARGIN, lesson)
+            if abs(margin) < MOST_MARGIN or margin * lesson[0] < 0:
+                learn(positions.margin, _LOG_ODDS_A_MARGIN, lesson)
         if signals.overrun and (model.length_slope or lesson[0] * signals.overrun < 0):
             learn(positions.length, LENGTH_UNIT * signals.overrun, lesson)
 
@@ -91,3 +119,14 @@ class Calibration:
                 for name in _Positions._fields
             ]
         )
+
+
+def _unaided_separation(estimate: Estimate, trace: float) -> float:
+    by_shape = UNDERSTATEMENT * estimate.separation
+    by_trace = math.sqrt(trace) * (BY_TRACE + BY_WIDTH * max(estimate.separation - 1, 0))
+    belief = (estimate.clarity - LEAST_CLARITY) / (1 - LEAST_CLARITY)
+    return max(min(by_trace, max(by_shape, SMOOTH_SEPARATION)), belief * by_shape)
+
+
+def _trust(separation: float) -> float:
+    return min(max((separation - UNTRUSTED) / (TRUSTED - UNTRUSTED), 0.0), 1.0)

@@ -5,6 +5,7 @@ import math
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft, Signals, Step
 from keelhaul.routing.prediction.quality import Quality
+from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.decline import Declines
 from keelhaul.routing.quality_signals.validity import Validity
 from keelhaul.routing.statistics import probability
@@ -19,10 +20,15 @@ MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score that moves an output's chance of being right by this much.
 SURPRISE = 0.35
+# The part of the variance of a score's noise that is left once the job's favour is taken out.
+OWN_NOISE = 0.85
 
 
 class Judge:
-    def __init__(self, quality: Quality, declines: Declines, validity: Validity) -> None:
+    def __init__(
+        self, quality: Quality, declines: Declines, validity: Validity, calibration: Calibration
+    ) -> None:
+        self._calibration = calibration
         self._validity = validity
         self._declines = declines
         self._quality = quality
@@ -47,24 +53,30 @@ class Judge:
             )
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
         rank = model.scale.rank(score) if best is None else None
+        forecast, tokens = step.job.forecast, draft.completion.output_tokens
         if rank is not None:
-            self._validity.note(step.job.forecast, model, rank, draft.prospect.learned)
+            predicted = self._quality.predicted_ease(forecast, step.index, model)
+            self._validity.note(forecast, model, rank, tokens, predicted)
+            if weight:
+                self._calibration.anchor(model, draft.prospect.learned, weight)
         if score is None or not model.scale.separation:
             length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
             draft.evidence = math.exp(model.length_slope * length)
             return
-        draft.signals = Signals(rank)
         slope, most, limits = traits.overrun, MOST_OVERRUN, OVERRUN
         if best is not None:
             slope, most, limits = traits.excess, MOST_EXCESS, EXCESS
         length = probability.bounded(overrun, most)
-        by_length = math.exp(slope.value * length)
+        draft.signals, by_length = Signals(rank), math.exp(slope.value * length)
+        if best is None and not model.scale.is_telling:
+            draft.signals, by_length = Signals(rank, length), math.exp(model.length_slope * length)
         if best is not None:
             best.evidence /= by_length
             prior = _chance_beside(best, draft)
         unscored = probability.judged(prior, by_length)
-        by_score, scored = _read_score(score, model.scale, step.job.forecast, unscored)
+        bias = self._validity.bias(model, tokens)
+        by_score, scored = _read_score(score, bias, model.scale, forecast, unscored)
         draft.evidence = by_length * by_score
         if best is None or model is not best.run.choice.model:
             self._declines.note_score(draft.run.host, unscored, scored)
@@ -74,7 +86,8 @@ class Judge:
         if weight:
             gradient, curvature = probability.lesson(unscored, by_score, model.scale.separation)
             lesson = weight * gradient, weight * curvature
-            slope.learn(length, lesson, limits)
+            if model.scale.is_telling:
+                slope.learn(length, lesson, limits)
             self._learn(step, model, in_margin(lesson, prior, draft.prospect))
 
     def keep(self, step: Step, draft: Draft) -> None:
@@ -109,21 +122,27 @@ class Judge:
         model: ModelState,
         prospect: Prospect,
         score: float | None,
+        tokens: int,
         overrun: float,
     ) -> tuple[Signals, float]:
         """The signals and the evidence of a recorded output, which teaches nothing this time."""
         rank, length = model.scale.rank(score), probability.bounded(overrun, MOST_OVERRUN)
         if score is None or not model.scale.separation:
             return Signals(rank, length), math.exp(model.length_slope * length)
-        by_length = math.exp(self._quality.traits.overrun.value * length)
+        signals, slope = Signals(rank), self._quality.traits.overrun.value
+        if not model.scale.is_telling:
+            signals, slope = Signals(rank, length), model.length_slope
+        by_length, bias = math.exp(slope * length), self._validity.bias(model, tokens)
         unscored = probability.judged(prospect.chance, by_length)
-        return Signals(rank), by_length * _read_score(score, model.scale, forecast, unscored)[0]
+        return signals, by_length * _read_score(score, bias, model.scale, forecast, unscored)[0]
 
     def recall_loser(
-        self, forecast: Forecast, index: int, model: ModelState, score: float | None
+        self, forecast: Forecast, index: int, model: ModelState, score: float | None, tokens: int
     ) -> None:
         prospect = self._quality.prospects(forecast, index, [model])[model]
-        self._lose(forecast, model, prospect, self.recall(forecast, model, prospect, score, 0.0)[1])
+        self._lose(
+            forecast, model, prospect, self.recall(forecast, model, prospect, score, tokens, 0.0)[1]
+        )
 
     def _lose(
         self, forecast: Forecast, model: ModelState, prospect: Prospect, evidence: float
@@ -152,12 +171,13 @@ def _chance_beside(best: Draft, other: Draft) -> float:
 
 
 def _read_score(
-    score: float, scale: Scale, forecast: Forecast, prior: float
+    score: float, bias: float, scale: Scale, forecast: Forecast, prior: float
 ) -> tuple[float, float]:
-    """Its evidence, less the favour that the job's scores have, and the chance after that."""
-    evidence = scale.odds(score) * math.exp(-scale.separation * forecast.favour)
+    """Its evidence, less `bias` and the favour that the job's scores have, and the chance then."""
+    log_odds = math.log(scale.odds(score)) - scale.separation * (forecast.favour + bias)
+    evidence = math.exp(log_odds / OWN_NOISE)
     chance = probability.judged(prior, evidence)
-    noise = math.log(evidence) / scale.separation - scale.separation * (chance - 0.5)
+    noise = log_odds / scale.separation - scale.separation * (chance - 0.5)
     forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)
     forecast.favour_variance /= 1 + 0.8 * forecast.favour_variance
     return evidence, chance

@@ -24,7 +24,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
 
 # Labels are wrong at times too.
-LABEL_NOISE = 0.01
+LABEL_NOISE = 0.005
 # The most labels in a row that are believed. No failure is until its tenant has had a success.
 LONGEST_STREAK = {False: 15, True: 200}
 MAX_TENANTS = 10_000
@@ -121,11 +121,13 @@ class Labels:
         if not is_polled:
             for other, decision in drafts:
                 if decision.outcome == "outscored":
-                    self._judge.recall_loser(forecast, index, other, decision.quality_score)
+                    self._judge.recall_loser(
+                        forecast, index, other, decision.quality_score, result.output_tokens
+                    )
         prospect = self._quality.prospects(forecast, index, [model])[model]
         overrun = self._lengths.recall(forecast, index, model, result.output_tokens)
         signals, evidence = self._judge.recall(
-            forecast, model, prospect, result.quality_score, overrun
+            forecast, model, prospect, result.quality_score, result.output_tokens, overrun
         )
         confidence = probability.judged(prospect.chance, evidence)
         if is_polled:

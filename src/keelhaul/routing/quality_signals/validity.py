@@ -1,103 +1,140 @@
-"""Tests, with no labels, whether the pool's scores have anything to do with being right.
+"""Measures, with no labels, how much the pool's scores have to do with being right.
 
 A score that tells right from wrong leaves two traces that noise does not. It is lower on the steps
-that other jobs' scores predicted to be hard. And since mistakes cluster in hard jobs, a job's low
-scores go together more than its high ones do: successive scores have a negative coskewness.
+that other jobs' scores predicted to be hard. And it varies more on those steps, and in jobs that
+have scored low so far, because that is where right and wrong outputs are mixed.
+
+Many graders also favour long outputs. That would hide both traces, so it is measured and removed.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import astuple
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.statistics.forecast import Forecast
 
-COSKEWNESS_WEIGHT = 0.7
-# The mean trace is about 0 for a useless score, and 0.05 or more for one with an AUC of 0.75.
-LEAST_TRACE = 0.022
-TRACE_DEVIATION = 1.25
-CONFIDENCE = 1.0
-# In scores: those that only teach the predictions, the fewest to judge by, the most that are
-# remembered, and those after which a useless score is tried again.
-LEARNING = 8000
-FEWEST = 20_000
-MOST = 80_000
-RETEST = 400_000
-# While a new pool fills, short and easy steps end first, which reverses the trace. That lasts for a
-# few steps in each slot, so a large pool needs more scores than `LEARNING` to get past it.
-LEARNING_PER_SLOT = 5
-MEAN_RATE = 0.002
-# Jobs in flight and other routers go on teaching what the scores said, for about this many reviews.
-FORGETTING_REVIEWS = 40
+# The weight of the second trace beside the first. Their sum is about 0.05 for a score with an AUC
+# of 0.7, and 0.15 for one of 0.92.
+VARIANCE_WEIGHT = 0.5
+# This much of it, over the root of the number of scores, is put down to chance.
+CHANCE_TRACE = 1.4
+# Predictions take time to learn, so at first this much trace is presumed. It fades over this many
+# scores, or more in a large pool, whose first scores all come before any job has ended.
+PRESUMED_TRACE = 0.18
+LEARNING = 10_000
+LEARNING_PER_SLOT = 4
+# In scores: how many are remembered, and how many with no trace the sums start from.
+MEMORY = 30_000
+PRIOR_COUNT = 1000
+# Predictions are taken from means this short, so that nothing that drifts can leave a trace. Ranks
+# must not be, because predictions follow the latest ranks.
+MEAN_RATE = 0.05
+SLOW_RATE = 0.002
+# A job's mean rank so far is shrunk as if it had this many more, all of 0.
+JOB_SHRINKAGE = 2
+# A rank moves by about this much for each deviation of a score's noise.
+RANK_A_DEVIATION = 0.8
+# Wrong outputs tend to run long, which hides about this much of a bias for length.
+HIDDEN_LENGTH_BIAS = 0.04
 
 
 class Traces(msgspec.Struct, array_like=True):
+    """Sums over steps' first scores."""
+
     count: float = 0.0
-    total: float = 0.0
+    in_mean: float = 0.0
+    in_variance: float = 0.0
+    # For the regression of ranks on log lengths.
+    rank_by_length: float = 0.0
+    squared_length: float = 0.0
+
+    def plus(self, other: "Traces", kept: float = 1.0) -> "Traces":
+        return Traces(*[kept * a + b for a, b in zip(astuple(self), astuple(other), strict=True)])
 
 
-class SequentialTest(msgspec.Struct, array_like=True):
-    # Since the test began or ended.
+class Evidence(msgspec.Struct, array_like=True):
     scores: float = 0.0
-    traces: Traces = msgspec.field(default_factory=Traces)
-    is_lost: bool = False
+    recent: Traces = msgspec.field(default_factory=Traces)
+
+
+@dataclass(slots=True)
+class _Means:
+    rank: float = 0.0
+    predicted: float = 0.0
+    earlier: float = 0.0
+    length: float = 0.0
 
 
 class Validity:
     def __init__(self, models: Sequence[ModelState]) -> None:
         self._models = models
-        self.test = SequentialTest()
+        self.evidence = Evidence()
         self._fresh, self._unshared = Traces(), Traces()
-        # For each model, the running means of a score's rank and of its step's prediction.
-        self._means = defaultdict[ModelState, list[float]](lambda: [0.0, 0.0])
-        self._variance = 0.1
-        self._forgetting = 0
+        self._means: dict[ModelState, _Means] = {}
+        self._variance = 0.01
+        # What a score gains for each unit of log length, in deviations of its noise.
+        self._length_bias = 0.0
 
-    def note(self, forecast: Forecast, model: ModelState, rank: float, predicted: float) -> None:
-        """From a step's first output. `predicted` is the margin that other jobs suggested."""
-        means = self._means[model]
-        rank, predicted, earlier = rank - means[0], predicted - means[1], forecast.last_rank
-        means[0] += MEAN_RATE * rank
-        means[1] += MEAN_RATE * predicted
-        self._variance += MEAN_RATE * (predicted * predicted + 1e-6 - self._variance)
-        trace = rank * predicted / math.sqrt(self._variance)
-        self._fresh.total += trace - COSKEWNESS_WEIGHT * rank * earlier * (rank + earlier) / 2
-        self._fresh.count += 1
-        forecast.last_rank = rank
+    @property
+    def trace(self) -> float:
+        slots = sum([model.config.slots * len(model.config.servers) for model in self._models])
+        age, recent = self.evidence.scores, self.evidence.recent
+        presumed = PRESUMED_TRACE * math.exp(-age / max(LEARNING, LEARNING_PER_SLOT * slots))
+        found = max(recent.in_mean, 0) + VARIANCE_WEIGHT * max(recent.in_variance, 0)
+        count = recent.count + PRIOR_COUNT
+        return max(presumed + found / count - CHANCE_TRACE / math.sqrt(count), 0.0)
+
+    def bias(self, model: ModelState, tokens: int) -> float:
+        """What the score of an output gains by its length alone."""
+        if not self._length_bias or model not in self._means:
+            return 0.0
+        return self._length_bias * (math.log1p(tokens) - self._means[model].length)
+
+    def note(
+        self, forecast: Forecast, model: ModelState, rank: float, tokens: int, predicted: float
+    ) -> None:
+        """From a step's first output. `predicted` is the ease that other jobs suggested."""
+        length, fresh = math.log1p(tokens), self._fresh
+        means = self._means.get(model)
+        if means is None:
+            means = self._means[model] = _Means(0.0, predicted, 0.0, length)
+        rank, length, predicted = (
+            rank - means.rank,
+            length - means.length,
+            predicted - means.predicted,
+        )
+        earlier = forecast.rank_sum / (forecast.ranked + JOB_SHRINKAGE) - means.earlier
+        means.rank += SLOW_RATE * rank
+        means.length += MEAN_RATE * length
+        means.predicted += MEAN_RATE * predicted
+        means.earlier += MEAN_RATE * earlier
+        fresh.count += 1
+        fresh.rank_by_length += rank * length
+        fresh.squared_length += length * length
+        rank -= RANK_A_DEVIATION * self._length_bias * length
+        self._variance += SLOW_RATE * (predicted * predicted + 1e-9 - self._variance)
+        predicted /= math.sqrt(self._variance)
+        fresh.in_mean += rank * predicted
+        fresh.in_variance -= (rank * rank - 1) * (predicted + earlier)
+        forecast.rank_sum += rank
+        forecast.ranked += 1
+
+    def review(self) -> None:
+        self.absorb(self._fresh)
+        self._fresh, self._unshared = Traces(), self._unshared.plus(self._fresh)
+        recent = self.evidence.recent
+        slope = recent.rank_by_length / (recent.squared_length + PRIOR_COUNT)
+        self._length_bias = max(slope / RANK_A_DEVIATION + HIDDEN_LENGTH_BIAS, 0.0)
 
     def share(self) -> Traces:
         news, self._unshared = self._unshared, Traces()
         return news
 
     def absorb(self, news: Traces) -> None:
-        test = self.test
-        test.scores += news.count
-        slots = sum(model.config.slots * len(model.config.servers) for model in self._models)
-        if test.scores > max(LEARNING, LEARNING_PER_SLOT * slots) and not test.is_lost:
-            _add(test.traces, news)
-
-    def review(self, is_vouched_for: bool) -> bool:
-        """True for a while after the scores are found useless. They never are if vouched for."""
-        self.absorb(self._fresh)
-        _add(self._unshared, self._fresh)
-        self._fresh, test = Traces(), self.test
-        count, total = test.traces.count, test.traces.total
-        if test.is_lost and test.scores > RETEST:
-            self.test = SequentialTest()
-        elif count > MOST:
-            test.traces = Traces(count / 2, total / 2)
-        elif count > FEWEST and not is_vouched_for and _upper_bound(test.traces) < LEAST_TRACE:
-            self.test, self._forgetting = SequentialTest(is_lost=True), FORGETTING_REVIEWS
-        self._forgetting = max(self._forgetting - 1, 0)
-        return self._forgetting > 0
-
-
-def _upper_bound(traces: Traces) -> float:
-    return traces.total / traces.count + CONFIDENCE * TRACE_DEVIATION / math.sqrt(traces.count)
-
-
-def _add(traces: Traces, more: Traces) -> None:
-    traces.count += more.count
-    traces.total += more.total
+        if news.count:
+            self.evidence.scores += news.count
+            self.evidence.recent = self.evidence.recent.plus(news, math.exp(-news.count / MEMORY))

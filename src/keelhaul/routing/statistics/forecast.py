@@ -23,8 +23,9 @@ class Forecast:
     # How kindly its outputs are scored, whether right or wrong, in deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
-    # Its last first score, as a standard normal.
-    last_rank: float = 0.0
+    # The ranks of its steps' first scores, as standard normals: their sum, and their number.
+    rank_sum: float = 0.0
+    ranked: int = 0
     # The noise of the current step, once one of its outputs has lost to another.
     noise: Effect | None = None
     # The chance that the steps committed so far leave it on course for a right answer.
@@ -39,12 +40,12 @@ class Forecast:
         """The part of an attempt's noise that does not belong to the job."""
         return 1 - self.ease.prior_variance - self.ease.own_variance
 
-    def stakes(self, index: int) -> tuple[float, float]:
+    def stakes(self, index: int, sound: float) -> tuple[float, float]:
         """What `sound` becomes if this step is wrong, and how much higher if it is right."""
         harm, repair = self.consequences[index]
-        return self.sound * (1 - harm), self.sound * harm + (1 - self.sound) * repair
+        return sound * (1 - harm), sound * harm + (1 - sound) * repair
 
     def advance(self, index: int, confidence: float) -> None:
         """The step is committed, with this chance of being right."""
-        if_wrong, stake = self.stakes(index)
+        if_wrong, stake = self.stakes(index, self.sound)
         self.sound, self.noise = if_wrong + stake * confidence, None

@@ -9,7 +9,7 @@ the scores' histogram, as far as it tells, and otherwise from the configured ord
 import math
 from bisect import bisect
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -25,25 +25,25 @@ LEAST_SCORES = 20
 SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
-TRUSTED_SCORES = 620
+TRUSTED_SCORES = 500
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
-# Scores that grade outputs smoothly look like noise and yet tell much, so none is read below this.
-LEAST_SEPARATION = 2.0
-# A grader that is sure of itself is still wrong at times.
-MOST_SEPARATION = 3.2
-CLEAR_SEPARATION = 2.4
-# Scores that tell less than this are not read at all.
-TELLING_SEPARATION = 0.3
-# A scale is read anew when a correction to it has moved by this much.
-CORRECTION_STEP = 0.03
+# Two bells can be told from one if they are this far apart.
+CLEAR_SEPARATION = 1.4
+# Scores that tell less than this are no reason for a second attempt.
+TELLING_SEPARATION = 0.45
+# A scale is read anew when its margin and separation have moved by this much.
+READING_STEP = 0.04
+# Scores miss some mistakes however high they are.
+MOST_ODDS = 40.0
+LEAST_ODDS = 0.004
 MAX_SHARED_SCORES = 64
-USUAL_SEPARATION = 1.8
+USUAL_SEPARATION = 2.0
 SEPARATION_SPREAD = 0.5
 OWN_SEPARATION_SPREAD = 0.2
-LEVEL_SPREAD = 0.4
-OWN_MARGIN_SPREAD = 0.28
+LEVEL_SPREAD = 0.35
+OWN_MARGIN_SPREAD = 0.3
 # The credit for any error rate at all, since a model may be far from its place in the order.
 MISPLACED = 0.0003
 # Scales differ, but a mean score this far below a weaker model's means worse work.
@@ -105,6 +105,17 @@ class Histogram(msgspec.Struct, array_like=True):
     expected_right: float
 
 
+class Estimate(NamedTuple):
+    """What a histogram suggests."""
+
+    margin: float
+    separation: float
+    # The chance that it has two bells, one of right outputs and one of wrong.
+    clarity: float
+    # The margin that the model's place in the order suggested for the same outputs.
+    expected_margin: float
+
+
 class Scale:
     """One model's scores."""
 
@@ -113,14 +124,11 @@ class Scale:
         self.total = 0.0
         # Summed over those scores: the chances that the model's place in the order suggested.
         self.expected_right = 0.0
-        # 0 until enough scores have been seen to read one.
-        self.separation = 0.0
-        self.margin = 0.0
-        # The margin and separation that the histogram suggests, and what verdicts add to them.
-        self._estimate: tuple[float, float] | None = None
-        self._correction = (0.0, 0.0)
-        self._presumed: float | None = None
-        self._unbounded = 0.0
+        self.estimate: Estimate | None = None
+        # As it is now read. The separation is 0 while the scores are few, or all alike.
+        self.margin = self.separation = 0.0
+        self.is_telling = False
+        self._reading = math.inf, math.inf
         self._ranks = [0.0] * BINS
         self._unshared: list[tuple[int, float]] = []
         self._fitted_total = 0.0
@@ -139,25 +147,9 @@ class Scale:
 
     def rank(self, score: float | None) -> float | None:
         """Its place among the model's scores, as a standard normal. None if that is unknown."""
-        if score is None or self._estimate is None:
+        if score is None or self.estimate is None:
             return None
         return self._ranks[bisect(_INNER_EDGES, score)]
-
-    @property
-    def is_clear(self) -> bool:
-        """Whether its histogram alone shows two bells, one of right outputs and one of wrong."""
-        return self._estimate is not None and self._estimate[1] > CLEAR_SEPARATION
-
-    def correct(self, margin: float, separation: float, presumed: float | None) -> None:
-        """Add to the histogram's estimates. A `presumed` separation takes the place of its own."""
-        has_moved = math.dist((margin, separation), self._correction) > CORRECTION_STEP
-        if has_moved or presumed != self._presumed:
-            self._correction, self._presumed = (margin, separation), presumed
-            self._read()
-
-    def can_move(self, direction: float) -> bool:
-        """Whether a correction of the separation in this direction would keep it in its range."""
-        return self._unbounded < MOST_SEPARATION if direction > 0 else self._unbounded > 0
 
     def share(self) -> News | None:
         if not self._unshared:
@@ -196,7 +188,7 @@ class Scale:
             self.counts /= 2
             self.total /= 2
             self.expected_right /= 2
-        self._fitted_total = self.total
+        self._fitted_total, self._reading = self.total, (math.inf, math.inf)
         used = np.flatnonzero(self.counts)
         shares = np.cumsum(self.counts[used]) / self.total
         # `np.unique` would import `numpy.ma` here, and hold the loop for that long.
@@ -225,25 +217,22 @@ class Scale:
         fit /= 1 / self.total + 1 / TRUSTED_SCORES + MISFIT * misfit
         self._fit = np.exp(fit - fit.max()).reshape(self._fit.shape) + 1e-30
 
-    def _read(self) -> None:
-        if self._estimate is None:
+    def read_as(self, margin: float, separation: float) -> None:
+        if math.dist((margin, separation), self._reading) < READING_STEP:
             return
-        self.margin = margin = bounded(self._estimate[0] + self._correction[0], _MARGINS[-1])
-        estimate = self._estimate[1] if self._presumed is None else self._presumed
-        self._unbounded = estimate + self._correction[1]
-        separation = min(self._unbounded, MOST_SEPARATION)
-        self.separation = separation = separation if separation >= TELLING_SEPARATION else 0.0
+        self._reading = margin, separation
+        self.margin = margin = bounded(margin, _MARGINS[-1])
+        self.separation = separation if self.counts.max() <= 0.995 * self.total else 0.0
+        self.is_telling = self.separation >= TELLING_SEPARATION
         # A score that has never been seen is read like its neighbours.
         shares = np.cumsum(self.counts + 0.5 / BINS) / (self.total + 0.5)
         mixture = _mixture(_X, chance(margin), separation)
         edges = np.interp(np.concatenate(([0.0], shares)), mixture, _X)
         if_right = np.diff(_cdf(edges - separation / 2)) + 1e-12
         if_wrong = np.diff(_cdf(edges + separation / 2)) + 1e-12
-        self._odds = (if_right / if_wrong).clip(0.004, 250).tolist()
+        self._odds = (if_right / if_wrong).clip(LEAST_ODDS, MOST_ODDS).tolist()
         middles = shares - (self.counts + 0.5 / BINS) / (2 * self.total + 1)
         self._ranks = np.interp(middles, _NORMAL_CDF, _X).tolist()
-        if self.counts.max() > 0.995 * self.total:
-            self.separation = 0.0
 
 
 def calibrate(scales: Sequence[Scale]) -> None:
@@ -266,18 +255,20 @@ def calibrate(scales: Sequence[Scale]) -> None:
     for scale in scales:
         mean = float(scale.counts @ _CENTRES) / scale.total
         best_mean = max(best_mean, mean)
-        expected = probit(scale.expected_right / scale.total)
-        expected -= 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
+        ordered = probit(scale.expected_right / scale.total)
+        expected = ordered - 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
         near_margin = _bell(_LEVELS[:, None] + max(expected, -1.4) - _MARGINS, OWN_MARGIN_SPREAD)
         near_margin += MISPLACED
         near_margin /= near_margin.sum(axis=1, keepdims=True)
         support = near_margin @ scale._fit @ near_separation
         common = common * support
         common /= common.max()
-        parts.append((near_margin, support))
-    for scale, (near_margin, support) in zip(scales, parts, strict=True):
+        parts.append((near_margin, support, ordered))
+    for scale, (near_margin, support, ordered) in zip(scales, parts, strict=True):
         belief = (scale._fit * (near_margin.T @ (common / support) @ near_separation.T)).sum(axis=0)
         belief /= belief.sum()
-        separation = math.exp(belief.sum(axis=0) @ log_separations)
-        scale._estimate = float(belief.sum(axis=1) @ _MARGINS), max(separation, LEAST_SEPARATION)
-        scale._read()
+        margin, by_separation = float(belief.sum(axis=1) @ _MARGINS), belief.sum(axis=0)
+        clarity = float(by_separation[_SEPARATIONS > CLEAR_SEPARATION].sum())
+        scale.estimate = Estimate(
+            margin, math.exp(by_separation @ log_separations), clarity, ordered
+        )
