@@ -1,4 +1,6 @@
-"""Time as a process has lived it, so that its own pause is not taken for another's silence."""
+"""A clock that stops while its process is paused, so that a pause is not taken for a peer's
+silence.
+"""
 
 import math
 
@@ -7,8 +9,9 @@ _PAUSE_S = 1.0
 
 
 class PauseAwareClock:
-    """It reads no clock itself. Its owner ticks it, and it counts only the time between ticks
-    in which news could have been read.
+    """Counts only the time in which this process was running, and so could have read messages.
+
+    It reads no clock itself: its user calls `tick`. Its readings are named `waking_s`.
     """
 
     def __init__(self, most_step_s: float = _PAUSE_S) -> None:

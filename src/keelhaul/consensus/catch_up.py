@@ -30,10 +30,12 @@ class CatchUp:
         self._detector = detector
         self._outbox = outbox
         self._limits = limits
-        # By shard, and whether it is for a backfill. That way a page which the node needs before it
-        # can follow the log never waits for one of those.
+        # The requests under way, by shard and by whether they are for a backfill. The two kinds are
+        # kept apart so that a page which the node needs in order to follow the log never waits
+        # behind a backfill.
         self._asked: dict[tuple[int, bool], _Asked] = {}
-        # Likewise: the page on its way to the archive, and its source.
+        # With the same keys: the page that is being written to the archive, and the peer it came
+        # from.
         self._storing: dict[tuple[int, bool], tuple[Page, int]] = {}
         self._covered_when_asked: dict[int, int] = {}
         self._turn = 0
@@ -86,10 +88,10 @@ class CatchUp:
         self._outbox.events.append(SendTo(node, transfer))
 
     def answered(self, shard: Shard) -> int:
-        """Returns `covered` for the transfer that has come.
+        """Notes that a transfer has come, and returns the value of `covered` to judge it by.
 
-        A large one holds up its source's heartbeats, which puts the source out of reach just as it
-        arrives. So what was true when it was asked for counts too.
+        A large transfer delays its source's heartbeats, so the source looks out of reach just as
+        the transfer arrives. Therefore what `covered` was at the time of the request counts too.
         """
         self._asked.pop((shard.number, False), None)
         return max(self.covered(shard), self._covered_when_asked.pop(shard.number, 0))
@@ -120,12 +122,12 @@ class CatchUp:
 
     def disconnected(self, node: int) -> None:
         self.page_size.disconnected(node)
-        # It may have lost its archive.
+        # The peer may have lost its archive, so earlier values of `covered` no longer hold.
         self._covered_when_asked.clear()
         self._asked = {key: asked for key, asked in self._asked.items() if asked.node != node}
 
     def _kept_by_enough(self, shard: Shard) -> int:
-        """How far the archives go on more than any minority of voters, and on more than one."""
+        """The highest index that is archived by at least half of the voters, and at least two."""
         membership = self._detector.membership
         # A peer with a newer membership may no longer be the voter that this node takes it for.
         archives = {
@@ -153,7 +155,9 @@ class CatchUp:
             self._ask(source, fetch, is_backfill=is_backfill)
 
     def _stand_in(self, shard: Shard, source: int) -> int:
-        """A backfilling source has pages only as it gets them, so a whole one goes first."""
+        """Chooses a peer with a whole archive in place of a source that is still backfilling its
+        own.
+        """
         heartbeats, number = self._detector.up_peers(), shard.number
         if source in heartbeats and heartbeats[source].backfilling:
             for node, heartbeat in heartbeats.items():

@@ -34,7 +34,7 @@ class UnsafeChange(Exception):
 class Progress(msgspec.Struct, frozen=True, array_like=True):
     """How far one partition has got, as one node sees it."""
 
-    # Of the membership that all its shards have committed.
+    # The version of the membership that all the partition's shards have committed.
     version: int
     # What that stage still waits for. Empty once the next may begin.
     waiting_for: str
@@ -56,7 +56,7 @@ class Changes:
         self._elections = elections
         self._limits = limits
         self._ordering = shards[0].number if partition == 0 else None
-        # On the waking clock: since when a change has lacked a node that it needs.
+        # Since when a change has lacked a node that it needs, on the pause-aware clock.
         self._lacking_since = math.inf
 
     @property

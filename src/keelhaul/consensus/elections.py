@@ -1,7 +1,8 @@
-"""Who leads each shard: standing, winning, handing over and stepping down.
+"""Leader election and leadership transfer, for each shard.
 
-A node votes by saving the candidate's term, which its next heartbeat shows. It stands only if a
-majority says that the shard has no leader, so a node that is cut off unseats nobody.
+A node votes by saving the candidate's term, which its next heartbeat shows. It stands as a
+candidate only if a majority says that the shard has no leader. That is Raft's pre-vote, which keeps
+a node that is cut off from unseating a leader.
 """
 
 import math
@@ -20,15 +21,16 @@ from keelhaul.consensus.placement import Placement
 from keelhaul.consensus.shard import Shard
 
 _MAX_DOUBLINGS = 4
-# An election is the votes' write, which may wait for one that is under way. The third is slack.
+# An election needs one write for the votes, which may wait for another that is under way. The third
+# is a margin.
 _WRITES_AN_ELECTION = 3
 
 
 @dataclass(slots=True)
 class _Timers:
-    """One shard's election timers, on the waking clock."""
+    """One shard's election timers, on the pause-aware clock."""
 
-    # Why this node is standing, if it is.
+    # Why this node is a candidate, or empty if it is not one.
     candidacy: str = ""
     # Terms that began since this node last saw a leader.
     failed_terms: int = 0
@@ -57,7 +59,8 @@ class Elections:
         self.led: dict[int, Leadership] = {}
         # By shard: the term of its live leader, or 0.
         self.following = [0] * len(shards)
-        # Whether any shard is mid-election or mid-hand-over here, so that each heartbeat matters.
+        # Whether any shard is in an election or a transfer here. Each heartbeat must then be acted
+        # on at once.
         self.unsettled = False
         self._timers = [_Timers() for _ in shards]
         self._shards = shards
@@ -81,7 +84,7 @@ class Elections:
 
     def stand(self, shard: Shard, cause: str) -> None:
         self.observe_term(shard, next_term(shard.term, self._detector.me))
-        # The voters save the term while this node does, and not after it.
+        # Telling the voters at once lets them save the term while this node saves it too.
         self._outbox.tell_all = True
         self._timers[shard.number].candidacy, self.unsettled = cause, True
 
@@ -145,7 +148,10 @@ class Elections:
         return node if winning and not self._detector.gone(node, peers) else None
 
     def _anchor(self, shard: Shard, peers: dict[int, Heartbeat]) -> int | None:
-        """Every other shard goes where the first one is, so that a partition has one leader."""
+        """The node that leads the first shard.
+
+        The others follow it, so a partition has one leader.
+        """
         node = self._holder(self._shards[0], peers) if shard.number else None
         return node if node == self._detector.me or node in peers else None
 
@@ -169,7 +175,7 @@ class Elections:
     def _successor(self, candidates: set[int]) -> int | None:
         detector, voters = self._detector, self._detector.membership.eligible
         if (home := self._placement.home(voters)) is not None:
-            # Just after a start of the whole cluster, the home node is probably a moment away.
+            # Just after the whole cluster starts, wait a moment for the home node to come up.
             candidates = {
                 node for node in candidates if node == home or not detector.newly_up(node)
             }

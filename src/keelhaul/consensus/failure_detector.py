@@ -13,14 +13,16 @@ from keelhaul.consensus.messages import NO_SERIAL, Heartbeat, Serial
 @dataclass(slots=True)
 class Peer:
     heartbeat: Heartbeat | None = None
-    # These are on the waking clock. `answered_at` is when it last showed that it hears us.
+    # These times are on the pause-aware clock. `answered_at` is when the peer last showed that it
+    # hears this node.
     heard_at: float = -math.inf
     answered_at: float = -math.inf
     up_since: float = math.inf
     fit_since: float = math.inf
     # As `answered_at`, but on the real clock, so that this node's own stalls show too.
     really_answered_at: float = math.inf
-    # From 1 up: how many times the usual patience its recent delays have earned it.
+    # A factor of 1 or more on the silence that this peer is allowed. It grows when the peer is
+    # late.
     slowness: float = 1.0
 
 
@@ -36,9 +38,10 @@ class FailureDetector:
         self.stamp = -math.inf
         self.heard: dict[int, float] = {}
         self._clock = PauseAwareClock(limits.heartbeat_s)
-        # Its last reading.
+        # The last reading of that clock.
         self.waking_s = 0.0
-        # That of most peers, which shows whether this node or the whole cluster is slow.
+        # The median of the peers' slowness, which shows whether this node or the whole cluster is
+        # slow.
         self.slowness = 1.0
         # The longest that the fastest quorum in reach has lately taken to save a write.
         self.quorum_sync_s = 0.0
@@ -58,13 +61,16 @@ class FailureDetector:
         self.remember(self.incarnations, self.witnessed)
 
     def remember(self, incarnations: Mapping[int, int], witnessed: Mapping[int, Serial]) -> None:
-        """Take these as known. They may name nodes that joined since this node's membership."""
+        """Restores a saved crash vector.
+
+        It may name nodes that joined after this node's membership.
+        """
         newer = [node for node in incarnations if node >= self.membership.next_id]
         self.incarnations = {node: incarnations.get(node, 0) for node in [*self.peers, *newer]}
         self.witnessed = {node: witnessed.get(node, NO_SERIAL) for node in self.peers}
 
     def tick(self, now: float, sync_s: float) -> None:
-        """`sync_s` is how long this node's own disk takes over a write."""
+        """`sync_s` is how long this node's own disk takes for a write."""
         self.waking_s += self._clock.tick(now)
         limits, elapsed_s = self._limits, self._clock.gap_s
         kept = math.exp(-elapsed_s / limits.forgiveness_s)
@@ -109,7 +115,7 @@ class FailureDetector:
             peer.heard_at = peer.answered_at = self.heard[node] = -math.inf
 
     def gone(self, node: int, up_peers: dict[int, Heartbeat]) -> bool:
-        """Whether this node does not hear it, and none of these reaches it."""
+        """Whether this node does not hear `node`, and none of `up_peers` reaches it either."""
         return node not in self.peers or (
             node != self.me
             and not self.audible(node)
@@ -125,7 +131,7 @@ class FailureDetector:
     def in_reach(self, slowness: float | None = None) -> dict[int, Heartbeat]:
         """The last heartbeat of each peer that hears this node and is heard by it.
 
-        Each is allowed the `slowness` that it has earned, unless one is given for all.
+        Each peer's allowed silence is stretched by its own `slowness`, unless one is given for all.
         """
         waking_s, silence_s = self.waking_s, self._limits.silence_s
         return {
@@ -147,7 +153,7 @@ class FailureDetector:
         return {self.me, *self.up_peers()}
 
     def archives(self, shard: int) -> dict[int, int]:
-        """How far the archive of each peer in reach goes."""
+        """The index through which each peer in reach has archived the shard."""
         return {node: heartbeat.archived[shard] for node, heartbeat in self.in_reach().items()}
 
     def newly_up(self, node: int) -> bool:
@@ -158,7 +164,10 @@ class FailureDetector:
         return peer.heard_at - peer.fit_since >= self._limits.settle_s * peer.slowness
 
     def _note_delay(self, peer: Peer, gap_s: float) -> None:
-        """One delay at most doubles the patience, since it may have been an outage."""
+        """Allows a late peer more silence.
+
+        One delay at most doubles it, as it may have been an outage.
+        """
         limits = self._limits
         overdue = 2 * gap_s / limits.silence_s - 1
         if overdue > 0:

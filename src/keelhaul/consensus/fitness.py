@@ -9,18 +9,19 @@ from keelhaul.consensus.messages import Heartbeat
 
 class Fitness:
     def __init__(self, detector: FailureDetector, limits: Limits) -> None:
-        # Each implies the next. A node that is only willing leads shards if no fit one does.
+        # Each of these three implies the next. A node that is only willing leads shards if no fit
+        # one does.
         self.fit = False
         self.can_commit = False
         self.willing = False
         self.saving = True
-        # Why its shards should go elsewhere, if they should.
+        # Why this node should hand its shards to another, or empty.
         self.flaw = ""
         # The peers that are up and in reach, and the rest.
         self.up_peers: dict[int, Heartbeat] = {}
         self.misses = detector.others
         self._leaving = False
-        # On the waking clock: when each was last true.
+        # When each condition was last true, on the pause-aware clock.
         self._sound_at = self._could_commit_at = self._disk_lagged_at = -math.inf
         self._well_connected_at = 0.0
         self._detector = detector
@@ -36,7 +37,8 @@ class Fitness:
             self._well_connected_at = detector.waking_s
         limits = self._limits
         slowness = max((detector.peers[node].slowness for node in self.misses), default=1)
-        # Others may wait out the longest silence before they miss the same peer.
+        # Other nodes may take up to the longest allowed silence to notice that the same peer is
+        # gone.
         patience_s = max(limits.settle_s * slowness, limits.most_slowness * limits.silence_s)
         half_connected = detector.waking_s - self._well_connected_at > patience_s
         if disk_lags:
@@ -51,7 +53,7 @@ class Fitness:
             self._could_commit_at = detector.waking_s
         if sound:
             self._sound_at = detector.waking_s
-        # A node whose disk is only in doubt is given no shard.
+        # A node whose disk lagged lately keeps the shards that it leads, but is given no more.
         self.can_commit = commits and self.saving
         self.fit = sound and self.saving
         flaws = (
@@ -83,7 +85,8 @@ class Fitness:
             return fit or capable
         settled = {node for node in fit if detector.settled(node)}
         if not self.flaw and detector.quorum_sync_s > self._limits.hand_over_s:
-            # A move takes several writes, which is too dear for the sake of balance.
+            # A transfer takes several writes, which on slow disks costs too much for the sake of
+            # balance.
             return set()
         if not self.flaw:
             return settled
@@ -98,9 +101,11 @@ class Fitness:
         return {node for node, heartbeat in self.up_peers.items() if heartbeat.fit}
 
     def _outreached(self) -> bool:
-        """Whether others reach a peer that this node does not, and this node is no better off.
+        """Whether others reach a peer that this node does not, and this node is no better
+        connected.
 
-        Such a peer cannot serve this node's shards. If one link is down, both its ends say yes.
+        Such a peer cannot serve the shards that this node leads. If a single link is down, this is
+        true at both its ends.
         """
         peers = self.up_peers.values()
         missed_by = [

@@ -13,10 +13,11 @@ _VERSION_SHIFT = 50
 
 
 def least_incarnation(shards: list[Shard]) -> int:
-    """The voters of a membership may not have heard of a start under an earlier one.
+    """The lowest incarnation that a start under the present membership may have.
 
-    A later start must have the higher number all the same, or peers would keep the acks of the
-    earlier one.
+    The present voters may not have heard of a start under an earlier membership. A later start must
+    still have the higher number, or peers would keep the acks of the earlier one. So the
+    membership's version is the number's highest part.
     """
     return max(shard.membership.version for shard in shards) << _VERSION_SHIFT
 

@@ -15,7 +15,7 @@ class Leadership:
         self.read_index = ReadIndex(me, outbox)
         self._outbox = outbox
         self._cause = cause
-        # By node: the last index of this term on its disk.
+        # Raft's match index: for each node, the last index of this term that is on its disk.
         self._matched: dict[int, int] = {}
         self._sent = shard.log.last_index
         self._first = self._sent + 1
@@ -23,7 +23,10 @@ class Leadership:
 
     @property
     def is_open(self) -> bool:
-        """Until an entry of its own term commits, a leader does not know how far others got."""
+        """Whether an entry of this term is committed.
+
+        Until then the commit index may be out of date.
+        """
         return self.shard.commit >= self._first
 
     def propose(self, now: float, record: Record | None, summary: Summary | None = None) -> None:
@@ -33,7 +36,9 @@ class Leadership:
         self._outbox.tell_all = True
 
     def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
-        """For the heartbeat with this stamp and these echoes."""
+        """The new entries for the heartbeat that has this `stamp` and echoes the stamps
+        in `heard`.
+        """
         self.read_index.sent(stamp, heard)
         shard, sent = self.shard, self._sent
         self._sent = shard.log.last_index
@@ -58,7 +63,8 @@ class Leadership:
         self._matched[node] = durable.last_indexes[number]
         if self._matched[node] <= shard.commit:
             return
-        # Never past what was sent, because the next Append is cut from the untrimmed log.
+        # The commit index never passes what was sent, because committed entries may be trimmed, and
+        # the next Append still needs them.
         saved = min(shard.membership.reached_by_quorum(self._matched, 0), self._sent)
         if saved > shard.commit and saved >= self._first:
             was_open = self.is_open

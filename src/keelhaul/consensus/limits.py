@@ -12,24 +12,25 @@ class Limits:
     silence_s: float = 0.5
     # A peer that has been late gets up to this many times as long.
     most_slowness: float = 5.0
-    # The logarithm of that factor falls by e in this time.
+    # That factor fades: its logarithm decays exponentially, with this time constant.
     forgiveness_s: float = 10.0
     # A leader that no majority confirms for this long steps down.
     isolation_s: float = 1.2
     # How long the chosen candidate has before others stand. Doubles with each failed election.
     election_s: float = 0.4
-    # A node is fit for this long before shards move to it.
+    # A node must have been fit for this long before shards move to it.
     settle_s: float = 2.0
     hand_over_s: float = 0.5
     # A disk counts as stuck if one write takes longer than this, and far longer than a quorum's do.
     stuck_disk_s: float = 1.0
-    # It is then in doubt for this long, so that shards do not chase disks that are all slow.
+    # Its node is then given no shard for this long, so that leadership does not keep moving when
+    # all disks are slow.
     doubt_disk_s: float = 6.0
-    # Timers stretch with the time that a quorum takes over a write, up to this much of it.
+    # Timers are lengthened by the time that a quorum takes for a write, but by no more than this.
     most_sync_s: float = 3.0
-    # The memory of a slow write shrinks by this many seconds each second.
+    # After a slow write, the estimate of a write's time falls by this many seconds each second.
     sync_fading: float = 1 / 3
-    # How long checkpoints and the archive give way to an election.
+    # How long checkpoints and archiving may be put off for the sake of an election.
     give_way_s: float = 8.0
     # A change of membership is called off if a node that it needs is out of reach for this long.
     absence_s: float = 20.0
@@ -41,10 +42,10 @@ class Limits:
     # Committed entries kept in memory, for peers that fall a little behind.
     tail_s: float = 8.0
     tail_bytes: int = 8 << 20
-    # Past this much that the disk has not taken, a node takes no more entries.
+    # A node takes no more entries while this many bytes are still waiting for its disk.
     backlog_bytes: int = 192 << 20
 
 
 def tail_bytes(shards: int) -> int:
-    """A shard that carries a whole partition's load needs more, or a short pause would pass it."""
+    """With few shards each carries more load, so it needs a longer tail to cover a short pause."""
     return max(Limits().tail_bytes, (32 << 20) // shards)

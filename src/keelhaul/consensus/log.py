@@ -10,11 +10,13 @@ from keelhaul.jobs.records import Entry
 
 class Log:
     def __init__(self, base_index: int = 0, base: Entry | None = None) -> None:
-        # Entries through `base_index` are trimmed, but for the term and time of the last.
+        # Entries through `base_index` have been trimmed. Only the term and time of the last one are
+        # kept.
         self.base_index = self.last_index = base_index
         self.last = base or Entry(0, 0.0)
         self._entries = [self.last]
-        # Bytes through each entry, so that trimming need not read entries that have gone cold.
+        # The running total of bytes at each entry, so that trimming need not read old entries,
+        # which have left the CPU's caches.
         self._totals = array("Q", [0])
 
     @property

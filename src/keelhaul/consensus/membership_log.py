@@ -17,14 +17,14 @@ class MembershipLog:
         """`membership` is the one in force at `index`, which is committed."""
         self._entries = [(index, membership)]
         self.newest = membership
-        # Where the newest stands in the log, or else some later index that is committed.
+        # The index of the newest membership in the log, or else some later index that is committed.
         self.newest_index = index
 
     def at(self, index: int) -> Membership:
         return next(membership for at, membership in reversed(self._entries) if at <= index)
 
     def decided(self, commit: int) -> Membership:
-        """The newest that is known to be committed. A leader adds one only once the last is."""
+        """The newest membership known to be committed. A leader adds one only once the last is."""
         is_committed = self.newest_index <= commit or len(self._entries) == 1
         return self.newest if is_committed else self._entries[-2][1]
 

@@ -11,17 +11,20 @@ from keelhaul.jobs.row import Row
 Position = tuple[int, int]
 # How far a disk has got: the incarnation in which its node was last up, and a count of writes.
 Serial = tuple[int, int]
-# Of a disk that is empty or damaged.
+# The serial of a disk that is empty or damaged.
 NO_SERIAL: Serial = (0, 0)
 
 
 class DurableState(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a node has on disk. Published after the fsync, it is its vote, ack and report."""
+    """What a node has on disk.
+
+    It is sent only after the fsync, as vote, ack and recovery report.
+    """
 
     recovering: bool
     vouched: bool
     serial: Serial
-    # By node: its newest start, and the highest serial that it was seen with.
+    # For each node: its newest incarnation (the crash vector), and the highest serial seen from it.
     incarnations: dict[int, int]
     witnessed: dict[int, Serial]
     # By shard.
@@ -41,8 +44,8 @@ class Append(msgspec.Struct, frozen=True, array_like=True, gc=False):
     entries: list[Entry]
     commit: int
     clock_s: float
-    # By node: one of its stamps. `commit` covers all that was committed before it sent that
-    # heartbeat.
+    # The read index. For each node, the stamp of one of its heartbeats: `commit` covers all that
+    # was committed before the node sent that heartbeat.
     confirmed: dict[int, float]
 
 
@@ -56,7 +59,7 @@ class Stopped(msgspec.Struct, frozen=True, array_like=True, tag=8):
 
 
 class Attestation(msgspec.Struct, frozen=True, array_like=True):
-    """This start of a node is the first that the witness heard of after that stop."""
+    """A witness says that this incarnation is the first that it has heard of since that stop."""
 
     incarnation: int
     stop: Stopped
@@ -73,14 +76,14 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=1):
     terms: list[int]
     # By shard: the term of the live leader that the sender follows or is, or 0.
     following: list[int]
-    # The other nodes that are not up and in the sender's reach.
+    # The other nodes that are recovering or out of the sender's reach.
     misses: list[int]
     # Whether the sender should be given shards, and whether it could commit to them at all.
     fit: bool
     can_commit: bool
     # False if its disk was lately stuck or far behind, so that its acks cannot be counted on.
     saving: bool
-    # How long its disk takes over a write.
+    # How long the sender's disk takes for a write.
     sync_s: float
     wants_reply: bool
     # The sender has a read that waits for the leader's read index.
@@ -98,7 +101,7 @@ class Fetch(msgspec.Struct, frozen=True, array_like=True, tag=2):
     shard: int
     commit: int
     archived: int
-    # The sender can do without the rows through here for now.
+    # The sender will accept a checkpoint that leaves out the rows through this index.
     covered: int
     page_bytes: int
 
@@ -159,7 +162,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True):
     changes: list[Extend | Transfer]
     durable: DurableState
     commits: list[int]
-    # Each shard's clock less the machine's monotonic one, which `clock_id` names.
+    # Each shard's clock minus the machine's monotonic clock. `clock_id` says which boot that clock
+    # is from.
     clock_offsets_s: list[float]
     clock_id: str
     # The shards whose checkpoint skipped rows, until the archive has recorded that gap.

@@ -68,7 +68,7 @@ class Outbox:
     change_bytes: int = 0
     # A term, an incarnation or the end of recovery needs saving.
     state_changed: bool = False
-    # Who is owed a heartbeat now, and who will be once the changes are on disk.
+    # The peers that must be sent a heartbeat now, and those that must once the changes are on disk.
     tell_all: bool = False
     wants_reply: bool = False
     wants_read_index: bool = False

@@ -8,11 +8,11 @@ sign, since on busy nodes most of it is waiting for a turn or a thread.
 import math
 from collections import defaultdict
 
-# For all shards together, since each has a page on its way.
+# These bounds are for all shards together, since each has a page under way.
 _LEAST_BYTES = 128 << 10
 _MOST_BYTES = 6 << 20
 _QUEUE_S = 0.1
-# How far two clocks may part between heartbeats.
+# How far two nodes' clocks may drift apart between heartbeats.
 _DRIFT_S = 0.000_01
 
 
@@ -32,7 +32,7 @@ class PageSize:
         self._pages[node] += 1
 
     def heartbeat_arrived(self, node: int, age_s: float) -> None:
-        """`age_s` is this node's clock less the sender's, so only its changes have meaning."""
+        """`age_s` is this node's clock minus the sender's, so only changes in it mean anything."""
         unqueued_s = self._unqueued_s[node] = min(age_s, self._unqueued_s[node] + _DRIFT_S)
         if pages := self._pages[node]:
             self._pages[node] = 0
@@ -41,5 +41,5 @@ class PageSize:
             self._window_bytes = min(max(window_bytes, _LEAST_BYTES), _MOST_BYTES)
 
     def disconnected(self, node: int) -> None:
-        """It may come back with another clock."""
+        """Forgets the peer, since it may come back with another clock."""
         self._unqueued_s[node], self._pages[node] = math.inf, 0

@@ -1,8 +1,11 @@
-"""After any start, a node proves to itself that it holds all that it ever acknowledged.
+"""After any start, a node makes sure that it holds all that it ever acknowledged.
 
-What it helped to commit is on a majority, so on at least one of any half of the voters, rounded up,
-drawn from the other nodes. The voters are those of the log that it ends up with, since the
-membership on its own disk may be as old as the rest of that disk.
+An entry that it helped to commit is on a majority. So any half of the voters, rounded up and drawn
+from the other nodes, includes one that has the entry. The node collects reports from that many, and
+copies the best log among them.
+
+The voters are taken from the log that it ends up with, since the membership on its own disk may be
+as old as the rest of that disk.
 """
 
 import math
@@ -34,8 +37,8 @@ class Recovery:
         self._serial = serial
         self.vouched = vouched
         self.may_copy = False
-        # Each peer's first trusted state since it learned of this start. Later ones would move
-        # the goal for as long as the cluster is busy.
+        # Each peer's first trusted state since it learned of this start. With later ones, a busy
+        # cluster would stay ahead and recovery would never finish.
         self._reports: dict[int, DurableState] = {}
         # By reporter: the stamp of this node's newest heartbeat when the report arrived.
         self._arrived_after: dict[int, float] = {}
@@ -54,7 +57,8 @@ class Recovery:
         detector, shards = self._detector, self._shards
         reachable = self._gather()
         reports = self._reports
-        # With more peers in reach the copy can skip more, but this log may name the wrong voters.
+        # Waiting for more peers lets the copy skip more ended jobs. But the wait has a limit, since
+        # this node's log may name the wrong voters.
         has_waited = detector.waking_s - self._began_at >= self._limits.recovery_grace_s
         self.may_copy = has_waited or self._are_enough(reports.keys())
         behind = 0
@@ -71,7 +75,7 @@ class Recovery:
             self.waiting_for = self._shortfall()
             return False
         self._enough_since = min(self._enough_since, detector.waking_s)
-        # An attested disk has the gaps that it stopped with, and no others.
+        # If witnesses attest the disk, it has only the gaps that it had when it stopped.
         if not self._witnesses and self._lacks_ended_jobs(shards, catch_up):
             self.waiting_for = "ended jobs to be copied, since too few nodes in reach have them"
             return False
@@ -111,7 +115,10 @@ class Recovery:
         )
 
     def _lacks_ended_jobs(self, shards: list[Shard], catch_up: CatchUp) -> bool:
-        """A vouched node gives up those that nobody in a majority has, as only lost disks did."""
+        """Whether too few peers have the ended jobs that this node lacks.
+
+        A vouched node gives them up after a while, since then only lost disks had them.
+        """
         short = list(filter(catch_up.lacks_copies, shards))
         waking_s = self._detector.waking_s
         if any(map(catch_up.holders, short)):
@@ -164,7 +171,7 @@ class Recovery:
 
 
 def _highest_serials(detector: FailureDetector) -> dict[int, Serial]:
-    """By node, the furthest that anyone saw its disk get."""
+    """For each node, the highest serial that any node has seen from it."""
     heartbeats = [peer.heartbeat for peer in detector.peers.values() if peer.heartbeat is not None]
     memories = [detector.witnessed, *(heartbeat.durable.witnessed for heartbeat in heartbeats)]
     return {node: max(seen.get(node, NO_SERIAL) for seen in memories) for node in detector.peers}

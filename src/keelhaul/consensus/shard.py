@@ -39,7 +39,7 @@ class Shard:
 
     @property
     def membership(self) -> Membership:
-        """The one whose quorums elect, commit and confirm."""
+        """The membership whose quorums elect, commit and confirm."""
         return self.memberships.newest
 
     @property
@@ -97,7 +97,7 @@ class Shard:
         self._outbox.events.append(Applied(self.number, entries))
 
     def follow(self, now: float, append: Append, confirmed_at: float) -> bool:
-        """Take an append and the stamp that it confirms here. False if it does not chain."""
+        """Applies a leader's append. False if it does not follow on from this log's last entry."""
         log = self.log
         if log.last.term == append.term:
             known = log.last_index - append.previous_index
@@ -154,14 +154,17 @@ class Shard:
 
     def trim(self, older_than_s: float, keep_bytes: int) -> None:
         self.log.trim(self.commit, older_than_s, keep_bytes)
-        # Rows outlast their archiving as long as entries do, so that a peer's paging can finish.
+        # Rows stay in memory as long as their entries do, even once archived, so that a peer which
+        # pages through the archive can catch up with the ledger.
         self.ledger.forget_rows(min(self.archived.through, self.log.base_index))
         # A row holds a whole job, so a short tail of entries can stand for a great deal of them.
         if self.ledger.row_bytes > 2 * keep_bytes:
             self.ledger.forget_rows(self.archived.through)
 
     def _check_same_history(self, transfer: Transfer) -> None:
-        """Only a fault past the protocol's limits can fail this, and going on would hide it."""
+        """Stops the node if a committed entry differs, which only a fault past the limits can
+        cause.
+        """
         marks = [(transfer.index_term, transfer.index_time_s)]
         marks += [(entry.term, entry.time_s) for entry in transfer.entries]
         ours, place = self.log.at(self.commit), self.commit - transfer.index

@@ -22,7 +22,7 @@ class Witness:
         self.attestations: dict[int, Attestation] = {}
 
     def stopped(self, node: int, stop: Stopped, incarnation: int) -> None:
-        """`incarnation` is the newest known of that node. A stop of an earlier one is old news."""
+        """`incarnation` is that node's newest known one. A stop of an earlier one is ignored."""
         if stop.serial[0] == incarnation:
             self._stops[node] = stop
 
@@ -42,7 +42,9 @@ def attesting_witnesses(
     serial: Serial,
     shards: list[Shard],
 ) -> set[int]:
-    """The witnesses of this disk's last stop, if each of them attests this start. Else nobody."""
+    """The witnesses of this disk's last stop if all of them attest this start, and
+    otherwise none.
+    """
     stops = {
         node: said.stop
         for node, heartbeat in heartbeats.items()

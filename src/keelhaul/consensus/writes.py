@@ -17,12 +17,14 @@ from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
 
 _encode = msgspec.msgpack.Encoder().encode
-# Moving the lead costs up to this many of a quorum's writes, so a slow write is borne that long.
+# A leadership transfer costs up to this many of a quorum's writes, so a slow write is tolerated for
+# that long.
 _STUCK_FACTOR = 4
 _LARGE_BYTES = 512 << 10
 # On faster disks than this, neither elections nor requests are troubled by other writes.
 SLOW_SYNC_S = 0.25
-# The share of a quorum's time for a write that an idle, slow disk waits for more entries.
+# An idle, slow disk waits for more entries for this share of the time that a quorum takes for a
+# write.
 _GATHERING = 0.15
 
 
@@ -58,7 +60,7 @@ class Writes:
         self.serial = NO_SERIAL
         self._clock_id = ""
         self._to_checkpoint: list[int] = []
-        # On the waking clock: when the write that is under way began.
+        # When the write that is under way began, on the pause-aware clock.
         self._writing_since = math.inf
         self._last_sync_s = self._synced_at = self._idle_at = 0.0
         # The most that the detector's estimate has been since that write began.
@@ -168,7 +170,8 @@ class Writes:
                 empty = Shard(number, shard.founding, shard.archived, self._outbox)
                 shard = self._shards[number] = empty
                 self.serial = NO_SERIAL
-                # So that no later replay joins new entries to what is dropped here.
+                # This checkpoint keeps a later replay from joining new entries to the ones dropped
+                # here.
                 self._outbox.changes.append(shard.checkpoint(0))
                 self.compact()
             elif last.clock_id == self._clock_id:

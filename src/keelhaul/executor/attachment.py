@@ -25,6 +25,8 @@ class Attachment:
         return best != before
 
     def send(self, notice: Notice) -> None:
-        """With no leader it is dropped. Attaching tells the next one all that matters."""
+        """With no leader the notice is dropped, since attaching tells the next one all that it
+        needs.
+        """
         if self.node is not None:
             self.outbox.append(notice)

@@ -9,7 +9,7 @@ from typing import Any
 
 from keelhaul.routing.interface import BackgroundRoom, Refusal, Router, Task
 
-# What a broken router answers. Methods that are not listed return None.
+# What each method returns while there is no router. Methods that are not listed return None.
 _WHILE_BROKEN: dict[str, object] = {
     "admit": Refusal("The router is restarting.", 1.0),
     "take_actions": (),
@@ -18,9 +18,10 @@ _WHILE_BROKEN: dict[str, object] = {
     "model_loads": (),
     "save": b"",
 }
-# A client can repeat these at will, and must not be able to restart everyone's steps that way.
+# An error in one of these does not replace the router. A client can repeat these calls at will, and
+# must not be able to restart everyone's steps that way.
 _UNGUARDED = ("admit", "feedback")
-# The attributes by which a router's own objects lead to their job.
+# The attributes through which a router's own objects refer to their job.
 _TOWARDS_TASK = ("task", "job", "step")
 
 

@@ -7,12 +7,15 @@ from collections import deque
 from keelhaul.executor.run import Run
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 
-# One tenant's impossible deadlines must not pass for a process that is behind.
+# Shorter deadlines count as this long, so that one tenant's impossible deadlines do not make the
+# process look overloaded.
 _SHORTEST_DEADLINE_S = 5.0
 
 
 class Ready:
-    """Inherited jobs come by the thousand and say nothing about the load, so they queue apart."""
+    """Jobs from a fail-over have their own queue, since their number says nothing about
+    the load.
+    """
 
     def __init__(self) -> None:
         self._flowing: deque[tuple[float, Run]] = deque()
@@ -35,7 +38,9 @@ class Ready:
         return flowing.popleft()[1]
 
     def lag(self, now: float) -> float:
-        """The share of its time that a job loses if every step waits as long as the next has."""
+        """The share of its deadline that a job would lose if every step waited as long as the
+        oldest.
+        """
         if not self._flowing:
             return 0.0
         since, run = self._flowing[0]

@@ -34,9 +34,9 @@ class Run(Task):
     requests: int = 0
     drafted_at: float = -math.inf
     has_failed: bool = False
-    # As the leader last heard it.
+    # The `obstacle` that the leader was last told of.
     told_obstacle: str = ""
-    # How often it was at hand when the router raised an error.
+    # How often the router raised an error while it was working on this job.
     strikes: int = 0
     # The requests made for the current step, and whether somebody watches their text.
     sent: int = 0

@@ -9,7 +9,7 @@ from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Hold, Slots
 from keelhaul.routing.interface import Probe, Router, ServerLoad
 
-# With no sign of life from any server for this long, the fault is likelier this machine's.
+# If no server shows life for this long, the fault is more likely this machine's than theirs.
 _BLIND_S = 4.0
 _SURVEY_S = 1.0
 _TAKES_NO_WORK = ("down", "failing", "degraded")

@@ -1,1 +1,1 @@
-"""Carries a request to the leader or a current replica, and knows what it may have done."""
+"""Carries a request to the leader or a current replica, and tracks whether it took effect."""

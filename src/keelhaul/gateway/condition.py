@@ -24,7 +24,7 @@ class Condition:
         self.out_of_step = set(range(len(replica.shards)))
         self._replica = replica
         self._refusals = refusals
-        # On the waking clock, which starts at 0.
+        # These times are on the pause-aware clock, which starts at 0.
         self._majority_at = -_OUTAGE_S
         self._led_at = [-math.inf] * len(replica.shards)
         # By shard: its commit index, and when that last rose or had no entry to wait for.
@@ -47,7 +47,7 @@ class Condition:
         return not self.out_of_step <= before
 
     def unusable(self) -> str | None:
-        """Why every request must be refused, if so."""
+        """Why every request must be refused, or None if they need not be."""
         replica = self._replica
         if self.stopped:
             return "This node is stopping."
@@ -87,7 +87,7 @@ class Condition:
 
     def nodes(self, own_trouble: str, troubles: Mapping[int, str]) -> list[NodeState]:
         replica = self._replica
-        # People need less haste than elections do.
+        # This is for people, so a node is allowed the longest silence before it is shown as down.
         reached = replica.detector.in_reach(replica.limits.most_slowness)
         states = []
         for node, member in replica.membership.members.items():

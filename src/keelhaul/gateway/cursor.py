@@ -32,5 +32,5 @@ def read_cursor(layout: ClusterLayout, cursor: str) -> list[list[int]]:
 
 
 def _mark(layout: ClusterLayout) -> int:
-    """Tells clusters apart. The id itself is the key that hides where a job will be placed."""
+    """Tells clusters apart. The cluster's id is not used directly, since it keys the key hashes."""
     return int.from_bytes(hashlib.blake2b(layout.id, digest_size=4).digest())

@@ -35,7 +35,8 @@ from keelhaul.peers.requests import (
     Read,
 )
 
-# An ended job is served without asking the leader if no deletion older than this can be unheard of.
+# An ended job is served without asking the leader if this replica was current at most this long
+# ago. That bounds how long a deleted job can still be served.
 _FRESH_S = 1.5
 # How long a wait gives a job that is in the log but not yet known to be committed.
 _COMMIT_NEWS_S = 0.05
@@ -173,7 +174,8 @@ class Front:
         if read.wait_s and self._is_proposed(shard, read.key_hash):
             await self._jobs.changed.wait(read.key_hash, _COMMIT_NEWS_S)
         while True:
-            # The wait comes before the confirmation, so a long poll usually needs none.
+            # The wait comes before the read index, so a long poll usually needs no read index at
+            # all.
             while self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
                 if self.closing:
                     raise unavailable("This node is stopping.")
@@ -207,7 +209,8 @@ class Front:
         shard = self._replica.shards[number]
         fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
         live = self._jobs.live(number, read.key_hash)
-        # An ended job never changes, and a stream's first read has put it past all earlier reads.
+        # No read index is needed for an ended job, which never changes. Nor is one needed for a
+        # stream's next version, since the stream's first read had one.
         will_do = fresh and (live is None or _is_news(live_version(live), read))
         if will_do and (history := await self._find(read)) is not None:
             return history
@@ -235,8 +238,9 @@ class Front:
         shard = self._replica.shards[number]
         log = shard.log
         term, scanned, indexes = self._proposed.get(number, (None, 0, {}))
-        # A flood asks for every refusal, so each entry is looked at once. Within one term the log
-        # only grows, and what was found stays true until it is committed.
+        # In a flood this is asked for every refusal, so the results are kept and each entry is read
+        # only once. Within one term the log only grows, so what was found stays true until it is
+        # committed.
         if term != log.last.term or not shard.commit < scanned <= log.last_index:
             scanned, indexes = shard.commit, {}
         elif len(indexes) > 2 * (log.last_index - shard.commit):
@@ -258,7 +262,7 @@ def _is_news(version: int, read: Read) -> bool:
 
 
 def _check_append(job: JobState, append: Append) -> None:
-    """A job's steps never change, so what holds of them here holds at the leader."""
+    """Checks an append on this replica. Steps never change, so the leader would find the same."""
     steps, count = job.request.steps, append.after + len(append.steps)
     if not job.submitted.open:
         raise conflict("The job is not open.")
@@ -270,7 +274,7 @@ def _check_append(job: JobState, append: Append) -> None:
         raise _invalid(f"`steps` would give the job {count}, and the limit is {MAX_STEPS_IN_ALL}.")
     if found := first_objection(append.steps, steps):
         raise _invalid(f"`steps[{found[0]}].{found[1].field}` {found[1].cause}.")
-    # Only while every step before it is known can a call be said never to have been made.
+    # A tool call can be said never to have been made only if all the steps before it are known.
     for index, step in enumerate(append.steps if job.waiting else ()):
         if step.output is None:
             break

@@ -28,7 +28,9 @@ class NotDone(Exception):
 
 @dataclass(slots=True)
 class Doubt:
-    """Whether any try of a request may have taken effect."""
+    """Records whether any try of a request may have taken effect, which decides between 503 and
+    504.
+    """
 
     raised: bool = False
 
@@ -87,7 +89,7 @@ class LeaderCalls:
         link = None if node is None else self._mesh.outgoing.get(node)
         if link is None and node != replica.me:
             raise NotDone
-        # Raised first, since a time-out may cut the call short.
+        # This is set before the call, since a time-out may cut the call short.
         doubt.raised = True
         try:
             if link is None:

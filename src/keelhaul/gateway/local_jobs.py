@@ -57,7 +57,7 @@ class LocalJobs:
         self.changed = Signals()
         # Also when an open job begins to wait.
         self.ended = Signals()
-        # By shard: its commit index rose, or its ownership here was lost.
+        # By shard: its commit index rose, or this node stopped leading it.
         self.progressed = Signals()
         self._replica = replica
         self._archived = archived

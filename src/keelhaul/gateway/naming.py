@@ -26,7 +26,7 @@ def random_key_hash() -> bytes:
 
 
 def verdict_key_hash(key_hash: bytes, job_id: str) -> bytes:
-    """It is in the job's own partition and shard."""
+    """The key hash of a job's verdict, which falls in the job's own partition and shard."""
     return key_hash[:8] + hashlib.blake2b(job_id.encode(), digest_size=_KEY_HASH_BYTES - 8).digest()
 
 

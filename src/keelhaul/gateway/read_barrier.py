@@ -1,4 +1,4 @@
-"""Holds a request until this replica is known to be current. One round of frames serves all."""
+"""Holds a request until this replica is known to be current. One read index serves many."""
 
 import asyncio
 from collections import defaultdict, deque

@@ -66,7 +66,9 @@ class Relay:
             problem, self._failed_at[node] = outcome, self._now()
 
     def _choose(self, links: Mapping[int, Link], tried: set[int]) -> int | None:
-        """The least outstanding requests, so that a paused or slow node soon gets none."""
+        """Picks the node with the fewest outstanding requests, so that a paused one soon
+        gets none.
+        """
         now = self._now()
 
         def rank(node: int) -> tuple[bool, int, float]:
@@ -83,7 +85,7 @@ class Relay:
     ) -> msgspec.Raw | Problem:
         """Returns a problem that another node might not have, and raises any other."""
         doubted = doubt.raised
-        # Raised first, since a time-out may cut the call short.
+        # This is set before the call, since a time-out may cut the call short.
         doubt.raised = isinstance(request, _CHANGES)
         self._outstanding[node] += not is_wait
         try:

@@ -4,7 +4,7 @@ from zlib import crc32
 
 from keelhaul.jobs.request import JobRequest
 
-# Less than this takes no server long to read.
+# A shorter prefix is too quick to read for a cache to matter.
 SHORTEST_PREFIX_CHARS = 1024
 
 

@@ -37,7 +37,7 @@ class ReportRow(msgspec.Struct):
 
 
 def aggregate(rows: Iterable[Row]) -> dict[Group, Sums]:
-    """A verdict counts in the tick in which its job ended."""
+    """Sums the rows by group. A verdict counts in the tick in which its job ended."""
     groups: dict[Group, Sums] = defaultdict(lambda: defaultdict(float))
     for row in rows:
         facts = row.facts
@@ -66,7 +66,7 @@ def merged(parts: Iterable[tuple[str, Sums]]) -> dict[str, Sums]:
 
 
 def report_row(name: str, sums: Sums) -> ReportRow:
-    """For a group in which some job ended."""
+    """At least one job in the group must have ended."""
     ended = int(sums["ended"])
     bins = sorted(((int(key[4:]), n) for key, n in sums.items() if key[:4] == "bin "), reverse=True)
     slower = 0.0

@@ -41,7 +41,10 @@ class Coverage(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return next((high for low, high in self.ranges() if low <= after < high), after)
 
     def plus(self, after: int, through: int) -> "Coverage":
-        """With the rows in (after, through] too. Any that this skips over become a gap."""
+        """The coverage with the rows in (after, through] added.
+
+        Any that this skips become a gap.
+        """
         gaps = list(self.gaps)
         if after > self.through:
             adjoins = bool(gaps) and gaps[-1][1] == self.through

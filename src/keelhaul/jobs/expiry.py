@@ -15,8 +15,9 @@ def expiry_period_s(retention_s: float) -> float:
 
 
 def next_expiry(last: Expired, clock_s: float, settled_s: float, retention_s: float) -> Expired:
-    """Every entry stamped before `settled_s` is committed."""
-    # Every job is kept this much longer, which spares the usual commits a hold.
+    """The next `Expired` record. Every entry stamped before `settled_s` must be committed."""
+    # Every job is kept this much longer, so that only commits which were unusually late need an
+    # entry in `holds`.
     slack_s = 2 * expiry_period_s(retention_s) + 1.0
     holds = [hold for hold in last.holds if clock_s - hold[1] < retention_s]
     if clock_s - last.settled_s > slack_s:

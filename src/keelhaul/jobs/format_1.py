@@ -17,7 +17,10 @@ decompress = zstandard.ZstdDecompressor().decompress
 
 
 def names_a_dictionary(frame: bytes) -> bool:
-    """No frame of format 1 does (RFC 8878, 3.1.1.1.1.6)."""
+    """Whether a Zstandard frame names a dictionary (RFC 8878, 3.1.1.1.1.6).
+
+    None in format 1 does.
+    """
     return frame[4:5] > b"" and frame[4] & 0b11 != 0
 
 

@@ -55,7 +55,7 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
         # Any difference in these comes from an edit of the workflow.
         settled = ("steps", "deadline_s", "timeout_s", "prefer")
         second = replace(second, **{name: getattr(first, name) for name in settled})
-    # Not ==, to which true and 1 are the same.
+    # The JSON is compared, because to Python's == the values true and 1 are the same.
     return _to_sorted_json(first) == _to_sorted_json(second)
 
 

@@ -23,7 +23,7 @@ from keelhaul.jobs.records import (
 )
 from keelhaul.jobs.row import Row
 
-# What a smaller background job counts for, so that a limit on bytes also limits their number.
+# A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
 
 
@@ -107,7 +107,7 @@ class Ledger:
     def new_entry(
         self, term: int, time_s: float, record: Record | None, summary: Summary | None = None
     ) -> Entry:
-        """For a leader. If the record will end a job, the entry carries that job's row."""
+        """Makes a leader's next entry. If the record will end a job, the entry carries its row."""
         entry = Entry(term, time_s, record)
         if not isinstance(record, (StepDone, Failed, Appended)) or not ends_job(record):
             return entry

@@ -42,7 +42,7 @@ class StepDone(_Record, frozen=True, tag=2):
     last: bool
     body: bytes
     nonce: str = ""
-    # Drawn at random by the executor, which knows by it whether the committed output is its own.
+    # The executor draws this at random, and tells by it whether the committed output is its own.
     attempt: int = 0
 
 
@@ -90,7 +90,7 @@ class Facts(_Record, frozen=True, tag=1):
 
 
 class Summary(_Record, frozen=True):
-    """A job's row, as far as its executor can make it, which spares the one leader that work."""
+    """The parts of an ended job's row that its executor can make, to save the leader that work."""
 
     # Empty if the job is too large to repack.
     repacked: bytes
@@ -101,7 +101,7 @@ class Verdict(_Record, frozen=True, tag=2):
     """A job's first feedback."""
 
     correct: bool
-    # These are the job's. It has no `ended_s` if reports leave it out.
+    # These are copied from the job. `ended_s` is None if reports leave the job out.
     ended_s: float | None = None
     workflow: str = ""
     trial: str = ""
@@ -154,7 +154,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc
     term: int
     # On the shard's clock, which may lag real time but never leads it.
     time_s: float
-    # None opens a term, or only saves the clock.
+    # An entry with no record begins a term, or only saves the clock.
     record: Record | None = None
     # With a record that ends a job: the job as the archive will keep it unless it is large, the
     # number of its earlier entries that the leader saw, and what reports count of it.

@@ -8,7 +8,8 @@ from keelhaul.jobs.records import Facts, Verdict
 class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     # Position in its shard's log. Rows of a shard are ordered by it, and so by `ended_s`.
     index: int
-    # 16 bytes that stand for the job's idempotency key. The newest row of a key hash is the truth.
+    # 16 bytes that stand for the job's idempotency key. Of the rows with one key hash, the newest
+    # counts.
     key_hash: bytes
     # On the shard's own clock, which is not a wall clock.
     ended_s: float

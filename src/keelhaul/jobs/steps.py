@@ -103,7 +103,9 @@ def _holds(test: SkipIf, output: str) -> bool:
 
 
 def _is_same(found: Any, wanted: Any) -> bool:
-    """As JSON values. To Python, true and 1 are equal."""
+    """Compares them as JSON values, in which true and 1 differ although to Python they
+    are equal.
+    """
     if found != wanted or isinstance(found, bool) != isinstance(wanted, bool):
         return False
     if isinstance(found, dict):

@@ -14,12 +14,12 @@ def names_in(template: str) -> list[str]:
 
 
 def expand(template: str, texts: Mapping[str, str]) -> str:
-    """One pass, so that inserted text is never expanded again."""
+    """Expands in one pass, so that inserted text is never expanded again."""
     return _SPECIAL.sub(lambda found: texts[found[1]] if found[1] else "{{", template)
 
 
 def expanded_chars(template: str, texts: Mapping[str, str]) -> int:
-    """Without building the text, which a short template can make enormous."""
+    """Measures the text without building it, since a short template can make it enormous."""
     found = _SPECIAL.findall(template)
     removed = sum(len(name) + len("{{}}") if name else len(_ESCAPED_BRACES) for name in found)
     return len(template) - removed + sum(len(texts[name] if name else "{{") for name in found)

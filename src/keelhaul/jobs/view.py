@@ -38,7 +38,7 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
 
 class SkippedStep(msgspec.Struct, tag_field="status", tag="skipped", omit_defaults=True):
     kind: str
-    # That of the step which its `skip_if` says to use.
+    # The output of the step that its `skip_if` says to use.
     output: str
     name: str | None = None
 

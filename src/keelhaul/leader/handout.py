@@ -11,7 +11,8 @@ from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
 
-# For each tick, so that new jobs and running steps never queue behind a take-over's thousands.
+# At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
+# behind the thousands of a fail-over.
 _JOBS_A_TICK = 200
 _BYTES_A_TICK = 4 << 20
 
@@ -32,7 +33,8 @@ class Handout:
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
         self._replica = replica
-        # The one that is due first is on top. An entry is stale if its job no longer needs one.
+        # A heap, with the job that is due first on top. An entry is stale if its job no longer
+        # needs an executor.
         self._waiting: list[tuple[float, int, LiveJob]] = []
         self._order = itertools.count()
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
@@ -54,7 +56,9 @@ class Handout:
         return True
 
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
-        """Leave a job with the executor that runs it, if that is level with the log."""
+        """Leaves a job with the executor that claims it, if that executor is up to date with the
+        log.
+        """
         outbox = self.executors.outbox[executor.connection]
         if job is None or job.executor is not None or job.stage is Stage.OFFERED:
             outbox.append(Drop(claim.key_hash, claim.nonce))

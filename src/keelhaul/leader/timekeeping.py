@@ -3,7 +3,7 @@
 from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.expiry import expiry_period_s, next_expiry
 
-# How much of a shard's clock a power loss on every node can cost a time-out.
+# The shard's clock is saved this often. A power loss on every node can delay a time-out by as much.
 _SAVE_CLOCK_S = 2.0
 
 

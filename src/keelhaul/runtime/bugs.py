@@ -13,19 +13,22 @@ _STATEFUL = ("consensus", "disk", "executor", "gateway", "leader", "membership",
 
 
 def log_job_bug(error: Exception) -> None:
-    """For an error that is confined to one job or one router."""
+    """Logs an error that is confined to one job or one router."""
     _log.error("handling a job raised an error", exc_info=error)
 
 
 def request_failed(error: Exception) -> Problem:
-    """A request that stopped its process would be retried at the next, and stop that too."""
+    """Fails only the request. If it stopped the process, its retry would stop the next one too."""
     _log.error("a request raised an error", exc_info=error)
     detail = "The node met an error, which its log describes. The outcome is unknown."
     return Problem(500, "internal", detail)
 
 
 def stop_process(error: BaseException | None) -> NoReturn:
-    """For an error that may have left replicated state half updated. The other nodes carry on."""
+    """Exits after an error that may have left replicated state half updated.
+
+    Other nodes carry on.
+    """
     _log.critical("stopping on an internal error", exc_info=error)
     os._exit(70)
 

@@ -23,7 +23,7 @@ class Guest(msgspec.Struct, frozen=True):
     profile: Profile
     partition: int
     has_executor: bool
-    # A runner does not know it until a node has greeted it.
+    # This is None from a runner that no node has greeted yet.
     layout: ClusterLayout | None
 
 
@@ -41,7 +41,7 @@ def read_guest(greeting: bytes) -> Guest | None:
 
 
 class Guests:
-    """Each has a negative number, which is never used again."""
+    """Each guest gets a negative number, which is never used again."""
 
     def __init__(
         self,

@@ -28,7 +28,7 @@ from keelhaul.storage.files import lock_folder, make_private_folder
 
 
 class Removed(Exception):
-    """The node has nothing left to do, which is no failure."""
+    """The node was removed from the cluster, so it exits without an error."""
 
 
 class NodeProcess(Process):

@@ -73,14 +73,14 @@ class Process(ABC):
         """Wait until there is a cluster to work for."""
 
     async def work(self, worker: Worker) -> None:
-        """Until cancelled."""
+        """Does the process's work until it is cancelled."""
         await worker.run()
 
     def check(self, config: Config) -> None:  # noqa: B027
         """Raise `CannotStart` if a reloaded file must not be used."""
 
     def run(self) -> None:
-        """Until SIGTERM or SIGINT."""
+        """Runs until SIGTERM or SIGINT."""
         name, number = self._own.name, self._profile.worker
         if number == 0:
             _check_api_is_free(self._own.api)
@@ -96,7 +96,7 @@ class Process(ABC):
             spans.close()
 
     def stop(self) -> None:
-        """As on SIGTERM."""
+        """Stops the process as SIGTERM would."""
         self._stop.set()
 
     async def _run(self) -> None:

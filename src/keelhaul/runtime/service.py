@@ -46,7 +46,7 @@ class NodeService:
         self.config = config
         self.counters = Counters()
         self._is_runner = is_runner
-        # Set in turn as the node starts.
+        # These are set one after the other as the node starts.
         self.formation: Formation | None = None
         self.worker: Worker | None = None
         self._feeds: dict[int, DraftFeed] = {}

@@ -30,7 +30,7 @@ class Uplink:
         report: Callable[[], Awaitable[Any]],
     ) -> None:
         """`dials` picks nodes by name. `report` answers the only call that a node makes."""
-        # What the nodes said that was fixed when their cluster formed.
+        # The cluster's layout, as the nodes gave it.
         self.layout: ClusterLayout | None = None
         self.mesh = Mesh(self._addresses, _encode(guest), peer_security(config), self)
         self._calls = Calls(lambda _: report())

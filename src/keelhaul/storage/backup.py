@@ -18,7 +18,7 @@ from keelhaul.storage.log import copy_log
 CONTENTS_FILE = "backup"
 # An empty file in a worker's folder, for as long as its archive lacks jobs that peers have.
 INCOMPLETE_FILE = "incomplete"
-# Enough for the backfill that follows a short absence.
+# How long a backup waits for a backfill to end. It is enough for one that follows a short absence.
 _COMPLETION_S = 10.0
 _IDENTITY_FILE = "identity"
 # What a folder may hold and still count as empty. A new file system has the second.
@@ -67,7 +67,8 @@ def restore(backup: Path, data: Path) -> Contents:
         if not (backup / name).is_file():
             raise Damaged(f"{backup / name} is missing")
     with _filling(data, backup):
-        # Last, so that a node never takes a restore that was cut short for a whole one.
+        # The identity is copied last, so that a node never takes a restore that was cut short for a
+        # whole one.
         for name in sorted(contents.checksums, key=lambda name: name == _IDENTITY_FILE):
             folder = (data / name).parent
             files.make_private_folder(folder)
@@ -92,7 +93,7 @@ def _copy_worker(source: Path, target: Path) -> int:
         jobs = copy_archive(archive, target / "archive")
         if not os.path.samestat(os.fstat(original), archive.stat()):
             raise Damaged(f"{archive} was found damaged meanwhile, and its node is replacing it")
-    # Routing can be learned again.
+    # A damaged file of learned state is left out, since routing can be learned again.
     with suppress(Damaged):
         if (learned := files.read_checked(source / "learned")) is not None:
             files.write_atomically(target / "learned", learned)

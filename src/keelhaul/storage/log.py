@@ -77,7 +77,10 @@ class WriteAheadLog:
         return self._writer.size if self._writer else 0
 
     def replay(self) -> Iterator[bytes]:
-        """The intact prefix, which is all that the log holds afterwards."""
+        """Yields the intact records.
+
+        Whatever follows the first damaged one is dropped from the log.
+        """
         kept: list[_Segment] = []
         size = 0
         broken = self.damaged and not self._manifest.segments
@@ -150,7 +153,7 @@ class WriteAheadLog:
                 path.unlink(missing_ok=True)
 
     def mark_damaged(self) -> None:
-        """For a log that was made from a damaged one."""
+        """Marks a log that was made from a damaged one as damaged too."""
         with self._manifest_lock:
             self._publish(replace(self._manifest, damaged=True))
 

@@ -21,7 +21,7 @@ BLOCK_BYTES = 4096
 MARK_BYTES = 8
 
 _HEADER = struct.Struct(f"<{MARK_BYTES}sQQ")
-# Not zero, so that a sector of zeros shows a write that never arrived.
+# Padding is not zero, so that a sector of zeros shows a write that never arrived.
 _PADDING = b"\xff"
 _SECTOR_BYTES = 512
 _BUFFER_BYTES = 4 << 20

@@ -31,7 +31,7 @@ _SCANNED_A_CALL = 32_768
 # A call takes about a tenth of a second, and each read holds the GIL for under a millisecond.
 _FILTERED_A_READ = 8192
 _FILTER_READS_A_CALL = 32
-# A little low, so that a filter is sized on the large side.
+# This is a little low, so that a filter is sized on the large side.
 _CATALOG_BYTES_A_ROW = 200
 
 _T = TypeVar("_T")
@@ -67,7 +67,8 @@ class Archive:
         # Reads hide rows through these indexes at once. The next commit frees their files.
         self._expired = dict(self._writer.expired)
         self._filter: BloomFilter | None = None
-        # Its successor, which has every key hash but those in the catalog after this one.
+        # The filter that will replace it, and the key hash up to which it has been filled from the
+        # catalog.
         self._next_filter: tuple[BloomFilter, bytes] | None = None
 
     @property
@@ -126,7 +127,10 @@ class Archive:
             return is_held and rewrite_row(self._rows_folder, found[0], row)
 
     def renew_filter(self) -> bool:
-        """Does a bounded part of the work that keeps `may_hold` sharp. True if more is left."""
+        """Does a bounded part of the work of rebuilding a full Bloom filter.
+
+        True if more is left.
+        """
         with self._write_lock:
             if self._next_filter is None:
                 if self._filter is not None and not self._filter.is_full:
@@ -161,7 +165,7 @@ class Archive:
         in_hex = catalog.as_json([key_hash.hex() for key_hash in key_hashes])
 
         def read() -> dict[bytes, Row]:
-            # Memory first: an entry leaves it only once the table has it.
+            # Memory is read first, because an entry leaves it only once the table has it.
             recent = [
                 row_id
                 for key_hash in key_hashes
@@ -296,7 +300,7 @@ class Archive:
 
 
 def _despite_removals(read: Callable[[], _T]) -> _T:
-    """A row that is removed in the middle of a read looks damaged, but is not found again."""
+    """Retries a read, since a row removed in mid-read looks damaged but is not found again."""
     last_failure = None
     while True:
         try:

@@ -1,9 +1,7 @@
-"""Rules out most key hashes that the archive lacks without reading the disk, so an event loop may
-ask.
+"""A Bloom filter of the archive's key hashes, which rules most others out without a disk read.
 
-It is a Bloom filter with all of a key hash's bits in one word. Key hashes are random, so their
-bytes serve as the hashes. It cannot forget or grow, so a new one is filled from the catalog once it
-is full.
+All of a key hash's bits are in one word. Key hashes are random, so their own bytes serve as the
+filter's hashes. It cannot forget or grow, so a new one is filled from the catalog once it is full.
 """
 
 import numpy as np
@@ -11,7 +9,7 @@ import numpy as np
 _KEYS_A_WORD = 5
 _LEAST_WORDS = (256 << 10) // 8
 _MOST_WORDS = (32 << 20) // 8
-# Its first half has chosen a key hash's partition and shard.
+# The first half of a key hash is not used, since it has already chosen the partition and shard.
 _KEY_HASH = np.dtype([("placement", "V8"), ("word", "<u4"), ("bits", "u1", 4)])
 
 
@@ -27,11 +25,13 @@ class BloomFilter:
         return self._added > self._room
 
     def note_filled(self) -> None:
-        """If there were more key hashes than expected, it must still last a while."""
+        """Leaves room for more, so that a filter which was sized too small is not rebuilt
+        at once.
+        """
         self._room = max(self._room, self._added * 5 // 4)
 
     def add(self, key_hashes: bytes) -> None:
-        """Given end to end."""
+        """`key_hashes` are concatenated."""
         parts = np.frombuffer(key_hashes, _KEY_HASH)
         masks = np.bitwise_or.reduce(np.uint64(1) << (parts["bits"] & 63).astype(np.uint64), axis=1)
         np.bitwise_or.at(self._words, parts["word"] % len(self._words), masks)

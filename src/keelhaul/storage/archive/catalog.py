@@ -72,7 +72,7 @@ class State(msgspec.Struct, frozen=True):
     # Where the next row goes.
     file: int = 1
     end: int = 0
-    # Where the sweep for entries of expired rows goes on in `key_hashes`.
+    # The key hash at which the sweep for index entries of expired rows goes on.
     sweep_from: bytes = b""
     # Text that is no longer in the catalog, but may still be in a file.
     to_erase: tuple[Extent, ...] = ()
@@ -92,7 +92,7 @@ def is_kept(row_id: int, expired: Mapping[int, int]) -> bool:
 
 
 def as_json(value: object) -> str:
-    """How a list is given to a statement."""
+    """Encodes a list as one parameter of a statement."""
     return msgspec.json.encode(value).decode()
 
 

@@ -28,7 +28,7 @@ _SHARED_MEMORY_FILE = f"{MAIN_FILE}-shm"
 # The number of the last commit, and whether the main file may hold only a part of it.
 _PROGRESS = struct.Struct("<Q?")
 _CHECKSUM_BYTES = 8
-# The most that keeps our widest statement short enough for apsw to cache.
+# The most rows for which our widest statement is still short enough for apsw to cache.
 _ROWS_A_STATEMENT = 512
 # Enough for the upper pages of each tree. Every commit empties it anyway.
 _READER_CACHE_PAGES = 64

@@ -66,12 +66,14 @@ class ShardSums(msgspec.Struct, frozen=True, array_like=True):
 
 
 def tag_key(tag: str, tenant: str | None) -> bytes:
-    """A hash, since a tag may name a person, and freed pages of the catalog are not erased."""
+    """Tags are stored hashed, since one may name a person and freed catalog pages are not
+    erased.
+    """
     return hashlib.blake2b(msgspec.msgpack.encode((tag, tenant)), digest_size=16).digest()
 
 
 def add(database: Database, rows: Mapping[int, Row]) -> None:
-    """Within the transaction that stores these rows, which are given by id."""
+    """Call this within the transaction that stores these rows, which are given by id."""
     entries: list[Any] = []
     for row_id, row in rows.items():
         for tag in row.tags:
@@ -85,7 +87,7 @@ def add(database: Database, rows: Mapping[int, Row]) -> None:
 
 
 def expire(database: Database, expired: Mapping[int, int]) -> None:
-    """While each shard's last expired row is still in the catalog."""
+    """Call this while each shard's last expired row is still in the catalog."""
     for shard, index in expired.items():
         database.execute(_DROP_SUMS, shard, shard << INDEX_BITS | index)
 

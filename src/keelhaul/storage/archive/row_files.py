@@ -25,7 +25,7 @@ _decode_row = msgspec.msgpack.Decoder(Row).decode
 
 
 def checksum(encoded: bytes | memoryview) -> int:
-    # SQLite's integers are signed.
+    # One bit is dropped, because SQLite's integers are signed.
     return xxh3_64_intdigest(encoded) >> 1
 
 

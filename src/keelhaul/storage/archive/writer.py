@@ -28,14 +28,16 @@ from keelhaul.storage.archive.row_files import FILE_BYTES, RowFiles, checksum, e
 # Expired rows that one commit takes out of the catalog, in about a tenth of a second. It takes as
 # many more as it stores, so that expiry keeps up however slow the commits are.
 PURGED_A_COMMIT = 16_384
-# Entries of `key_hashes` looked at for each row that expires, so that about one in this many is
-# stale.
+# This many entries of the key index are checked for each row that expires, so that about one in
+# this many is stale.
 _SWEPT_A_ROW = 4
 _AFTER_EVERY_HASH = b"\xff" * 17
 _RELOAD_ROWS = 4096
-# A log's write waits for the disk, and the event loop for the GIL, for one slice and not a batch.
+# Rows are written in slices, so that a write of the log waits for the disk, and the event loop for
+# the GIL, only as long as one slice takes.
 _SLICE_BYTES = 256 << 10
-# Each costs a sync. Without a bound, a disk that syncs slowly could never catch up.
+# Each slice costs a sync. Without a bound on their number, a disk that syncs slowly could never
+# catch up.
 _MOST_SLICES = 16
 _SLOW_SLICE_S = 0.2
 
@@ -52,7 +54,8 @@ class _Batch:
         self.archived = after
         self.stored = state.stored + len(rows)
         self.buckets = turns(state.stored, self.stored)
-        # A start looks for unindexed rows at the end of each range, and one may be going away.
+        # A start looks for unindexed rows only at the end of each range. If two ranges merge, one
+        # end goes away, so all buffered entries must be written now.
         if any(_loses_an_edge(held, after[shard]) for shard, held in before.items()):
             self.buckets = EVERY_BUCKET
         self.is_backfill = state.is_backfill
@@ -195,7 +198,9 @@ class Writer:
         self._strays = []
 
     def _paced(self, slices: Iterator[bytes]) -> Iterator[bytes]:
-        """Where every sync is slow, many would delay the log for longer than one large write."""
+        """Joins the remaining slices if a sync is slow, since many would then delay the
+        log longer.
+        """
         for content in slices:
             self.give_way()
             started = time.monotonic()
@@ -264,7 +269,7 @@ class Writer:
     def _newest_rows(
         self, shard: int, after: int, through: int
     ) -> Iterator[tuple[int, bytes, int]]:
-        """The serial, key hash and id of the range's rows that may not be in `key_hashes` yet."""
+        """The serial, key hash and id of the range's rows that may not be in the key index yet."""
         first, last = shard << INDEX_BITS | after, shard << INDEX_BITS | through
         while rows := self._database.query(catalog.NEWEST_FIRST, first, last, _RELOAD_ROWS):
             for row in rows:
@@ -275,7 +280,7 @@ class Writer:
 
 
 def _is_in_gap(row_id: int, archived: Mapping[int, Coverage]) -> bool:
-    """For a row that is not yet stored."""
+    """Whether a row that is not yet stored falls in a gap."""
     held = archived.get(row_id >> INDEX_BITS)
     return held is not None and row_id & LAST_INDEX <= held.through
 
