@@ -39,7 +39,7 @@ difference under a point is noise.
 
 **Keeping the slot was the prototype's main device, and gains nothing here**, at 95% load either (21.4
 against 20.9, and 20.8 against 20.5). A step that waits gets the next slot on its server a moment later, and
-needs no exception to the order of the queue. `keeping-a-slot.patch` applies to `b15e561`. Waiting longer,
+needs no exception to the order of the queue. `journal/keeping-a-slot.patch` in `f6cfb7f` applies to `b15e561`. Waiting longer,
 and letting more steps pass those that wait, gained nothing either.
 
 Weighing all prefill three times in the choice of model sped `library` up, but cost `helpdesk` a point.

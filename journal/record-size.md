@@ -67,7 +67,7 @@ thread 0.7 to 1.1%, and the ledger about 4% of its loop. Nearly all of the ledge
 | --- | --- |
 | **A live job keeps its nonce, step count and size** | 4.8 µs an entry to 4.0, as medians of eight alternating runs with cold caches. Three of the eight pairs went the other way. |
 | Check a batch of rows by run instead of by row | 23.9, 22.9 and 20.8 µs a row against 22.5, 22.6 and 18.8. Dropped. |
-| Write each key to the index at once, and delete `recent_slots.py` | 51, 56 and 63 µs a row against 33, 36 and 35, and 16.8 KB written against 7.6, with 1.5 million held. The buffer stays, so format 1's newest keys are rebuilt at a start as they always were. |
+| Write each key to the index at once, and delete the buffer (`index_buffer.py`) | 51, 56 and 63 µs a row against 33, 36 and 35, and 16.8 KB written against 7.6, with 1.5 million held. The buffer stays, so format 1's newest keys are rebuilt at a start as they always were. |
 
 ## Format 1
 

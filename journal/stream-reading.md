@@ -130,7 +130,7 @@ read raises it again. µs of CPU a request from `run.py --scheme https --tokens-
 | `44ed624` | 6080, 4887 | 4455, 4368 |
 | Decrypt into a buffer of ours, to spare the loop's 256 KiB for each record | 5653, 6303 | 4883, 5432 |
 | That, batched | 4852, 4672 | 3354, 2582 |
-| That, with session resumption (`tls_resumption.patch`, on `d481f3f`) | 4158, 4516 | 2472, 4356 |
+| That, with session resumption (`benchmarks/stream_reading/tls_resumption.patch` in `f6cfb7f`, which applies on `d481f3f`) | 4158, 4516 | 2472, 4356 |
 | **Batched only**, against `44ed624` | 3758, 4503, 4312 against 7737, 5707, 7121 | not run |
 
 The buffer was a wrong guess, and resumption's gain was within the noise. The handshake is now over half of the cost, about
@@ -141,7 +141,7 @@ any server that lingers, after eight steps that each end up to a sweep late.
 Plain streams got no cheaper. At 16 tokens a chunk, three runs in turn gave 309, 393 and 508 against 486, 443 and 363, and at 1
 token 916, 725 and 972 against 891, 756 and 845. That is the same work, and shows the noise.
 
-One more design was built for them (`mark_at_ending.patch`, on `7331756`). A stream's ending, with its finish reason, usage and
+One more design was built for them (`benchmarks/stream_reading/mark_at_ending.patch` in `f6cfb7f`, which applies on `7331756`). A stream's ending, with its finish reason, usage and
 `[DONE]`, is longer than a chunk. So a low-water mark of just that size should skip every second read on a kept connection and
 still wake for the end at once. Side by side on one core it gave 479 and 361 against 493 and 380, and over https 778 and 865
 against 868 and 977. 4% does not pay for seeing a short ending, such as an error, up to a second late.

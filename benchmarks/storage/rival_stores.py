@@ -11,7 +11,7 @@ import msgspec
 import rocksdict
 
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive import Archive, recent_slots
+from keelhaul.storage.archive import Archive, index_buffer
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Row).decode
@@ -21,7 +21,7 @@ class Unbuffered(Archive):
     """The archive, but each commit writes all its entries of the slot index."""
 
     def __init__(self, folder: Path):
-        recent_slots._ROWS_A_TURN = 1
+        index_buffer._ROWS_A_TURN = 1
         super().__init__(folder)
 
 

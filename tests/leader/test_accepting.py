@@ -9,7 +9,7 @@ import pytest
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.admission import controller
-from keelhaul.gateway import leader_requests as owner
+from keelhaul.gateway import leader_requests
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.problem import Problem
@@ -28,20 +28,20 @@ class Alone(ScriptedPartition):
         self.executor = self.add_executor()
         self.jobs, self.trouble = LocalJobs(self.replica, None), None
         self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
-        self.confirmations = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
+        self.read_barrier = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
         admission = controller.Controller(self.leader.account)
-        self.owner = owner.LeaderRequests(
-            self.replica, self.leader, self.jobs, self.confirmations, admission, str, self.settle
+        self.requests = leader_requests.LeaderRequests(
+            self.replica, self.leader, self.jobs, self.read_barrier, admission, str, self.settle
         )
 
     def settle(self):
         self.pump()
-        self.owner.review()
-        self.confirmations.review()
+        self.requests.review()
+        self.read_barrier.review()
 
     async def accept(self, text, tenant="tenant", may_exist=False, **options):
         record = self.record(text, 1, tenant, **options)
-        return 0, record.key_hash, await self.owner.serve(Accept(0, record, may_exist))
+        return 0, record.key_hash, await self.requests.serve(Accept(0, record, may_exist))
 
 
 @pytest.fixture
@@ -55,7 +55,7 @@ async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch)
     with pytest.raises(Problem, match="Too much text"):
         await alone.accept("a")
     for job in jobs:
-        await alone.owner.serve(Cancel(*job))
+        await alone.requests.serve(Cancel(*job))
     assert not alone.leader.account.text_bytes
     await alone.accept("a")
 
@@ -80,13 +80,13 @@ async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone)
     alone.trouble = "No majority."
     with pytest.raises(Problem) as refusal:
         await alone.accept("Why?", may_exist=True)
-    assert refusal.value.code == owner.NOT_LEADER
+    assert refusal.value.code == leader_requests.NOT_LEADER
 
 
 async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
     job = await alone.accept("Why?")
     for correct in True, True, False, True, False:
-        await alone.owner.serve(Label(*job, correct))
+        await alone.requests.serve(Label(*job, correct))
     assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
 
 

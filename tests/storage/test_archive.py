@@ -14,7 +14,7 @@ from support.archive_rows import (
 )
 
 from keelhaul.jobs.coverage import Coverage, Run
-from keelhaul.storage.archive import Archive, bloom_filter, recent_slots, row_files, writer
+from keelhaul.storage.archive import Archive, bloom_filter, index_buffer, row_files, writer
 from keelhaul.storage.archive.archive import MAX_PAGE_ROWS
 
 
@@ -28,7 +28,7 @@ def archive(tmp_path):
 @pytest.fixture
 def small_limits(monkeypatch):
     """Makes files roll, and the slot buckets come round, within a few hundred rows."""
-    monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 1)
+    monkeypatch.setattr(index_buffer, "_ROWS_A_TURN", 1)
     monkeypatch.setattr(writer, "CYCLE_ROWS", 256)
     monkeypatch.setattr(writer, "FILE_BYTES", 8000)
     monkeypatch.setattr(writer, "_SLICE_BYTES", 1000)
@@ -255,14 +255,14 @@ def test_many_slots_are_found_at_once(archive, small_limits):
 
 
 def test_a_slot_is_not_mistaken_for_the_bytes_between_two_others():
-    recent, half = recent_slots.RecentSlots(), b"a" * 8
+    recent, half = index_buffer.IndexBuffer(), b"a" * 8
     recent.add([(half + half, int.from_bytes(b"b" * 8)), (half + b"c" * 8, 7), (half + half, 9)])
     assert list(recent.row_ids(half + b"b" * 8)) == []
     assert list(recent.row_ids(half + half)) == [int.from_bytes(b"b" * 8), 9]
 
 
 def test_the_filter_stays_sharp_and_misses_no_row_as_rows_come_and_go(archive, monkeypatch):
-    monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 4)
+    monkeypatch.setattr(index_buffer, "_ROWS_A_TURN", 4)
     monkeypatch.setattr(bloom_filter, "_LEAST_WORDS", 100)
     monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 32)
     rows = [job_row(0, index + 1) for index in range(20_000)]

@@ -15,7 +15,7 @@ from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive, database, recent_slots, writer
+from keelhaul.storage.archive import Archive, database, index_buffer, writer
 from keelhaul.storage.archive.row_files import RowFiles
 from keelhaul.storage.errors import Damaged, DamagedRow, UnknownFormat
 
@@ -54,7 +54,7 @@ def verdict(folder, archive=None):
 @pytest.fixture
 def index_on_disk(monkeypatch):
     """Sends most of the slot index to the catalog, where it can be damaged."""
-    monkeypatch.setattr(recent_slots, "_ROWS_A_TURN", 1)
+    monkeypatch.setattr(index_buffer, "_ROWS_A_TURN", 1)
     monkeypatch.setattr(writer, "CYCLE_ROWS", 256)
 
 

@@ -15,7 +15,7 @@ from support.archive_rows import all_rows
 from keelhaul.jobs.coverage import Run
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive, recent_slots
+from keelhaul.storage.archive import Archive, index_buffer
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog
 
@@ -81,7 +81,7 @@ def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
 
 
 def test_a_start_rebuilds_as_many_slots_as_format_1_keeps_in_memory():
-    assert (recent_slots._BUCKETS, recent_slots._ROWS_A_TURN) == (256, 512)
+    assert (index_buffer._BUCKETS, index_buffer._ROWS_A_TURN) == (256, 512)
 
 
 if __name__ == "__main__":

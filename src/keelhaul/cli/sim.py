@@ -41,7 +41,7 @@ _MARK = "# Written by `keelhaul sim`, which replaces it unless this line is remo
     "hosts",
     multiple=True,
     default=["127.0.0.1"],
-    help="Repeat it to deal the pool over machines; each runs the same line with its own --part.",
+    help="Repeat it to spread the pool over machines; each runs the same line with its own --part.",
 )
 @click.option("--part", type=click.IntRange(0), default=0, help="Which --host this is, from 0.")
 @click.option("--listen", help="The address to bind, if not the host's name.")

@@ -50,14 +50,14 @@ class Front:
         jobs: LocalJobs,
         leaders: LeaderCalls,
         condition: Condition,
-        confirmations: ReadBarrier,
+        read_barrier: ReadBarrier,
     ) -> None:
         self.closing = False
         self._replica = replica
         self._jobs = jobs
         self._leaders = leaders
         self._condition = condition
-        self._confirmations = confirmations
+        self._read_barrier = read_barrier
         # By shard: its log's last term and index when it was scanned, and where acceptances are.
         self._proposed: dict[int, tuple[int, int, dict[bytes, int]]] = {}
         self._now = asyncio.get_running_loop().time
@@ -71,7 +71,7 @@ class Front:
     async def is_taken(self, key_hash: bytes) -> bool:
         shard = shard_of(key_hash, len(self._replica.shards))
         async with in_time():
-            await self._confirmations.catch_up(shard)
+            await self._read_barrier.catch_up(shard)
             return (
                 self._is_proposed(shard, key_hash)
                 or await self._jobs.find(shard, key_hash) is not None
@@ -119,7 +119,7 @@ class Front:
             except Problem as problem:
                 if not (problem.code == "not_found" and doubt.raised):
                     raise
-            await self._confirmations.catch_up(shard)
+            await self._read_barrier.catch_up(shard)
 
     async def feedback(self, feedback: Feedback) -> None:
         job = feedback.job
@@ -160,7 +160,7 @@ class Front:
             if job_id in tries:
                 return JobState(tries[job_id], request, []).render(), True
             doubt.raised = doubted
-            await self._confirmations.catch_up(shard)
+            await self._read_barrier.catch_up(shard)
             # None means that the job was erased just now, which frees its key.
             if (history := await self._find(Read(key_hash, job_id, tenant))) is not None:
                 job = await self._unpack(shard, history)
@@ -214,7 +214,7 @@ class Front:
         will_do = fresh and (live is None or _is_news(live_version(live), read))
         if will_do and (history := await self._find(read)) is not None:
             return history
-        await self._confirmations.catch_up(number)
+        await self._read_barrier.catch_up(number)
         return await self._find(read)
 
     async def _find(self, read: Read) -> list[Entry] | None:

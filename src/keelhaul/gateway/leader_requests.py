@@ -56,7 +56,7 @@ class LeaderRequests:
         replica: Replica,
         leader: Leader,
         jobs: LocalJobs,
-        confirmations: ReadBarrier,
+        read_barrier: ReadBarrier,
         admission: Controller,
         disk_trouble: Callable[[], str],
         pump: Callable[[], None],
@@ -64,7 +64,7 @@ class LeaderRequests:
         self._replica = replica
         self._leader = leader
         self._jobs = jobs
-        self._confirmations = confirmations
+        self._read_barrier = read_barrier
         self._admission = admission
         self._disk_trouble = disk_trouble
         self._pump = pump
@@ -257,7 +257,7 @@ class LeaderRequests:
 
     async def _confirm(self, shard: int, term: int, since: float | None = None) -> None:
         try:
-            await self._confirmations.catch_up(shard, since)
+            await self._read_barrier.catch_up(shard, since)
         except Problem as problem:
             # The caller's node may well reach a majority, and so the next leader.
             raise Problem(503, NOT_LEADER, problem.detail) from None

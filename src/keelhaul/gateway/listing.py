@@ -34,11 +34,11 @@ def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
 
 
 async def list_jobs(
-    query: ListJobs, replica: Replica, archived: EndedJobs, confirmations: ReadBarrier
+    query: ListJobs, replica: Replica, archived: EndedJobs, read_barrier: ReadBarrier
 ) -> list[JobSummary]:
     until = asyncio.get_running_loop().time() + PATIENCE_S
     async with in_time():
-        await confirmations.catch_up_all()
+        await read_barrier.catch_up_all()
     found: list[JobSummary] = []
     # Memory is newer than the archive, which may still hold a job that was just erased.
     superseded: set[bytes] = set()

@@ -35,12 +35,12 @@ class FeedPart(msgspec.Struct, array_like=True):
 
 class Results:
     def __init__(
-        self, replica: Replica, jobs: LocalJobs, archived: EndedJobs, confirmations: ReadBarrier
+        self, replica: Replica, jobs: LocalJobs, archived: EndedJobs, read_barrier: ReadBarrier
     ) -> None:
         self._replica = replica
         self._jobs = jobs
         self._archived = archived
-        self._confirmations = confirmations
+        self._read_barrier = read_barrier
         self._now = asyncio.get_running_loop().time
 
     async def feed(self, read: ReadFeed) -> FeedPart:
@@ -50,7 +50,7 @@ class Results:
         if len(part.positions) != len(shards):
             raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
         async with in_time():
-            await self._confirmations.catch_up_all()
+            await self._read_barrier.catch_up_all()
             # Starting with the one that is furthest behind, so that none is starved.
             for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
                 end = shard.commit
@@ -62,7 +62,7 @@ class Results:
     async def sums(self, query: SumUp) -> dict[str, aggregates.Sums]:
         parts: list[tuple[str, aggregates.Sums]] = []
         async with in_time():
-            await self._confirmations.catch_up_all()
+            await self._read_barrier.catch_up_all()
             for shard in self._replica.shards:
                 since_s = shard.clock(self._now()) - query.since_s
                 first = int(max(since_s, shard.ledger.expired_through_s, 0) // aggregates.TICK_S)

@@ -46,15 +46,15 @@ class JobPath:
         self._condition = condition
         self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
         self._jobs = jobs = LocalJobs(replica, self._archived)
-        self.confirmations = confirmations = ReadBarrier(replica, condition.unusable, pump)
+        self.read_barrier = read_barrier = ReadBarrier(replica, condition.unusable, pump)
         self._leading = LeaderRequests(
-            replica, leader, jobs, confirmations, admission, disk_trouble, pump
+            replica, leader, jobs, read_barrier, admission, disk_trouble, pump
         )
         self._leaders = LeaderCalls(
             replica, self._leading, peers.mesh, peers.calls, condition.unusable
         )
-        self._results = Results(replica, jobs, self._archived, confirmations)
-        self.front = Front(replica, jobs, self._leaders, condition, confirmations)
+        self._results = Results(replica, jobs, self._archived, read_barrier)
+        self.front = Front(replica, jobs, self._leaders, condition, read_barrier)
 
     async def serve(self, request: requests.JobsRequest) -> Any:
         try:
@@ -85,7 +85,7 @@ class JobPath:
             case requests.Feedback():
                 return await self.front.feedback(request)
             case requests.ListJobs():
-                return await list_jobs(request, self._replica, self._archived, self.confirmations)
+                return await list_jobs(request, self._replica, self._archived, self.read_barrier)
             case requests.ReadFeed():
                 return await self._results.feed(request)
             case requests.SumUp():
@@ -102,7 +102,7 @@ class JobPath:
         """Wake the requests that what the replica has just heard may have settled."""
         self._leading.review()
         self._leaders.notice_new_leaders()
-        self.confirmations.review()
+        self.read_barrier.review()
 
     def tick(self) -> None:
         if self._condition.tick():

@@ -115,7 +115,7 @@ class Partition:
             config,
             peers,
             tell_partitions=tell_partitions,
-            confirm=self.path.confirmations.catch_up,
+            confirm=self.path.read_barrier.catch_up,
             pump=self._pump,
         )
 

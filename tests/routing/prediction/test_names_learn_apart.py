@@ -18,7 +18,7 @@ def predicted_tokens(pool, **job):
 
 def test_a_wordy_model_is_told_from_a_terse_one_by_every_cell_and_after_a_restart():
     teacher, listener, restarted = (ScriptedPool(models(2, 4, NAMES)) for _ in range(3))
-    # Meeting other names first gives this cell other positions than the teacher's.
+    # Meeting other names first gives this router other positions than the teacher's.
     predicted_tokens(listener, step=StepRequest("Other.", kind="other"), workflow="other")
     teacher.length = lambda attempt: 300 if attempt.model == NAMES[0] else 60
     for _ in range(60):

@@ -16,11 +16,11 @@ from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog, extras
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent, State
 from keelhaul.storage.archive.database import Database
-from keelhaul.storage.archive.recent_slots import (
+from keelhaul.storage.archive.index_buffer import (
     CYCLE_ROWS,
     EVERY_BUCKET,
-    RecentSlots,
-    SlotEntry,
+    IndexBuffer,
+    IndexEntry,
     turns,
 )
 from keelhaul.storage.archive.row_files import FILE_BYTES, RowFiles, checksum, encode_row
@@ -67,7 +67,7 @@ class _Batch:
         self.file, self.start = (state.file, state.end) if goes_on else (state.file + 1, 0)
         self.end = self.start
         self.values: list[Any] = []
-        self.entries: list[SlotEntry] = []
+        self.entries: list[IndexEntry] = []
         self.deletions: list[int] = []
 
     def spans(self) -> list[tuple[int, int, float]]:
@@ -116,7 +116,7 @@ class Writer:
         self.has_expired_rows = bool(database.query(catalog.HAS_EXPIRED)[0][0])
         # Rows written for commits that failed, to be erased once one succeeds.
         self._strays: list[Extent] = []
-        self.recent = RecentSlots()
+        self.recent = IndexBuffer()
         for shard, coverage in self.archived.items():
             for after, through in coverage.ranges():
                 self.recent.restore(self._newest_rows(shard, after, through), state.stored)

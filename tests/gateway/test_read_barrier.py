@@ -7,10 +7,10 @@ from keelhaul.gateway.read_barrier import ReadBarrier
 
 async def test_an_echo_confirms_the_reads_that_began_before_it_and_no_later_one():
     cluster = Script(3)
-    confirmations = ReadBarrier(cluster.replica(0), lambda: None, lambda: None)
+    read_barrier = ReadBarrier(cluster.replica(0), lambda: None, lambda: None)
 
     async def begin_read():
-        read = asyncio.create_task(confirmations.catch_up(0))
+        read = asyncio.create_task(read_barrier.catch_up(0))
         await asyncio.sleep(0)
         return read
 
@@ -20,7 +20,7 @@ async def test_an_echo_confirms_the_reads_that_began_before_it_and_no_later_one(
         node.process.pause()
     cluster.wait(0.1)
     late = await begin_read()
-    confirmations.review()
+    read_barrier.review()
     await asyncio.sleep(0)
     assert [read.done() for read in (*early, late)] == [True, True, False]
     late.cancel()

@@ -15,12 +15,12 @@ CYCLE_ROWS = _BUCKETS * _ROWS_A_TURN
 EVERY_BUCKET = range(_BUCKETS)
 
 # A key hash and the id of one of its rows.
-SlotEntry = tuple[bytes, int]
+IndexEntry = tuple[bytes, int]
 # Packed end to end, entries take a fifth of the memory that they would in a dictionary.
 _ENTRY = struct.Struct("<16sq")
 
 
-class RecentSlots:
+class IndexBuffer:
     """One thread changes it. Any may call `row_ids` meanwhile."""
 
     def __init__(self) -> None:
@@ -37,7 +37,7 @@ class RecentSlots:
             if at % _ENTRY.size == 0:
                 yield _ENTRY.unpack_from(bucket, at)[1]
 
-    def add(self, entries: Iterable[SlotEntry]) -> None:
+    def add(self, entries: Iterable[IndexEntry]) -> None:
         buckets = self._buckets
         for key_hash, row_id in entries:
             buckets[key_hash[0]] += _ENTRY.pack(key_hash, row_id)
@@ -50,7 +50,7 @@ class RecentSlots:
             (key_hash, row_id) for serial, key_hash, row_id in rows if serial > written[key_hash[0]]
         )
 
-    def due(self, arriving: Iterable[SlotEntry], buckets: Collection[int]) -> list[SlotEntry]:
+    def due(self, arriving: Iterable[IndexEntry], buckets: Collection[int]) -> list[IndexEntry]:
         entries = [entry for entry in arriving if entry[0][0] in buckets]
         for bucket in buckets:
             entries += _ENTRY.iter_unpack(self._buckets[bucket])

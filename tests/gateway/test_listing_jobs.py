@@ -32,10 +32,10 @@ async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(
             jobs.append((at, job.job_id))
     replica, archiver = SimpleNamespace(shards=shards), AsyncMock()
     archiver.summaries.return_value = Listing([], None)
-    owners = AsyncMock(**{"catch_up.return_value": None})
+    barrier = AsyncMock(**{"catch_up.return_value": None})
     listed = [None]
     while page := await list_jobs(
-        ListJobs(tenant, status, listed[-1], 3), replica, archiver, owners
+        ListJobs(tenant, status, listed[-1], 3), replica, archiver, barrier
     ):
         listed += [(job.created_at, job.id) for job in page]
     assert listed[1:] == sorted(jobs, reverse=True) != []
@@ -67,12 +67,12 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
         return Listing(jobs, (jobs[-1].created_at, jobs[-1].id) if jobs else None)
 
     replica = SimpleNamespace(shards=[SimpleNamespace(number=0, ledger=ledger)])
-    archive, owners = (
+    archive, barrier = (
         SimpleNamespace(summaries=summaries),
         AsyncMock(**{"catch_up.return_value": None}),
     )
     query = ListJobs(None, "failed", None, limit)
-    assert await list_jobs(query, replica, archive, owners) == expected[:limit]
+    assert await list_jobs(query, replica, archive, barrier) == expected[:limit]
 
 
 @pytest.mark.parametrize(("call_s", "cause"), [(0, "expired jobs"), (9, "disk is slow")])
