@@ -83,7 +83,13 @@ async def test_a_failure_to_expire_ends_with_its_cause_though_no_job_comes(monke
     )
     replica = SimpleNamespace(electing=False, shards=[shard], unarchived=list)
     archive = SimpleNamespace(
-        expire=expire, give_way_with=id, store=id, purge=bool, renew_filter=bool, close=list
+        expire=expire,
+        give_way_with=id,
+        store=id,
+        purge=bool,
+        renew_filter=bool,
+        close=list,
+        may_hold=bool,
     )
     disk_monitor = archiver.Archiver(archive, replica, pump=None, ask_peers=None)
     running = asyncio.create_task(disk_monitor.run())

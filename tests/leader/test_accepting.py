@@ -12,7 +12,10 @@ from keelhaul.admission import controller
 from keelhaul.gateway import leader_requests
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.records import StepDone
+from keelhaul.jobs.result import StepResult
 from keelhaul.peers.requests import Accept, Cancel, Label
 from keelhaul.routing.interface import BackgroundRoom, Refusal
 
@@ -85,6 +88,9 @@ async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone)
 
 async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
     job = await alone.accept("Why?")
+    result = pack_result(StepResult("Because.", "small", None, 2, "stop", 1))
+    alone.replica.propose(alone.now, 0, StepDone(job[1], 0, True, result))
+    alone.settle()
     for correct in True, True, False, True, False:
         await alone.requests.serve(Label(*job, correct))
     assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
