@@ -23,7 +23,7 @@ class RouterState:
         # Weakest first.
         self.models: list[ModelState] = []
         self.servers: dict[str, Server] = {}
-        # Servers that are no longer held but still run something from here.
+        # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.

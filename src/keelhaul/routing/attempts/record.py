@@ -22,7 +22,8 @@ def note_setback(now: float, run: Run, outcome: str) -> None:
     """Record an attempt that gave no usable output."""
     ended = run.step.ended
     ended.append(_decision(run, now, outcome, None))
-    # The first says where the step began; the latest say how it ended.
+    # The first attempt and the latest few are kept, since they say where the step began and how it
+    # ended.
     del ended[1 : 1 - RECORDED_SETBACKS]
 
 
@@ -70,5 +71,5 @@ def _decision(
 
 
 def _round(value: float) -> float:
-    # Given a number of digits, `round` goes by way of text and takes several times as long.
+    # This is several times faster than `round(value, 3)`, which goes by way of text.
     return round(value * 1000) / 1000

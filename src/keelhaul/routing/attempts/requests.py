@@ -57,7 +57,7 @@ def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
 
 
 def release(now: float, run: Run) -> None:
-    """The request has ended, for whatever reason."""
+    """Frees the request's slot and reservation, however it ended."""
     server, model, rest = run.host, run.choice.model, run.reserved_tokens
     run.live = False
     run.step.runs.remove(run)

@@ -19,7 +19,7 @@ LONGEST_BACKOFF_S = 4.0
 # For this long, failures on servers that fail every job are not held against a step.
 OUTAGE_GRACE_S = 30.0
 SHUN_S = 5.0
-# Time for a probe to show whether the server that broke a request has crashed.
+# The time that a probe needs to show whether the server that broke a request off has crashed.
 VERDICT_S = 0.5
 MESSAGE_CHARS = 300
 
@@ -33,7 +33,8 @@ _CODES = {
     Fault.LOOPING: "unusable_output",
     Fault.WRONG_MODEL: "unusable_output",
 }
-# The server ran or judged the request, so asking it again later would change little.
+# After these faults the server has run or judged the request, so asking it again later would change
+# little.
 _CONSIDERED = (Fault.REJECTED, Fault.UNUSABLE, Fault.LOOPING, Fault.WRONG_MODEL)
 
 
@@ -43,7 +44,7 @@ class Retries:
         self._dispatcher = dispatcher
 
     def failed(self, now: float, run: Run, failure: Failure) -> None:
-        """`run` has been released already."""
+        """Decides what follows a failed request, which the caller has already released."""
         if fitting.is_momentary(now, run, failure):
             failure = Failure(Fault.OVERLOADED, failure.message, failure.status)
         step, fault = run.step, failure.fault
@@ -76,7 +77,8 @@ class Retries:
             step.spent += 1
             step.problem = (_code(failure), f"Gave up after {step.spent} failed attempts. {said}")
             self._state.actions.append(SpendRetry(run.task))
-            # When an outage begins, servers are found to be failing only after the fact.
+            # At the start of an outage, failures are counted before their servers are known to be
+            # failing. Those failures are taken back here.
             refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
             if step.spent - refunded >= MAX_FAILURES:
                 self._dispatcher.give_up(now, step, *step.problem)
@@ -113,7 +115,9 @@ class Retries:
             self._dispatcher.route(now, step)
 
     def _backoff_until(self, now: float, step: Step) -> float:
-        """The time since the first failure doubles, so a slow attempt has done its own waiting."""
+        """Exponential back-off from the first failure, so a slow attempt's own time counts toward
+        it.
+        """
         due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
         backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
         return now + backoff_s * self._state.rng.uniform(0.5, 1.5)
@@ -159,7 +163,7 @@ def _has_untried_server(step: Step, model: ModelState) -> bool:
 
 
 def _verdicts_at(now: float, step: Step) -> float:
-    """A step that may be crashing servers waits to see what became of those that broke it off."""
+    """When a step that may be crashing servers can be retried: once their fate is known."""
     lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
     pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
     losses = len(pending) + len(step.crashes)

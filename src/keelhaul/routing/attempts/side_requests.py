@@ -1,7 +1,8 @@
 """Side requests: audits, exploration and agreement drafts, which run beside a step's real attempt.
 
-Each runs on a stand-in for its step, so that nothing that befalls it can delay or fail the job. It
-reserves tokens like any request, starts only on a spare slot, and is closed when a step needs that.
+Each runs on a copy of its step, so that nothing which happens to it can delay or fail the job. It
+reserves tokens like any request, starts only on a spare slot, and is closed when a step needs that
+slot.
 """
 
 from collections.abc import Callable
@@ -27,7 +28,7 @@ class SideRequests:
         self.preempt_background: Callable[[float, ModelState], int] | None = None
 
     def accompany(self, now: float, step: Step) -> None:
-        """The step's first attempt has just been sent."""
+        """Starts any side requests for a step whose first attempt has just been sent."""
         companions, step.companions = step.companions, ()
         for choice, reason in companions:
             model = choice.model

@@ -14,7 +14,7 @@ ESTIMATED_SHARE = 0.2
 
 
 def check(run: Run, completion: Completion, models: Sequence[ModelState]) -> Failure | None:
-    """Why the output is no answer, if it is not. Also notes what it shows of its server."""
+    """Why the output is no answer, or None. Also records what it shows of its server."""
     if completion.model_id is not None and not _accepts_id(run, completion.model_id, models):
         return Failure(Fault.WRONG_MODEL, "the reply is from another model than before")
     fitting.note_accepted(run, completion)

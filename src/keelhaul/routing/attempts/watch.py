@@ -13,10 +13,11 @@ from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
 TICKS_PER_ROUND = 4
-# While all its requests stream, a server's are inspected only every third round.
+# While all its requests are streaming, a server is inspected only every third round.
 CALM_INSPECTION_S = 1.1
 SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
-# Quiet time, one round and a probe's 2 s add up to less than the 5 s in which death must show.
+# A server is probed after this much quiet. With one round and the probe's 2 s, that is less than
+# the 5 s within which a dead server must be shown as down.
 QUIET_S = (1.4, 2.0)
 IDLE_FADE = 0.9
 # A server that ignores probes may still run steps, so one is tried now and then.
@@ -67,7 +68,8 @@ class Watch:
             return
         server.probe_at = now + self._state.rng.uniform(*QUIET_S)
         if alive:
-            # It is idle, perhaps for having been slow, and only a request can tell if it still is.
+            # The server may be idle because it was slow, and only a request can tell whether it
+            # still is. So its measured slowness fades.
             server.slowness **= IDLE_FADE
             server.show_life(now)
             server.survive(sent_at - CRASH_WINDOW_S)
@@ -89,7 +91,8 @@ class Watch:
             self._retries.crashed(now, server, sent_at)
             self._inspect_runs(now, server)
         if now - sent_at < 1.0:
-            # It was refused, not ignored, so a step would be refused too.
+            # The probe failed at once, so the connection was refused, and a step would be refused
+            # too.
             server.breaker.canary_at = now + SILENT_CANARY_S
 
     def _probe(self, now: float, server: Server) -> None:
@@ -106,7 +109,7 @@ class Watch:
         self._dispatcher.canaries.servers[server] = None
         is_out = breaker.tripped or server.down_at is not None
         if is_out and breaker.canary_at == math.inf and not server.runs:
-            # The last canary ended with no verdict.
+            # The last canary step ended without showing whether the server works.
             breaker.canary_at = now + (SILENCE_S if server.down_at is None else SILENT_CANARY_S)
 
     def _inspect_runs(self, now: float, server: Server) -> None:
@@ -199,7 +202,8 @@ def _abandon_s(run: Run) -> float:
     if server.down_at is None:
         is_oldest = run is step.runs[0]
         if is_oldest and (len(step.runs) > 1 or step.ticket is None):
-            # Later attempts cover the case that it is lost, and it is the nearest to an answer.
+            # The oldest request stays open, because it is the nearest to an answer, and later
+            # attempts cover the case that it is lost.
             return math.inf
         if run.last_heard_at is None:
             least_s = ABANDON_THINKING_S if is_oldest else ABANDON_LIVE_S

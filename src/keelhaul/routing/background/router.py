@@ -38,7 +38,7 @@ PAUSE_S = 1.0
 EXCESS, EXCESS_S, EXCESS_A_TICK = 1.25, 2.0, 0.05
 # The time for a token cannot be told from a shorter output.
 TIMED_TOKENS = 16
-# The router is let go of when it has had no job for this long.
+# The background router is discarded once it has had no job for this long.
 UNUSED_S = 60.0
 
 
@@ -118,7 +118,7 @@ class BackgroundRouter(PolicyRouter):
             elif now - self._within_quota_at.setdefault(model.name, now) > EXCESS_S:
                 self._preempt_some(now, model, math.ceil(EXCESS_A_TICK * excess))
             if self._dispatcher.economizes:
-                # This process is short of CPU, which normal jobs also have first call on.
+                # This process is short of CPU, and normal jobs come first for that too.
                 quota.requests = min(quota.requests, max(model.running - 1, 1))
 
     def _preempt_some(self, now: float, model: ModelState, count: int) -> int:

@@ -10,7 +10,7 @@ from keelhaul.routing.pool.work import Choice, Plan, Step
 from keelhaul.routing.prediction.lengths import Lengths
 from keelhaul.routing.queueing import preferences
 
-# What any further request must gain, for the work that it causes outside the model server.
+# The least that a further request must gain, to pay for the work that it causes in the scheduler.
 LEAST_GAIN = 0.004
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
 COMMITMENT = 0.6
@@ -73,7 +73,7 @@ def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
             usual = choice
         if choice.seconds + choice.wait_s < fastest.seconds + fastest.wait_s:
             fastest = choice
-    # Mistakes cluster in the hard jobs, so several steps are less than that many risks.
+    # Mistakes cluster in the hard jobs, so n later steps carry less than n times one step's risk.
     wrong = (1 - usual.prospect.chance) * math.pow(later, -usual.prospect.persistent)
     wrong *= LATER_RISK
     plan = Plan(mended=0.0, kept=1.0)

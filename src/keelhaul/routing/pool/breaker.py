@@ -1,7 +1,8 @@
-"""A server's circuit breaker: whether its failures show that it fails everyone.
+"""A server's circuit breaker, which trips when its failures show that it fails everyone.
 
-A failure may be the request's own doing, so failures are counted by witness. One job is one
-witness. While the server is serving other tenants, a whole tenant is only one.
+A failure may be caused by the request, so the breaker counts independent witnesses and not
+failures. Each job that failed is one witness. While the server is serving other tenants, all of one
+tenant's jobs count as one.
 """
 
 import math
@@ -12,7 +13,8 @@ from random import Random
 from keelhaul.routing.interface import Failure, Fault
 
 WITNESSES = 3
-# A tenant that was served this recently, and has not failed since, speaks for the server.
+# A tenant that was served this recently, and has not failed since, is evidence that the server
+# works.
 VOUCHING_S = 30.0
 TENANTS_REMEMBERED = 4
 FIRST_CANARY_S = 0.5
@@ -23,7 +25,7 @@ SHOWN_S = 60.0
 
 @dataclass(slots=True)
 class Breaker:
-    # A tripped breaker lets only canary steps through.
+    # A tripped breaker lets only canary steps through, which test whether the server has recovered.
     tripped: bool = False
     # The jobs that have failed since the last success, by tenant, and the latest failure.
     strikes: dict[str, set[object]] = field(default_factory=dict)
@@ -66,7 +68,7 @@ class Breaker:
             self.canary_gap_s = min(2 * self.canary_gap_s, LONGEST_CANARY_S)
 
     def forgive(self, tenant: str, job: object) -> None:
-        """The job has failed on a working server too, so its failure here showed nothing."""
+        """Takes back a job's failure here, because the job has failed on a working server too."""
         if job in (jobs := self.strikes.get(tenant, set())):
             jobs.remove(job)
             if not jobs:
@@ -102,12 +104,12 @@ class Breaker:
         return self.failure.message if self.failure and keeps_failing and is_recent else ""
 
     def is_untested_by(self, tenant: str) -> bool:
-        """Whether all that is known against the server comes from one other tenant."""
+        """Whether all the failures on this server are those of one other tenant."""
         return len(self.strikes) == 1 and tenant not in self.strikes
 
     @property
     def turns_work_away(self) -> bool:
-        """Whether the server last failed without looking at the request, as it would at any."""
+        """Whether the last failure was a refusal that any request would have got."""
         return self.failure is not None and self.failure.fault in (
             Fault.OVERLOADED,
             Fault.UNREACHABLE,

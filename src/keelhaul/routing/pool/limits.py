@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 
 @dataclass(slots=True, eq=False)
 class Profile:
-    """One server, until the settings are next loaded."""
+    """What one server's replies have shown. It is forgotten at a reload."""
 
-    # Limits that it has shown. They may be out of date, so no step fails on their word alone.
+    # The limits that it has shown. They may be out of date, so no step is failed because of these
+    # alone.
     context_tokens: float = math.inf
     most_output_tokens: float = math.inf
     # When its cache was last full while it ran several requests.

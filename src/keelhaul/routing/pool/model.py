@@ -1,4 +1,4 @@
-"""One model within a router: its servers, and the steps that wait for one of their slots."""
+"""One model, as a router sees it: its servers, and the steps that wait for their slots."""
 
 import math
 from collections import defaultdict
@@ -33,7 +33,8 @@ class ModelState:
         self.scale = Scale()
         self.scored = False
         self.compared = False
-        # The log-odds that an unscored output loses for each unit of overrun.
+        # The log-odds of being right that an unscored output loses for each unit by which its log
+        # length exceeds the prediction.
         self.length_slope = 0.0
         self.degradation = Degradation()
         self.allowance = Allowance()
@@ -152,7 +153,7 @@ class ModelState:
         return (tokens * speed.token_s + place * speed.prefill_s) / self.slots
 
     def _chance_of_outlasting(self, tokens: float) -> float:
-        """That a request outlasts a usual one, if both lengths are exponentially distributed."""
+        """The chance that a request outlasts a usual one, if both lengths are exponential."""
         return tokens / (tokens + self._usual_tokens)
 
     def _typical_rest(self) -> float:

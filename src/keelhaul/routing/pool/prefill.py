@@ -10,7 +10,8 @@ YOUNGEST_BITS = 15
 AGE_BINS = 10
 HIT_MEMORY = 50
 LEAST_HIT_RATE = 0.05
-# Timing shows whether a prefix was cached only if that would save at least this much.
+# The time to the first token shows whether a prefix was cached only if a hit would save at least
+# this much.
 TELLING_S = 0.02
 
 
@@ -38,7 +39,7 @@ class Prefill(msgspec.Struct):
     # By age: the share of a prefix that was still cached. Caches are assumed until disproved.
     hit_rates: list[float] = msgspec.field(default_factory=lambda: [1.0] * AGE_BINS)
     hit_samples: list[int] = msgspec.field(default_factory=lambda: [0] * AGE_BINS)
-    # The same at any age.
+    # The same share, over all ages.
     usual_hit_rate: float = 1.0
 
     @property
@@ -51,7 +52,8 @@ class Prefill(msgspec.Struct):
 
     def observe(self, chars: int, cached: float, took_s: float) -> None:
         if self.samples:
-            # One request that thought unseen for minutes must not tilt the fit.
+            # The time is capped, so that one request which reasoned silently for minutes does not
+            # skew the fit.
             took_s = min(took_s, 4 * self.seconds(chars, 0.0) + 1.0)
         self.samples += 1
         rate = 1 / min(self.samples, MEMORY)

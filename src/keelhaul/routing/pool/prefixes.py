@@ -39,7 +39,7 @@ class PrefixIndex:
 
     def add(self, keys: list[int], server: Server) -> None:
         index = self._holders
-        # The longest first, so that it is also the first to be forgotten.
+        # The longest is entered first, so that it is also the first to be evicted.
         for key in reversed(keys):
             if (holders := index.get(key)) is None:
                 index[key] = {server: server.chars_read}
@@ -76,7 +76,7 @@ class Prefix:
         self._most: dict[ModelState, float] = {}
 
     def is_extended(self, task: Task) -> bool:
-        """Whether it also serves for the job's next step."""
+        """Whether the prompt of the job's next step still starts with this prefix."""
         first, step = self._step, task.request.steps[len(task.results)]
         is_default = first.prompt is None and step.prompt is None
         # The router forgets an open job while it waits, so all of its text must be in the index.
@@ -137,7 +137,7 @@ class Prefix:
 
 
 def _text(task: Task) -> str:
-    """The next step's prompt, near enough that two begin alike just when the real ones do."""
+    """An approximation of the next prompt. Two begin alike exactly when the real prompts do."""
     request, step = task.request, task.request.steps[len(task.results)]
     messages = request.messages or ()
     parts = [step.system, *[message.role[0] + message.text for message in messages]]

@@ -5,7 +5,7 @@ import msgspec
 from keelhaul.routing.pool.prefill import Prefill
 
 MEMORY = 50
-# A measure from this many requests is half trusted, where trusting it would refuse a job.
+# Where an estimate could get a job refused, it is scaled by n / (n + this) after n requests.
 HALF_TRUSTED = 5
 # A first request may also be waiting on a new connection or on a busy process.
 SETTING_UP_S = 0.5
@@ -26,7 +26,7 @@ class Speed(msgspec.Struct):
     pause_s: float = 0.0
     output_chars: float = 400.0
     prompt_chars_per_token: float = 4.0
-    # Requests that finished, by how much each says about the usual one.
+    # The number of finished requests, each weighted by how typical it is likely to be.
     experience: float = 0.0
 
     @property
@@ -35,7 +35,7 @@ class Speed(msgspec.Struct):
 
     @property
     def least_step_s(self) -> float:
-        """A step's time as far as it is certain. It is 0 if nothing is known."""
+        """A cautious lower estimate of a step's time. It is 0 if nothing is known."""
         if self.samples:
             return self.step_s * self.samples / (self.samples + HALF_TRUSTED)
         return max(self.longest_unfinished_s - SETTING_UP_S, 0.0)
@@ -77,7 +77,9 @@ class Speed(msgspec.Struct):
                 self.decode_s = decode_s * self.output_chars / chars
 
     def observe_pause(self, pause_s: float) -> None:
-        """A stream went on after a long pause, which on a very slow server is the usual thing."""
+        """Learns from a stream that went on after a long pause, as is usual on a very
+        slow server.
+        """
         self.pause_s += max(pause_s - self.pause_s, 0.0) / min(self.samples + 1, MEMORY)
 
     def observe_prompt(self, chars: int, tokens: int) -> None:

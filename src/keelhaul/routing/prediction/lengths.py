@@ -25,7 +25,7 @@ MOST_RESIDUAL = 6.0
 
 
 class Variances(msgspec.Struct):
-    """Of log length: between the steps of a job, between jobs, and between models on one job."""
+    """The variances of log length between a job's steps, between jobs, and between models."""
 
     step: float = 0.4
     job: float = 0.4
@@ -82,7 +82,10 @@ class Lengths:
     def learn(
         self, forecast: Forecast, index: int, model: ModelState, completion: Completion
     ) -> float:
-        """From a step's first output. Returns its log-error over that error's variance."""
+        """Learns from a step's first output.
+
+        Returns its log error divided by that error's variance.
+        """
         position = model.position
         residual, unknown = self._residual(forecast, index, position, completion.output_tokens)
         # An output that was cut short shows only that the step is at least this long.
@@ -117,7 +120,7 @@ class Lengths:
     def compare(
         self, forecast: Forecast, model: ModelState, completion: Completion, earlier: Draft
     ) -> float:
-        """From a further output. Returns how far it overran the earlier one, as a logarithm."""
+        """Learns from a further output. Returns the log of its length over the earlier one's."""
         other, weights, size = earlier.run.choice.model, self.regression.weights, forecast.size
         residual = _log(completion.output_tokens) - _log(earlier.completion.output_tokens)
         if model is not other:

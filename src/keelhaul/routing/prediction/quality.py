@@ -47,7 +47,8 @@ def _bounds(lasting_noise: float, job_spread: float, random_effect_spread: float
     )
 
 
-# A job's scores share noise as well as rightness, so they overstate how alike its attempts are.
+# A job's scores are correlated through their noise too, so they overstate how alike its attempts
+# are. These bounds limit what is learned from them.
 USUAL_BOUNDS = _bounds(0.8, 0.6, 0.3)
 REPEATED_BOUNDS = _bounds(0.95, 9.0, 9.0)
 
@@ -57,14 +58,16 @@ def _slope(value: float, precision: float) -> Slope:
 
 
 class Traits(msgspec.Struct):
-    """What holds across all jobs."""
+    """The learned coefficients that hold across all jobs."""
 
-    # An output tends to be wrong if it is longer than predicted, or than another at the same step.
+    # An output tends to be wrong if it is longer than predicted (`overrun`), or longer than another
+    # output of the same step (`excess`).
     overrun: Slope = _slope(-0.15, 30.0)
     excess: Slope = _slope(-1.0, 0.3)
-    # The part of a step's noise that a second attempt on the same model has again.
+    # The share of a step's noise that a second attempt on the same model repeats.
     lasting_noise: Slope = _slope(0.7, 30.0)
-    # How much jobs vary, and models on one job, against the steps of a job. Logarithms of variance.
+    # The log variances of a job's effect, and of one model's effect on a job, relative to the
+    # variance between a job's steps.
     job_spread: Slope = _slope(math.log(0.4), 3.0)
     random_effect_spread: Slope = _slope(math.log(0.1), 1.0)
 
@@ -97,7 +100,7 @@ class Quality:
         return float(by_job + weights[kind] + weights[detail])
 
     def noise(self, forecast: Forecast) -> Effect:
-        """Of a new step, as far as another attempt would share it."""
+        """The prior for the part of a new step's noise that a second attempt would share."""
         return Effect(0.0, *self._split_noise(forecast)[:2])
 
     def _split_noise(self, forecast: Forecast) -> tuple[float, float, float]:
@@ -146,7 +149,9 @@ class Quality:
         self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
 
     def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
-        """If what a job's earlier steps showed is borne out, jobs differ more than was thought."""
+        """Learns how much jobs differ, from how well their earlier steps predict their
+        later ones.
+        """
         self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, self.bounds.job_spread)
         self.traits.random_effect_spread.learn(
             ease.on(model.position)[0] - ease.mean, lesson, self.bounds.random_effect_spread

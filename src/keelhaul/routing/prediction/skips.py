@@ -4,7 +4,7 @@ from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 
 MEMORY = 100
-# Labels are the tenants' own, so there is no end to them.
+# Tenants choose their own labels, so their number needs a bound.
 MOST_KINDS = 4096
 
 

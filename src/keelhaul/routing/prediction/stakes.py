@@ -14,7 +14,7 @@ REPAIR = 0.04
 BULK_HARM = 0.3
 LEAST_HARM = 0.05
 MOST_REPAIR = 0.9
-# Each chance's change for a weight of 1.
+# How much each chance changes for a weight of 1.
 HARM_UNIT = 1.0
 REPAIR_UNIT = 0.6
 
@@ -50,7 +50,8 @@ class Stakes:
         ranges = (LEAST_HARM, 1.0, HARM_UNIT), (0.0, MOST_REPAIR, REPAIR_UNIT)
         parts = zip(self._positions(kind, is_last), chances, lessons, ranges, strict=True)
         for positions, chance, lesson, (least, most, unit) in parts:
-            # A chance that is at its limit must not wind up further.
+            # A chance that is at its limit stops learning in that direction, or its weight would
+            # grow without bound.
             if chance < most if lesson[0] > 0 else chance > least:
                 self._regression.learn(positions, unit, lesson)
 

@@ -23,7 +23,7 @@ def measure(now: float, run: Run, completion: Completion, woke_at: float, teache
         run.host.chars_read += run.cached_chars - cached
     if speed.samples:
         if run.started_at < woke_at:
-            # This process was stalled for some of that time.
+            # This process was paused during the request, so its time says nothing about the server.
             return
         usual_s = speed.seconds(prompt_chars, completion.output_tokens, cached)
         _compare(now, run, usual_s if usual_s > LEAST_USUAL_S else LEAST_USUAL_S)
@@ -57,7 +57,7 @@ def _compare(now: float, run: Run, usual_s: float) -> None:
     model, server, job, took_s = run.choice.model, run.host, run.step.job, now - run.started_at
     job.extra_s = job.extra_prefill_s = 0.0
     if took_s > UNUSUAL * usual_s:
-        # Only what the server is known to add is no sign of things to come.
+        # Slowness that the server is already known for says nothing about this job.
         best = min([other.slowness for other in model.servers if other.counted_slots], default=1.0)
         excuse = min(server.slowness / best, UNUSUAL * 2) if server.slowness > UNUSUAL else 1.0
         if took_s > UNUSUAL * usual_s * excuse:

@@ -1,7 +1,7 @@
 """Finds an output's final answer, in a form that can be compared with another output's.
 
 Whether a kind of step really has such answers is measured, not assumed, so a false find in prose or
-code does no harm. Only the two ends of a long output is read.
+code does no harm. Only the two ends of a long output are read.
 """
 
 import re
@@ -90,7 +90,7 @@ def _without_prose(value: object) -> object:
 
 
 def _normal_form(answer: str) -> str | None:
-    """The same for "(B)" and "b.", and for "$1,200.00" and "1200 dollars"."""
+    """A form that is equal for "(B)" and "b.", and for "$1,200.00" and "1200 dollars"."""
     answer = answer.strip(_DECORATION)
     if choice := _CHOICE.match(answer):
         return choice[1] or choice[2]

@@ -1,8 +1,9 @@
 """What a second of each model's time is worth, as a share of one job that is right and on time.
 
-A price settles where the model is just kept full: it creeps up while steps wait for the model and
-down while slots stand empty, and it also leans at once against the predicted tokens in flight and
-waiting. On top comes the delay that one more request causes to the others on a server.
+Each price is set by a feedback controller that keeps the model just full. Its integral part rises
+while steps wait for the model and falls while slots are empty. Its proportional part follows the
+predicted tokens that are running and waiting. The delay that one more request causes to the others
+on a server is added to it.
 """
 
 import math
@@ -15,12 +16,13 @@ from keelhaul.routing.pool.model import ModelState
 LEAST_PRICE = 0.001
 FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
-# The backlog that multiplies a price by e, in slots: a part of them, and a multiple of their root.
+# A width is the backlog that multiplies a price by e. It is this share of the slots, plus a
+# multiple of their square root.
 WIDTH = 0.12
 ROOT_WIDTH = 1.0
 # The backlog to settle at, in widths.
 TARGET = 0.3
-# A price creeps by a factor of e in this many steps' time, under a backlog of one width.
+# Under a backlog of one width, a price grows by a factor of e in this many steps' time.
 SETTLING_STEPS = 2.0
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4

@@ -18,7 +18,8 @@ from keelhaul.routing.pool.work import Choice, Run, Step
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
 ESTIMATE_ERROR = 0.1
-# No tokenizer packs ordinary text tighter, so a prompt this long is not even tried.
+# No tokenizer gives more characters to a token of ordinary text, so a prompt that is too long even
+# at this rate is not tried.
 MOST_CHARS_PER_TOKEN = 12
 # An output is unlikely to pass this many times its predicted length.
 ROOM_MARGIN = 4
@@ -30,7 +31,8 @@ MOST_DEFAULT_TOKENS = 1 << 18
 MAX_RESTARTS = 3
 # A request that is rejected for no stated limit is tried with less, down to this `max_tokens`.
 LEAST_GUESSED_TOKENS = 256
-# A cache that stays full for this long with nothing else of ours in it is too small for the step.
+# If a server's cache stays full for this long with no other request of ours in it, it is too small
+# for the step.
 FULL_CACHE_S = 10.0
 # A server whose cache was full may run this many more requests at once for each that it finishes.
 RUNNING_GROWTH = 0.125
@@ -92,7 +94,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     if limits or not allowed:
         return limits
     largest = max(model.config.context_tokens for model in allowed)
-    # An estimate of no room at all may be wrong, so the server gets the last word.
+    # An estimate of no room at all may be wrong, so the request is sent and the server decides.
     last_resort = min(max(largest // 16, 1), wanted)
     return {
         model: tokens if (tokens := room(step, model)) >= 1 else last_resort
@@ -179,7 +181,8 @@ def is_momentary(now: float, run: Run, failure: Failure) -> bool:
         return False
     profile = model.profiles[run.server]
     if run.host.runs:
-        # All of them fail together, so trying again with as many would never end.
+        # All the requests on the server fail together, so retrying with as many would fail for
+        # ever.
         profile.crowded_at, run.host.most_running = now, len(run.host.runs)
         model.recount(run.host)
     step.first_full_cache_at = min(step.first_full_cache_at, now)
@@ -256,7 +259,7 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
 
 
 def _give_up_on_server(run: Run, fit: Fit) -> None:
-    """And on its model too, unless the server has less room than the model's others may have."""
+    """Rules the server out for the step, and its model too unless the others may have more room."""
     step, model = run.step, run.choice.model
     shown = model.profiles[run.server].room(0)
     no_larger = [server for server in model.servers if model.profiles[server.url].room(0) <= shown]

@@ -11,7 +11,8 @@ SERVERS_COMPARED = 4
 # A server this close to its model's usual speed counts as equal, so that equals share the work.
 SPEED_TOLERANCE = 1.25
 TOO_SLOW_FOR_HASTE = 1.6
-# For a server that has gone silent, or that keeps failing the step's tenant.
+# This multiplies the cost of a server that has gone silent, or that keeps failing the step's
+# tenant.
 SUSPICION_PENALTY = 4.0
 # Reading a prompt again on another server also pushes others' prefixes out of its cache.
 EVICTION_FACTOR = 2.0
@@ -120,7 +121,7 @@ def _own_patience_s(step: Step, warm: Server) -> float:
 
 
 def _sample(servers: list[Server], rng: Random) -> list[Server]:
-    """Starting anywhere breaks ties fairly. A large pool is sampled, which does nearly as well."""
+    """Starts at a random server, to break ties fairly. Of a large pool only a sample is taken."""
     start = int(rng.random() * len(servers))
     if len(servers) > 2 * SERVERS_COMPARED:
         stride = len(servers) // SERVERS_COMPARED

@@ -10,7 +10,7 @@ from keelhaul.routing.state import RouterState
 
 LOST_PROBE_S = 6.0
 LONGEST_RETRY_AFTER_S = 300.0
-# The server may be dying, perhaps of this very request.
+# After these faults the server may be crashing, perhaps because of this very request.
 _LOSSES = (Fault.BROKEN, Fault.DISCONNECTED)
 
 
@@ -29,7 +29,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     if fault is Fault.OVERLOADED and failure.retry_after_s:
         server.throttle(now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S), failure)
     if fault in (Fault.OVERLOADED, Fault.UNREACHABLE, Fault.WRONG_MODEL):
-        # These say nothing of the request, so one job may bear witness again and again.
+        # These faults cannot be the request's doing, so each one counts, even from the same job.
         server.strike(now, run, failure, state.rng, witness=object())
     elif server.breaker.worked_at > step.first_setback_at and not run.has_crashed:
         # The server has served another request since this step began to fail.
@@ -45,7 +45,9 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
 
 
 def note_answer(state: RouterState, now: float, run: Run) -> None:
-    """The step can be done, so the servers that rejected it or fell silent on it were at fault."""
+    """The step got an answer, so the servers that rejected it or fell silent on it were
+    at fault.
+    """
     step = run.step
     run.host.succeed(now, run)
     for server, (rejected_at, failure) in step.rejections.items():

@@ -1,4 +1,4 @@
-"""Which steps try the servers that are out of service, so that those can show they are well."""
+"""Canary steps: real steps that test whether a server which is out of service has recovered."""
 
 import math
 from collections.abc import Collection
@@ -41,7 +41,9 @@ class Canaries:
 
 
 def _may_try_early(step: Step, server: Server, choice: Choice | None) -> bool:
-    """Bad jobs can make a good server look bad, and other jobs must not wait for that."""
+    """Bad jobs can trip a good server's breaker, so other jobs may try it before a canary
+    is due.
+    """
     breaker = server.breaker
     if not breaker.tripped or step.runs:
         return False

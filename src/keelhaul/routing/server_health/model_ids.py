@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from keelhaul.routing.pool.model import ModelState
 
-# News may be lost, and a router that has just started has missed it.
+# The ids are sent again this often, because a message may be lost, and a new router has missed
+# earlier ones.
 REPEAT_S = 3.0
 
 # By model and URL: the first id and the accepted one, which are None again after a reload.
@@ -31,7 +32,9 @@ class ModelIds:
         return ids
 
     def absorb(self, ids: Ids) -> None:
-        """A holder keeps its own view, or one that has yet to reload could undo a reload here."""
+        """Ids of servers held here are ignored, or a router yet to reload could undo a
+        reload here.
+        """
         for model in self._models:
             if told := ids.get(model.name):
                 for url in told.keys() - {server.url for server in model.servers}:

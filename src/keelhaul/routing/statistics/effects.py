@@ -11,7 +11,7 @@ LEAST_NOISE = 0.02
 
 
 class Effect:
-    """How one job or step differs from the usual: a part for all models, and each model's own."""
+    """A random effect of one job or step: a part that all models share, and a part for each."""
 
     __slots__ = ("mean", "own", "own_variance", "prior_mean", "prior_variance", "variance")
 
@@ -19,7 +19,7 @@ class Effect:
         self.mean = self.prior_mean = mean
         self.variance = self.prior_variance = variance
         self.own_variance = own_variance
-        # Given the shared part, a model that was seen has `offset + weight * shared`, within this
+        # For each model that was seen: its effect is `offset + weight * shared part`, within this
         # variance. Keeping it in that form makes the update exact at a constant cost.
         self.own: dict[int, tuple[float, float, float]] = {}
 
@@ -63,7 +63,7 @@ class Effect:
 class Limits(NamedTuple):
     least: float
     most: float
-    # Held below this, a coefficient keeps following a change of traffic.
+    # The precision is capped at this, so that a coefficient keeps following changes in the traffic.
     precision: float
 
 

@@ -20,7 +20,7 @@ class Forecast:
     topics: dict[int, float]
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = field(default_factory=dict)
-    # How kindly its outputs are scored, whether right or wrong, in deviations of a score's noise.
+    # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
     # The ranks of its steps' first scores, as standard normals: their sum, and their number.

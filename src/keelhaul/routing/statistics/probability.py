@@ -47,12 +47,12 @@ def density(margin: float) -> float:
 
 
 def information(margin: float) -> float:
-    """What knowing whether an attempt was right would tell about its margin (Fisher's measure)."""
+    """The Fisher information about the margin in knowing whether an attempt was right."""
     return density(margin) ** 2 / (chance(margin) * chance(-margin))
 
 
 def judged(prior: float, odds: float) -> float:
-    """The chance of being right, after evidence that is `odds` times likelier if so."""
+    """Bayes' rule: the chance of being right, after evidence with the likelihood ratio `odds`."""
     return prior * odds / (1 + prior * (odds - 1))
 
 
@@ -81,8 +81,9 @@ def adverse_noise(margin: float) -> tuple[float, float]:
 
 
 def rescue(noise: tuple[float, float], margin: float, correlation: float) -> float:
-    """The chance that an attempt is right after one had `adverse_noise`, which the two partly
-    share.
+    """The chance that an attempt is right after another was wrong.
+
+    `noise` is the other's `adverse_noise`, with which this attempt's noise is correlated.
     """
     return chance(
         (margin - correlation * noise[0]) / sqrt(1 - correlation * correlation * noise[1])
@@ -99,10 +100,10 @@ def second_chances(first: Prospect, second: Prospect, same_model: bool) -> tuple
 
 
 def worth_of_looking(gain: float, loss: float, separation: float) -> float:
-    """The mean result of acting only when a score says so.
+    """The expected gain from acting only when a score says so.
 
-    Acting blindly would win `gain` in the cases where it helps and lose `loss` in the others. The
-    score tells the two apart by `separation`.
+    Always acting would win `gain` in the cases where it helps and lose `loss` in the others. The
+    score tells the two apart with the given `separation`.
     """
     if gain <= 0:
         return 0.0

@@ -19,7 +19,8 @@ Topics = dict[int, float]
 MAX_SHARED_WEIGHTS = 512
 # A weight is worth sharing once its unshared evidence is this part of all that is known of it.
 SHARED_EVIDENCE = 0.05
-# One word or label of a job in this many is taken to tell, with that many times the usual variance.
+# A spike-and-slab prior: one word or label in this many is taken to matter, with this many times
+# the usual variance.
 SPARSITY = 10.0
 LEVEL_RATE = 0.02
 
@@ -115,7 +116,8 @@ class Regression:
             rows, means.sum(axis=1).tolist(), strict=True
         ):
             curvature = max(1 - variance / prior, 0.0) / prior
-            # The level of all jobs is the steps' to learn. If both tried, they would drift apart.
+            # The mean error over all jobs is removed, since the steps' weights learn that. If both
+            # sets of weights tried to, they would drift apart.
             gradient = change / prior + curvature * (predicted - sum_) - self._levels[level]
             self._levels[level] += LEVEL_RATE * gradient
             lessons.append((gradient, curvature))
@@ -140,10 +142,11 @@ class Regression:
         return packed
 
     def absorb(self, shared: bytes) -> None:
-        """Other routers' evidence only fills a weight up to its ceiling.
+        """Adds other routers' evidence, but only until a weight's precision reaches its ceiling.
 
-        Past that it would not settle the weight but move it. Every router corrects the same error
-        in the same second, on every word at once, and together they would overshoot ever further.
+        Past that, evidence would move the weight without making it more certain. Every router
+        corrects the same error in the same second, on every word at once, so together they would
+        overshoot ever further.
         """
         if shared:
             positions, gained, pulls = self._unpack(shared)
@@ -171,7 +174,8 @@ class Regression:
         after = before + gained
         self._means[positions] = means = (self._means[positions] * before + pulls) / after
         self.precisions[positions] = after = np.minimum(after, CEILING[positions])
-        # Most words mean nothing and a few mean much. So each is weighed under both beliefs.
+        # Most words mean nothing and a few mean much, so each weight's posterior is a mixture of
+        # the two cases.
         pulls, evidence = means * after, after - prior
         idle, telling = 1 / (evidence + prior * SPARSITY), 1 / (evidence + prior / SPARSITY)
         gap = telling - idle

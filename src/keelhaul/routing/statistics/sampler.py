@@ -1,6 +1,7 @@
 """Picks which of a model's outputs teach its speed and its quality. A busy model has plenty."""
 
-# All teach, up to this many at once and one more for each tick. Beyond that, one in so many does.
+# A token bucket of this size, which gains one each tick, says which outputs are learned from. Once
+# it is empty, only a sample of them is.
 MOST_LESSONS = 2000
 STRIDE = 8
 

@@ -21,7 +21,8 @@ Floats = NDArray[np.float64]
 
 BINS = 256
 LEAST_SCORES = 20
-# Past this many scores the scale is all but fixed, so that a model that worsens is seen to.
+# After this many scores the scale hardly changes, so that a model which gets worse is noticed and
+# not absorbed into it.
 SETTLED_SCORES = 3000
 SETTLED_WEIGHT = 0.05
 # No real scale is exactly of the assumed shapes, so a histogram counts for this many at most.
@@ -29,7 +30,7 @@ TRUSTED_SCORES = 500
 # It counts for less the further it is from every candidate, beyond what chance would explain.
 MISFIT = 8.0
 CHANCE_MISFIT = 0.65
-# Two bells can be told from one if they are this far apart.
+# Two modes of a histogram can be told from one if they are this far apart.
 CLEAR_SEPARATION = 1.4
 # Scores that tell less than this are no reason for a second attempt.
 TELLING_SEPARATION = 0.45
@@ -74,7 +75,7 @@ def _cdf(x: Floats) -> Floats:
 
 
 def _bell(x: Floats, spread: float) -> Floats:
-    """With heavy tails, so that clear evidence can overrule it."""
+    """A bell curve with heavy tails, so that clear evidence can overrule it as a prior."""
     return np.asarray((1 + (x / spread) ** 2 / 8) ** -4.5)
 
 
@@ -110,7 +111,7 @@ class Estimate(NamedTuple):
 
     margin: float
     separation: float
-    # The chance that it has two bells, one of right outputs and one of wrong.
+    # The chance that it has two modes, one of right outputs and one of wrong.
     clarity: float
     # The margin that the model's place in the order suggested for the same outputs.
     expected_margin: float

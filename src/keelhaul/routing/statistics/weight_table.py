@@ -62,7 +62,8 @@ class Weights(Protocol):
 class Table:
     def __init__(self) -> None:
         self.keys: Keys = np.arange(TABLE_SIZE, dtype=np.uint64)
-        # Whatever holds values or caches by position, and must be told when one changes hands.
+        # The objects that keep values by position, and must be told when a position goes to another
+        # name.
         self.weights: list[Weights] = []
         self.on_eviction: list[Callable[[], None]] = []
         self._positions: dict[int, int] = {}
