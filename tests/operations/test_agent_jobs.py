@@ -25,6 +25,7 @@ from support.scripted_server import (
 from keelhaul.client import ApiError, AsyncClient, Draft, JobFailed
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.ports import free_ports
+from keelhaul.local.processes import KEELHAUL
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -111,6 +112,9 @@ async def test_an_open_job_calls_a_tool_and_goes_on_with_its_result(stage):
     assert (await client.submit("Add.", [first], open=True, idempotency_key="tool")).id == job.id
     request = (await client.get(job.id, with_request=True)).request
     assert (request["input"], request["open"], request["steps"]) == ("Add.", True, [first, *steps])
+    explain = [*KEELHAUL, "explain", job.id, "--url", stage.cluster.urls[0]]
+    explained = await asyncio.to_thread(subprocess.check_output, explain, text=True)
+    assert "Called: add {}" in explained and "Text: 4" in explained
 
 
 async def test_of_rival_appends_one_wins_and_wrong_ones_add_nothing(stage):

@@ -40,8 +40,15 @@ async def command(client: AsyncClient, job_id: str, as_json: bool) -> None:
             click.echo(f"{title}: {_WITHOUT_A_SERVER[step.status]}")
         if asked := fields.get("prompt") or fields.get("instruction"):
             click.echo(f"Asked: {_start_of(asked)}")
-        for decision in step.routing if isinstance(step, CompletedStep) else ():
-            _print_decision(decision)
+        if isinstance(step, CompletedStep):
+            if step.model is None:
+                click.echo(f"Text: {_start_of(step.output)}")
+            for call in step.tool_calls or ():
+                click.echo(
+                    f"Called: {_start_of(f'{call.function.name} {call.function.arguments}')}"
+                )
+            for decision in step.routing:
+                _print_decision(decision)
 
 
 def _start_of(text: object) -> str:

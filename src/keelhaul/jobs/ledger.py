@@ -203,13 +203,13 @@ def open_steps(history: list[Entry]) -> int:
 
 
 def is_waiting(history: list[Entry]) -> bool:
-    """For a job that has not ended."""
+    """Whether a job that has not ended is open and has done all its steps."""
     steps = open_steps(history)
     return steps > 0 and steps == steps_done(history)
 
 
 def live_version(history: list[Entry]) -> int:
-    """For a job that has not ended."""
+    """The version of a job that has not ended."""
     return 1 + steps_done(history) + len(appends(history))
 
 
