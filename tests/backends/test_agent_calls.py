@@ -24,7 +24,7 @@ from support.scripted_server import (
 from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
 from keelhaul.backends import batching, sweeps
-from keelhaul.backends.drafts import Draft
+from keelhaul.backends.drafts import DraftStream
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Task
@@ -123,7 +123,7 @@ async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, w
 )
 def test_a_draft_is_the_answer_however_it_is_split(reasoning, answer, units):
     utf16, pieces, seen = (reasoning + answer).encode("utf-16-le"), [], []
-    draft = Draft(
+    draft = DraftStream(
         lambda offset, text: seen.append((offset - sum(len(t) for _, t in seen), text)), "think"
     )
     for start in range(0, len(utf16), 2 * units):

@@ -14,7 +14,7 @@ from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.telemetry.counters import add
 
 
-class Dispatcher:
+class RequestDispatcher:
     def __init__(self, shared: Shared) -> None:
         self._shared = shared
         self._service = shared.service

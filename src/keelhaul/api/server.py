@@ -12,7 +12,7 @@ from keelhaul.api import limits
 from keelhaul.api.call import Shared
 from keelhaul.api.capacity import Capacity
 from keelhaul.api.connection import Connection
-from keelhaul.api.dispatch import Dispatcher
+from keelhaul.api.dispatch import RequestDispatcher
 from keelhaul.api.listener import Listener
 from keelhaul.api.service import Service
 from keelhaul.config.schema import split_address
@@ -46,7 +46,7 @@ class ApiServer:
     def __init__(self, service: Service, most_connections: int) -> None:
         self._service = service
         self.shared = Shared(service, Capacity(most_connections))
-        self._dispatcher = Dispatcher(self.shared)
+        self._dispatcher = RequestDispatcher(self.shared)
         # Handlers are not cancelled when a client leaves: a submission must run to its end.
         self._server = web.Server(self._dispatcher.handle, handler_cancellation=False)
 

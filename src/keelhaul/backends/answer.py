@@ -12,7 +12,7 @@ from keelhaul.backends.chunks import (
     storable,
     take_events,
 )
-from keelhaul.backends.drafts import Draft
+from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
@@ -113,7 +113,7 @@ class Answer:
             return self._calls.latest_arguments()
         return "".join(self._pieces or self._reasoning)
 
-    def show(self, draft: Draft) -> None:
+    def show(self, draft: DraftStream) -> None:
         draft.update(self._pieces, reasoned=bool(self._reasoning))
 
     def _add_calls(self, fragments: list[CallFragment]) -> int:

@@ -11,11 +11,11 @@ from keelhaul.admission.turns import Turns
 from keelhaul.backends import ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import USUAL, Dialect
-from keelhaul.backends.drafts import Draft, Watcher
+from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import require_format
-from keelhaul.backends.pool import MAX_ROUTES, Pool, route
+from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, system_positions
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
@@ -49,8 +49,8 @@ class ModelClient:
         self._next_scoring_warning_at = 0.0
 
     @functools.cached_property
-    def _pool(self) -> Pool:
-        return Pool()
+    def _pool(self) -> ConnectionPool:
+        return ConnectionPool()
 
     def send(self, attempt: Attempt, model: Model) -> None:
         learned_for, dialect = self._dialects.get(attempt.server, (None, USUAL))
@@ -62,7 +62,7 @@ class ModelClient:
         It takes the place of any earlier watcher. A stream that nobody watches costs nothing more.
         """
         if (stream := self._streams.get(attempt)) is not None:
-            stream.watch(Draft(watcher, stream.model.reasoning_tag), turns)
+            stream.watch(DraftStream(watcher, stream.model.reasoning_tag), turns)
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
         stream = Stream(

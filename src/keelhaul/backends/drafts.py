@@ -10,7 +10,7 @@ from keelhaul.backends.reasoning import after_reasoning
 Watcher = Callable[[int, str], None]
 
 
-class Draft:
+class DraftStream:
     """What the watcher gets is the start of the output that the attempt would commit.
 
     So text is held back while it may yet prove to be reasoning, a blank answer, or half of a

@@ -6,7 +6,7 @@ import os
 import ssl
 
 from keelhaul.backends.connection import Connection
-from keelhaul.backends.pool import Origin, Pool, Route
+from keelhaul.backends.pool import ConnectionPool, Endpoint, Origin
 
 # An idle connection that the server had already closed fails within a round trip. A later failure
 # means that the server took the request, and whether to repeat it is then the router's choice.
@@ -28,7 +28,7 @@ class Exchange(abc.ABC):
         "is_open",
     )
 
-    def __init__(self, pool: Pool, origin: Origin, request: bytes) -> None:
+    def __init__(self, pool: ConnectionPool, origin: Origin, request: bytes) -> None:
         self._pool = pool
         self._origin = origin
         self._request = request
@@ -117,7 +117,7 @@ class FetchError(Exception):
 
 
 class _Fetch(Exchange):
-    def __init__(self, pool: Pool, route: Route, body: bytes | None) -> None:
+    def __init__(self, pool: ConnectionPool, route: Endpoint, body: bytes | None) -> None:
         self.outcome: asyncio.Future[tuple[int, bytes] | str] = pool.loop.create_future()
         super().__init__(pool, route.origin, route.request(body))
 
@@ -139,7 +139,7 @@ class _Fetch(Exchange):
 
 
 async def fetch(
-    pool: Pool, route: Route, body: bytes | None, timeout_s: float
+    pool: ConnectionPool, route: Endpoint, body: bytes | None, timeout_s: float
 ) -> tuple[int, bytes]:
     """The status and the body of a small reply. Raises FetchError."""
     exchange = _Fetch(pool, route, body)

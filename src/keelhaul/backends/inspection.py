@@ -11,7 +11,7 @@ from keelhaul.backends.client import ModelClient
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import status_error
 from keelhaul.backends.ollama import loaded_context
-from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.redaction import brief
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -56,7 +56,7 @@ class _Inspector:
     def __init__(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
-        self._pool = Pool()
+        self._pool = ConnectionPool()
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
         self._client = ModelClient(self._settle, self._settle)
 

@@ -8,7 +8,7 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import counting_body
 from keelhaul.backends.stream import Stream
 from keelhaul.config.schema import Model
@@ -42,7 +42,7 @@ class _Counted(msgspec.Struct):
     usage: _Usage
 
 
-async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
+async def loaded_context(pool: ConnectionPool, server: str, model: Model) -> int | None:
     """The context that the model is running with.
 
     Old versions and some proxies do not report it.
@@ -58,7 +58,9 @@ async def loaded_context(pool: Pool, server: str, model: Model) -> int | None:
     return sizes.get(name) or sizes.get(f"{name}:latest") or None
 
 
-async def require_whole_prompt(pool: Pool, stream: Stream, completion: Completion) -> None:
+async def require_whole_prompt(
+    pool: ConnectionPool, stream: Stream, completion: Completion
+) -> None:
     """Raises AttemptError if the prompt was cut, or if that cannot be ruled out."""
     read, written = completion.prompt_tokens, completion.output_tokens
     if read is None:
@@ -77,7 +79,7 @@ async def require_whole_prompt(pool: Pool, stream: Stream, completion: Completio
         raise AttemptError(Fault.CONTEXT, f"Ollama cut the prompt to its context{size}; {_ADVICE}")
 
 
-async def _has_room(pool: Pool, stream: Stream, read: int, more: int) -> bool:
+async def _has_room(pool: ConnectionPool, stream: Stream, read: int, more: int) -> bool:
     """Have the prompt counted again with `more` tokens added. A count that is cut does not grow."""
     target = route("POST", stream.attempt.server, "/chat/completions", stream.model.api_key)
     request = counting_body(stream.prompt, stream.model, stream.dialect, more + _JOINT_TOKENS)

@@ -24,7 +24,7 @@ class Origin(NamedTuple):
     secure: bool
 
 
-class Route(NamedTuple):
+class Endpoint(NamedTuple):
     origin: Origin
     head: bytes
 
@@ -40,7 +40,7 @@ class Route(NamedTuple):
 
 
 @functools.lru_cache(maxsize=MAX_ROUTES)
-def route(method: str, base: str, suffix: str, api_key: str | None) -> Route:
+def route(method: str, base: str, suffix: str, api_key: str | None) -> Endpoint:
     parts = urlsplit(base)
     path = parts.path.rstrip("/") + suffix if suffix else parts.path
     secure = parts.scheme == "https"
@@ -56,10 +56,10 @@ def route(method: str, base: str, suffix: str, api_key: str | None) -> Route:
     if api_key:
         lines.append(f"Authorization: Bearer {api_key}")
     origin = Origin(parts.hostname or "", parts.port or (443 if secure else 80), secure)
-    return Route(origin, "".join(f"{line}\r\n" for line in lines).encode())
+    return Endpoint(origin, "".join(f"{line}\r\n" for line in lines).encode())
 
 
-class Pool:
+class ConnectionPool:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self._idle: dict[Origin, list[tuple[float, Connection]]] = {}

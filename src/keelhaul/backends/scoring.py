@@ -6,7 +6,7 @@ import msgspec
 
 from keelhaul.backends.answer import valid_score
 from keelhaul.backends.exchange import FetchError, fetch
-from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt
 from keelhaul.routing.interface import Completion
 
@@ -31,7 +31,7 @@ def scoring_body(prompt: Prompt, model_name: str, completion: Completion) -> byt
     )
 
 
-async def fetch_score(pool: Pool, url: str, body: bytes, timeout_s: float) -> float:
+async def fetch_score(pool: ConnectionPool, url: str, body: bytes, timeout_s: float) -> float:
     """Raises FetchError."""
     status, reply = await fetch(pool, route("POST", url, "", None), body, timeout_s)
     if status != 200:

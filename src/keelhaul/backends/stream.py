@@ -7,10 +7,10 @@ from keelhaul.backends.answer import Answer
 from keelhaul.backends.batching import CLOSING_S, Batching
 from keelhaul.backends.connection import Connection
 from keelhaul.backends.dialect import Dialect
-from keelhaul.backends.drafts import Draft
+from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.exchange import Exchange
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pool import Pool, route
+from keelhaul.backends.pool import ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, chat_body
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Fault
@@ -41,7 +41,7 @@ class Stream(Exchange):
 
     def __init__(
         self,
-        pool: Pool,
+        pool: ConnectionPool,
         batching: Batching,
         attempt: Attempt,
         prompt: Prompt,
@@ -55,7 +55,7 @@ class Stream(Exchange):
         self.dialect = dialect
         self._batching = batching
         self._answer = Answer(prompt, model)
-        self.draft: Draft | None = None
+        self.draft: DraftStream | None = None
         self.turns: Turns | None = None
         self._has_turn_coming = False
         self._on_outcome = on_outcome
@@ -73,7 +73,7 @@ class Stream(Exchange):
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 
-    def watch(self, draft: Draft, turns: Turns) -> None:
+    def watch(self, draft: DraftStream, turns: Turns) -> None:
         """From now on, read each token as it comes."""
         self.draft, self.turns = draft, turns
         self._answer.show(draft)

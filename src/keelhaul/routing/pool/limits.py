@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 
 @dataclass(slots=True, eq=False)
-class Profile:
+class ServerProfile:
     """What one server's replies have shown. It is forgotten at a reload."""
 
     # The limits that it has shown. They may be out of date, so no step is failed because of these
@@ -40,7 +40,7 @@ class Fit:
     refused_tokens: float = math.inf
     refusals: int = 0
     # Servers that refused it without saying what their limit is.
-    unexplained: list[Profile] = field(default_factory=list)
+    unexplained: list[ServerProfile] = field(default_factory=list)
     # Whether the refusals did not even say that the request was too large.
     is_guessed: bool = False
     # How often the search began again because a server had less room than the settings say.

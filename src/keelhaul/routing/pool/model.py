@@ -6,7 +6,7 @@ from collections import defaultdict
 from keelhaul.config.schema import Model
 from keelhaul.routing.pool.allowance import Allowance
 from keelhaul.routing.pool.degradation import Degradation
-from keelhaul.routing.pool.limits import Profile
+from keelhaul.routing.pool.limits import ServerProfile
 from keelhaul.routing.pool.prefixes import PrefixIndex
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
@@ -44,7 +44,7 @@ class ModelState:
         self.sampler = Sampler()
         self.servers: list[Server] = []
         # By URL, so that they outlast the slots here.
-        self.profiles = defaultdict[str, Profile](Profile)
+        self.profiles = defaultdict[str, ServerProfile](ServerProfile)
         # The largest `max_tokens` and the longest prompt that its servers have taken.
         self.most_accepted_tokens = self.most_accepted_chars = 0
         # Slots on healthy servers, and those servers that have one free.

@@ -60,7 +60,7 @@ class LoadRun:
         return any(child.alive for child in self.children)
 
     def wait_until(self, elapsed_s: float) -> None:
-        """Or until the run has ended."""
+        """Waits until that time, or until the run has ended."""
         while (left := elapsed_s - self.elapsed_s) > 0 and self.running():
             time.sleep(min(left, 0.1))
 

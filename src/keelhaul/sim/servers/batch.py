@@ -10,7 +10,8 @@ from typing import Protocol
 from keelhaul.sim.world import ModelSpec, count_tokens
 from keelhaul.sim.world.prefill import Prefill, block_keys
 
-# A chunk in mid-stream may wait for this grid, so that one wake-up serves many. A last one never.
+# A chunk in mid-stream is delayed to a multiple of this time, so that one wake-up serves many. A
+# stream's last chunk is never delayed.
 _GRID_S = 0.01
 # Timers are only this exact.
 _TIMER_S = 0.001

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-# These befall the whole server, and the streams that it is running.
+# These affect the whole server, and the streams that it is running.
 Outage = Literal[
     "dead",  # Connections are reset and the port is closed.
     "frozen",  # Accepts connections and answers nothing, like a paused process.
@@ -13,7 +13,7 @@ Outage = Literal[
     "loading",  # 503 on every route.
 ]
 
-# These befall a share of new requests.
+# These affect a share of new requests.
 Misbehaviour = Literal[
     "http_429",
     "http_500",
@@ -41,7 +41,7 @@ Misbehaviour = Literal[
 
 class Condition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fault: Outage | Misbehaviour | None = None
-    # The share of requests that a misbehaviour befalls.
+    # The share of requests that a misbehaviour affects.
     share: Annotated[float, Meta(ge=0, le=1)] = 1.0
     # A factor on the token rate and the speed of prefill.
     speed: Annotated[float, Meta(gt=0, le=1000)] = 1.0

@@ -21,7 +21,7 @@ class LocalPool:
         self._log = log
 
     def __enter__(self) -> Self:
-        # Otherwise another pool's control port would pass for ours.
+        # Without this check, another pool's control port could be mistaken for ours.
         require_free(self.spec.listen or self.spec.hosts[self.spec.part], self.spec.first_port)
         argv = [
             *PYTHON_MODULE,

@@ -70,7 +70,10 @@ class ModelServer:
         self._streams: dict[Stream, Arrival] = {}
 
     async def become(self, condition: Condition) -> None:
-        """Also what starts the server. Raises `OSError` if its port is taken."""
+        """Sets the server's condition, which also starts it.
+
+        Raises `OSError` if its port is taken.
+        """
         self._condition = condition
         self.frozen = condition.fault == "frozen"
         self._batch.set_speed(0.0 if condition.fault in ("frozen", "stuck") else condition.speed)

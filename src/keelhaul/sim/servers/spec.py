@@ -32,7 +32,7 @@ class PoolSpec(msgspec.Struct, frozen=True, kw_only=True):
     counts: tuple[int, ...]
     # On each host this is the control port, and the servers follow it.
     first_port: int
-    # Servers are dealt to the hosts in turn. This machine serves those of `hosts[part]`.
+    # Servers are assigned to the hosts in turn. This machine serves those of `hosts[part]`.
     hosts: tuple[str, ...] = ("127.0.0.1",)
     part: int = 0
     # The address to bind, if not the host's own name.

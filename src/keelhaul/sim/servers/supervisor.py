@@ -36,7 +36,8 @@ def supervise(spec: PoolSpec) -> None:
     lines: dict[socket.socket, list[str]] = {}
     children = []
     for index in range(processes):
-        # Dealt in turn, so that every process gets a like share of each model's load.
+        # Servers are assigned in turn, so that every process gets a like share of each model's
+        # load.
         mine = servers[index::processes]
         ours, theirs = socket.socketpair()
         lines[ours] = [placement.url for placement, _ in mine]
