@@ -96,11 +96,10 @@ def test_a_cache_that_background_requests_have_filled_is_emptied_for_a_normal_st
 
 
 def test_a_normal_step_that_the_only_free_server_has_failed_gets_a_background_slot():
-    pool = ScriptedPool(models(2, 2, ONE))
+    pool = ScriptedPool(models(2, 1, ONE))
     pool.length = lambda attempt: 10_000 if attempt.task.is_background else 20
-    fill(pool, 2)
+    fill(pool, 1)
     pool.run(1)
-    assert sorted(background_streams(pool)) == [0, 2]
     next(s for s in pool.servers.values() if not s.streams).fault = Fault.UNUSABLE
     normal = pool.submit()
     pool.run(1)

@@ -14,6 +14,8 @@ from keelhaul.routing.state import RouterState
 
 # A step that has an output waits this long for room to make a better one.
 SECOND_ATTEMPT_S = 2.0
+# No deadline or price holds second attempts back, and a hard job would otherwise take hours.
+MOST_OUTPUTS = 2
 
 
 class BackgroundPolicy(Planner):
@@ -42,6 +44,10 @@ class BackgroundPolicy(Planner):
         step.companions = ()
         return choice
 
+    def is_content(self, step: Step) -> bool:
+        wants_quality = step.job.task.request.prefer == "quality"
+        return (len(step.drafts) >= MOST_OUTPUTS and not wants_quality) or super().is_content(step)
+
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
         is_patient = now - step.drafts[-1].ended_at < SECOND_ATTEMPT_S
         ready = [
@@ -57,7 +63,7 @@ class BackgroundPolicy(Planner):
         # A request that has fallen silent must not keep its own replacement out of the quota.
         if not self.room(now, model) and (not step.runs or now < self.paused_until[model.name]):
             return None
-        if step.avoided:
+        if step.avoided or self.quotas[model.name].is_idle:
             return super().pick_server(now, step, choice)
         working = [server for server in model.open if server.twin is None or server.twin.healthy]
         return max(working, key=apartness, default=None)

@@ -27,6 +27,8 @@ LEAST_SLOPE = 0.01
 class Quota:
     def __init__(self) -> None:
         self.requests = 0
+        # Whether no normal job has used the model lately.
+        self.is_idle = True
         self.batching = Batching()
         self._normal = 0.0
         self._used_at = -math.inf
@@ -37,7 +39,8 @@ class Quota:
             rate = 1.0 if now - self._used_at > IDLE_S else min(elapsed_s / AVERAGE_OVER_S, 1.0)
             self._normal += rate * (demand - self._normal)
             self._used_at = now
-        if now - self._used_at > IDLE_S or not model.slots:
+        self.is_idle = now - self._used_at > IDLE_S
+        if self.is_idle or not model.slots:
             self.requests = model.slots
             return
         servers = sum([server.counted_slots > 0 for server in model.servers])
