@@ -18,7 +18,7 @@ STEP = Step("Think.", max_tokens=10)
 
 def test_background_jobs_give_way_and_outlive_their_leader(tmp_path):
     with held_cluster(tmp_path, 3, slots=2) as (cluster, server), Client(cluster.urls) as client:
-        options = {"priority": "background", "tags": ["night"]}
+        options = {"priority": "background", "workflow": "essay"}
         jobs = [client.submit(f"Essay {n}", [STEP], **options) for n in range(60)]
         eventually(lambda: len(server.prompts) == 2)
         normal = client.submit("Student", [STEP])
@@ -35,6 +35,7 @@ def test_background_jobs_give_way_and_outlive_their_leader(tmp_path):
         assert client.get(jobs[0].id).correct is True
         assert [(row.ended, row.labelled) for row in client.report().rows] == [(1, 0)]
         assert len(client.ended().jobs) == 62
+        assert len(client.jobs(workflow="essay", limit=100).jobs) == 60
         with pytest.raises(InvalidRequest, match="priority"):
             client.submit("Why?", [STEP], priority="low")
 

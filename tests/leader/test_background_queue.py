@@ -50,7 +50,7 @@ def test_they_wait_with_no_executor_and_run_once_there_is_one(partition):
     assert statuses(partition, jobs) == {"completed"}
     ledger = partition.replica.shards[0].ledger
     assert not (ledger.background_bytes or ledger.background_packed_bytes or partition.leader.jobs)
-    assert {row.facts for row in ledger.newest_row.values()} == {None}
+    assert not any(row.facts.is_reported for row in ledger.newest_row.values())
 
 
 def test_a_new_leader_keeps_the_running_ones_and_finds_the_waiting_ones(partition):

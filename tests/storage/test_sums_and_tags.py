@@ -48,11 +48,19 @@ def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archiv
             assert shown.p99_s == pytest.approx(times[-1 - len(times) // 100], rel=0.021)
 
 
+def test_sums_over_days_are_exact_from_any_tick(archive):
+    rows = [replace(row, ended_s=100 * row.ended_s) for row in rows_over_an_hour()]
+    archive.store([Run(0, rows, 1200)])
+    for tick in 0, 4095, 4096, 4097, *Random(0).sample(range(36_000), 50):
+        counts = archive.sums(0, tick, "trial", None).by_name[""]
+        assert counts["ended"] == sum(row.ended_s >= 10 * tick for row in rows)
+
+
 def test_tags_and_sums_leave_with_their_jobs(archive):
     archive.store([Run(0, rows_over_an_hour(), 1200)])
-    archive.store([Run(0, [replace(deletion_row(1201, "0-1200"), ended_s=9000)], 1201, 1200)])
+    archive.store([Run(0, [replace(deletion_row(1201, "0-1200"), ended_s=50_000)], 1201, 1200)])
     assert archive.summaries(None, None, None, 1, {}, "t").jobs[0].id == "job_0-1199"
-    archive.expire(0, 9000)
+    archive.expire(0, 50_000)
     assert archive.summaries(None, None, None, 5, {}, "t").jobs == []
     archive.purge()
     left = "SELECT (SELECT count(*) FROM tags), (SELECT count(*) FROM sums)"

@@ -205,7 +205,7 @@ class LeaderRequests:
             raise not_found()  # It has just expired.
         if is_first:
             verdict = Verdict(label.correct)
-            if isinstance(facts := job.facts, Facts):
+            if isinstance(facts := job.facts, Facts) and facts.is_reported:
                 verdict = Verdict(label.correct, job.ended_s, facts.workflow, facts.trial)
             record = Labelled(verdict_key_hash(key_hash, label.job_id), job.tenant, verdict)
             self._replica.propose(self._now(), shard, record)

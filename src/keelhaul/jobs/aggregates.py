@@ -41,7 +41,7 @@ def aggregate(rows: Iterable[Row]) -> dict[Group, Sums]:
     groups: dict[Group, Sums] = defaultdict(lambda: defaultdict(float))
     for row in rows:
         facts = row.facts
-        if isinstance(facts, Facts):
+        if isinstance(facts, Facts) and facts.is_reported:
             sums = groups[int(row.ended_s // TICK_S), row.tenant, facts.workflow, facts.trial]
             sums["ended"] += 1
             sums["on_time"] += facts.on_time

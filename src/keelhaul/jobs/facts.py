@@ -32,10 +32,10 @@ def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Fa
     )
 
 
-def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts | None:
-    """Add the part that depends on the shard's clock. Reports leave background jobs out."""
+def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
+    """Add the part that depends on the shard's clock."""
     if accepted.is_background:
-        return None
+        return Facts(facts.workflow, 0, False, {}, is_reported=False)
     due_from_s, ended_s = history[0].time_s, history[-1].time_s
     for entry in history if accepted.open_steps else ():
         if isinstance(entry.record, Appended) and entry.record.count:

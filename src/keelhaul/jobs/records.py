@@ -87,6 +87,8 @@ class Facts(_Record, frozen=True, tag=1):
     on_time: bool
     tokens: dict[str, int]
     trial: str = ""
+    # False for a background job, of which lists still need the workflow.
+    is_reported: bool = True
 
 
 class Summary(_Record, frozen=True):

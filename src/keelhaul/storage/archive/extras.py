@@ -2,18 +2,19 @@
 
 import hashlib
 from collections.abc import Mapping
-from itertools import groupby
+from itertools import groupby, product
 from typing import Any
 
 import msgspec
 
 from keelhaul.jobs.aggregates import TICK_S, Dimension, Sums, aggregate
 from keelhaul.jobs.row import Row
-from keelhaul.storage.archive.catalog import INDEX_BITS, as_json
+from keelhaul.storage.archive.catalog import INDEX_BITS, NEVER, as_json
 from keelhaul.storage.archive.database import Database
 
-# Sums are kept for single ticks and for blocks of this many, so that a day is 200 of them.
-_BLOCK_TICKS = 64
+# Sums are kept for blocks of each of these many ticks, so that a day is about 16 blocks.
+_BLOCK_TICKS = (1, 8, 64, 512, 4096)
+_SIZES = " UNION ALL ".join(f"SELECT {ticks} AS ticks" for ticks in _BLOCK_TICKS)
 
 SCHEMA = """
 CREATE TABLE tags (
@@ -30,24 +31,23 @@ CREATE TABLE sums (
 _ADD_SUMS = f"""
 INSERT INTO sums SELECT ?1, ticks, (g.value ->> 0) - (g.value ->> 0) % ticks,
     g.value ->> 1, g.value ->> 2, g.value ->> 3, m.key, m.value
-FROM json_each(?2) AS g, json_each(g.value, '$[4]') AS m,
-    (SELECT 1 AS ticks UNION ALL SELECT {_BLOCK_TICKS})
+FROM json_each(?2) AS g, json_each(g.value, '$[4]') AS m, ({_SIZES})
 WHERE true ON CONFLICT DO UPDATE SET amount = amount + excluded.amount
 """
-# Takes a shard and the id of its last expired row.
+# Takes a shard, the id of its last expired row, and a size of block.
 _DROP_SUMS = f"""
-DELETE FROM sums WHERE shard = ?1 AND ticks IN (1, {_BLOCK_TICKS})
-    AND start < (SELECT ended_s / {TICK_S} - {_BLOCK_TICKS} FROM rows WHERE id = ?2)
+DELETE FROM sums WHERE shard = ?1 AND ticks = ?3
+    AND start < (SELECT ended_s / {TICK_S} - ?3 FROM rows WHERE id = ?2)
 """
-# The shard's archived index, and its sums from tick ?2 on. ?3 starts the first whole block.
-_READ_SUMS = f"""
+# The shard's archived index, and the sums of tenant ?3 over the blocks ?2, which is a list of a
+# size, a first tick and a tick to stop before.
+_READ_SUMS = """
 SELECT coalesce((SELECT archived FROM shards WHERE shard = ?1), 0),
     json_group_array(json_array(name, measure, total))
 FROM (
-    SELECT {{}} AS name, measure, sum(amount) AS total FROM (
-        SELECT * FROM sums WHERE shard = ?1 AND ticks = 1 AND start >= ?2 AND start < ?3
-        UNION ALL SELECT * FROM sums WHERE shard = ?1 AND ticks = {_BLOCK_TICKS} AND start >= ?3
-    ) WHERE ?4 IS NULL OR tenant = ?4 GROUP BY 1, 2
+    SELECT {} AS name, measure, sum(amount) AS total FROM json_each(?2) CROSS JOIN sums
+        ON shard = ?1 AND ticks = value ->> 0 AND start >= value ->> 1 AND start < value ->> 2
+    WHERE ?3 IS NULL OR tenant = ?3 GROUP BY 1, 2
 )
 """
 # Up to ?4 entries of key ?1 that come before (?2, ?3), newest first.
@@ -88,18 +88,18 @@ def add(database: Database, rows: Mapping[int, Row]) -> None:
 
 def expire(database: Database, expired: Mapping[int, int]) -> None:
     """Call this while each shard's last expired row is still in the catalog."""
-    for shard, index in expired.items():
-        database.execute(_DROP_SUMS, shard, shard << INDEX_BITS | index)
+    for (shard, index), ticks in product(expired.items(), _BLOCK_TICKS):
+        database.execute(_DROP_SUMS, shard, shard << INDEX_BITS | index, ticks)
 
 
 def read_sums(
     database: Database, shard: int, first_tick: int, by: Dimension, tenant: str | None
 ) -> ShardSums:
-    first_block = first_tick + -first_tick % _BLOCK_TICKS
+    # Blocks of each size lead up to the first tick at which one of the next size begins.
+    starts = [first_tick + -first_tick % ticks for ticks in _BLOCK_TICKS]
+    blocks = as_json(list(zip(_BLOCK_TICKS, starts, [*starts[1:], NEVER], strict=True)))
     column = {"trial": "trial", "workflow": "workflow", "tenant": "tenant"}[by]
-    ((through, found),) = database.query(
-        _READ_SUMS.format(column), shard, first_tick, first_block, tenant
-    )
+    ((through, found),) = database.query(_READ_SUMS.format(column), shard, blocks, tenant)
     by_name: dict[str, Sums] = {}
     for name, measure, total in msgspec.json.decode(found):
         by_name.setdefault(name, {})[measure] = total
