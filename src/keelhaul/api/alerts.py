@@ -209,6 +209,12 @@ def _about_quality(config: Config, status: ClusterStatus) -> Iterator[Alert]:
                 "before, and other models' are not. It now gets less work. Check what it serves."
             )
             yield Alert("model_degraded", "ticket", message, (load.name,))
+        elif load.changed:
+            message = (
+                f"Model {load.name} has begun to write differently, though its prompts and the "
+                "other models have not. It may have got worse. Check what it serves."
+            )
+            yield Alert("model_changed", "ticket", message, (load.name,))
     scored = {load.name for load in status.models if load.scored}
     compared = {load.name for load in status.models if load.compared}
     for model in config.models:

@@ -58,6 +58,7 @@ _MODEL_GAUGES = {
     "scored": "1 if outputs arrive with a score.",
     "compared": "1 if outputs' final answers are being compared.",
     "degraded": "1 if outputs have become worse than they were.",
+    "changed": "1 if outputs have lately begun to read differently.",
 }
 # Present from the start, so that an alert on their rate sees the first one.
 _FROM_ZERO = {"requests_refused": (*TURNED_AWAY, "internal")}

@@ -66,6 +66,7 @@ def _model_total(name: str, parts: list[ModelLoad]) -> ModelLoad:
         compared=any(part.compared for part in parts),
         # Each executor judges for itself, and among many, one will be wrong now and then.
         degraded=3 * sum(part.slots for part in parts if part.degraded) >= max(slots, 1),
+        changed=3 * sum(part.slots for part in parts if part.changed) >= max(slots, 1),
     )
 
 

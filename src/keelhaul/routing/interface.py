@@ -206,6 +206,8 @@ class ModelLoad(msgspec.Struct):
     compared: bool = False
     # Whether they have become worse than they were.
     degraded: bool = False
+    # Whether they have lately begun to read differently, though its prompts have not.
+    changed: bool = False
 
 
 class BackgroundRoom(NamedTuple):

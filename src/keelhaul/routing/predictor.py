@@ -15,7 +15,7 @@ from keelhaul.routing.prediction.quality import Quality, Traits
 from keelhaul.routing.prediction.stakes import Stakes
 from keelhaul.routing.quality_signals.agreement import Agreement
 from keelhaul.routing.quality_signals.calibration import Calibration
-from keelhaul.routing.quality_signals.decline import Declines
+from keelhaul.routing.quality_signals.decline import Declines, Histories
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.labels import Labels
 from keelhaul.routing.quality_signals.validity import Evidence, Traces, Validity
@@ -26,7 +26,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
 
-FORMAT = 8
+FORMAT = 9
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
@@ -38,6 +38,7 @@ class _Shared(msgspec.Struct, array_like=True):
     quality: bytes
     scales: dict[str, score_scale.News]
     traces: Traces
+    histories: Histories
 
 
 class _Saved(msgspec.Struct):
@@ -45,10 +46,11 @@ class _Saved(msgspec.Struct):
     lengths: SavedRegression
     quality: SavedRegression
     models: dict[str, tuple[Speed, score_scale.Histogram]]
-    grants: dict[str, int]
+    reserves: dict[str, float]
     validity: Evidence
     traits: Traits
     variances: Variances
+    histories: Histories
 
 
 class Predictor:
@@ -64,7 +66,7 @@ class Predictor:
         self._declines = Declines(models, regression)
         self._validity = Validity(models)
         self._stakes = Stakes(self._table, regression)
-        self.judge = Judge(self.quality, self._declines, self._validity, self._calibration)
+        self.judge = Judge(self.quality, self._validity, self._calibration)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
         self._labels = Labels(
             self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
@@ -95,6 +97,7 @@ class Predictor:
         draft = Draft(run, completion, now, run.choice.prospect)
         self.judge.weigh(draft, overrun, weight)
         self.voting.read(draft, weight > 0)
+        self._declines.note_output(draft)
         return draft
 
     def note_end(self, forecast: Forecast) -> None:
@@ -117,6 +120,7 @@ class Predictor:
             self._calibrate()
             return
         self._declines.tick(now)
+        self.voting.tick()
         self._validity.review()
         while self._ended:
             self._conclude(self._ended.popleft())
@@ -136,9 +140,11 @@ class Predictor:
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
         news = {model.name: news for model in self._models if (news := model.scale.share())}
-        traces = self._validity.share()
-        if lengths or quality or news or traces.count:
-            return msgspec.msgpack.encode(_Shared(FORMAT, lengths, quality, news, traces))
+        traces, histories = self._validity.share(), self._declines.share()
+        if lengths or quality or news or traces.count or any(histories):
+            return msgspec.msgpack.encode(
+                _Shared(FORMAT, lengths, quality, news, traces, histories)
+            )
         return None
 
     def absorb(self, data: bytes) -> None:
@@ -148,6 +154,7 @@ class Predictor:
         self.lengths.regression.absorb(shared.lengths)
         self.quality.regression.absorb(shared.quality)
         self._validity.absorb(shared.traces)
+        self._declines.absorb(shared.histories)
         for model in self._models:
             if model.name in shared.scales:
                 model.scale.absorb(shared.scales[model.name])
@@ -158,10 +165,11 @@ class Predictor:
             self.lengths.regression.save(),
             self.quality.regression.save(),
             {model.name: (model.speed, model.scale.save()) for model in self._models},
-            {model.name: model.allowance.grant for model in self._models},
+            {model.name: model.allowance.reserve for model in self._models},
             self._validity.evidence,
             self.quality.traits,
             self.lengths.variances,
+            self._declines.save(),
         )
         return msgspec.msgpack.encode(saved)
 
@@ -171,11 +179,12 @@ class Predictor:
             raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")
         self.lengths.regression.restore(saved.lengths)
         self.lengths.variances = saved.variances
+        self._declines.absorb(saved.histories)
         self.quality.regression.restore(saved.quality)
         self.quality.traits, self._validity.evidence = saved.traits, saved.validity
         for model in self._models:
             if model.name in saved.models:
                 model.speed, histogram = saved.models[model.name]
                 model.scale.restore(histogram)
-                model.allowance.grant = min(model.allowance.grant, saved.grants[model.name])
+                model.allowance.reserve = min(model.allowance.reserve, saved.reserves[model.name])
                 self._calibrate()

@@ -212,6 +212,7 @@ class PolicyRouter:
                 model.scored,
                 model.compared,
                 model.degradation.is_degraded,
+                model.degradation.changed_at is not None,
             )
             for model in self.state.models
         ]

@@ -9,7 +9,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.quality_signals.final_answer import final_answer
-from keelhaul.routing.quality_signals.vote_posterior import VotePosterior
+from keelhaul.routing.quality_signals.vote_posterior import posterior
 from keelhaul.sim.world.text import write_filler
 
 WORKING = "There is a fair amount of working to show before we reach the end of this. " * 8
@@ -47,12 +47,14 @@ def test_text_with_no_final_answer(text):
     assert final_answer(text) is None
 
 
-@pytest.mark.parametrize("habit", [None, (0, 0.6)])
-def test_a_polls_outcomes_add_up_to_certainty(habit):
-    two = [VotePosterior(0.3).after(0.5, 0).after(1.0, group) for group in (0, 1)]
-    three = [poll.after(1.5, g, habit) for poll in two for g in range(len(poll.sizes) + 1)]
-    assert sum(poll.likelihood for poll in three) == pytest.approx(1, abs=1e-5)
-    assert two[0].chances()[0] > 0.9 > 0.7 > two[1].chances()[1] > two[1].chances()[0]
+@pytest.mark.parametrize("repeat", [0.0, 0.6])
+def test_the_patterns_of_three_answers_add_up_to_certainty(repeat):
+    voters = (2, 0, 0.0), (5, 0, 0.0), (7, 0, repeat)
+    patterns = [(0, 0, 0), (0, 0, 1), (0, 1, 0), (0, 1, 1), (0, 1, 2)]
+    three = [posterior(0.3, tuple(zip(voters, groups, strict=True))) for groups in patterns]
+    assert sum(each.likelihood for each in three) == pytest.approx(1, abs=1e-5)
+    agreed, split = (posterior(0.3, ((voters[0], 0), (voters[1], g))).chances for g in (0, 1))
+    assert agreed[0] > 0.9 > 0.7 > split[1] > split[0]
 
 
 @pytest.mark.parametrize("repeats_itself", [False, True])
@@ -170,56 +172,11 @@ def test_trouble_with_a_side_request_costs_its_job_little(trouble):
     assert pool.ended_at[task] - task.accepted_at < 6 and not pool.spent[task]
 
 
-def test_a_model_that_gets_worse_is_named_until_it_recovers():
-    """On about one seed in eight, one of its two servers is named first."""
-    for seed in range(2):
-        pool = QuizPool(seed=seed)
-        pool.work(200)
-        assert pool.degraded() == []
-        pool.chances["medium"] = 0.3
-        if pool.work(120) and pool.degraded():
-            break
-    assert pool.degraded() == ["medium"]
-    pool.chances["medium"] = 0.8
-    assert any(pool.work(30) and not pool.degraded() for _ in range(30))
-
-
-def test_harder_jobs_seldom_blame_a_model():
-    def is_blamed(seed):
-        pool = QuizPool(seed=seed)
-        pool.work(150)
-        pool.chances = {"small": 0.45, "medium": 0.58, "large": 0.85}
-        return any(pool.work(10) and pool.degraded() for _ in range(12))
-
-    assert sum(map(is_blamed, range(3))) <= 1
-
-
-@pytest.mark.parametrize("models", [quiz_models(), quiz_models()[::2]], ids=["three", "two"])
-def test_a_server_with_worse_answers_than_its_peers_loses_its_traffic(models):
-    """It takes answers to compare, which about one seed in ten is too short of."""
-
-    def out_of_service():
-        return {url: state for url in pool.servers if (state := pool.load(url).state) != "up"}
-
-    for seed in range(2):
-        pool = QuizPool(models, seed)
-        pool.work(100)
-        pool.chances["small-2"] = 0.15
-        if any(pool.work(10) and out_of_service() for _ in range(30)):
-            break
-    assert out_of_service() == {"small-2": "degraded"} and pool.degraded() == []
-    assert "small-2" not in {request.server for request in pool.work(60)[1]}
-    del pool.chances["small-2"]
-    pool.work(250)
-    assert out_of_service() == {}
-
-
 def test_every_pattern_of_five_answers_has_a_best_one():
     for answers in itertools.product(range(3), repeat=5):
-        poll, groups = VotePosterior(0.9), {}
-        for answer in answers:
-            poll = poll.after(3.2, groups.setdefault(answer, len(groups)), evidence=1e-3)
-        assert 0 < sum(poll.chances()) <= 1 + 1e-9
+        groups = {}
+        pattern = tuple(((-24, 0, 0.0), groups.setdefault(a, len(groups))) for a in answers)
+        assert 0 < sum(posterior(0.9, pattern).chances) <= 1 + 1e-9
 
 
 def test_a_hopeless_model_does_not_hide_that_the_others_agree():

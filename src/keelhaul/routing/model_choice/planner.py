@@ -4,14 +4,17 @@ import math
 from collections.abc import Sequence
 
 from keelhaul.routing.model_choice.expected_utility import LEAST_GAIN, ExpectedUtility
-from keelhaul.routing.model_choice.opinions import Opinions
+from keelhaul.routing.model_choice.opinions import Opinions, SecondOpinions
 from keelhaul.routing.pool.work import Choice, Draft, Step
+from keelhaul.routing.quality_signals.agreement import repetition
 from keelhaul.routing.queueing.pacing import Pacing
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
 MAX_DRAFTS = 5
 LEAST_DOUBT = 0.04
+# One more answer hardly ever overturns others that have made an output this likely to be right.
+SETTLED = 0.88
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
 # A second output also tells more about the first, which the arithmetic leaves out.
@@ -38,7 +41,9 @@ class Planner(Pacing):
                 step.job.forecast, step.index
             )
         utility, comparison = self._look(now, step, choices), step.comparison
-        hopes = []
+        hopes, opinions = [], None
+        if comparison is not None and comparison.is_trusted and not step.attempts:
+            opinions = SecondOpinions(comparison, choices, utility)
         for choice in choices:
             chance = choice.prospect.chance
             if_right = utility.if_right(choice.seconds + choice.wait_s)
@@ -53,10 +58,8 @@ class Planner(Pacing):
             if choice.model.scale.is_telling:
                 gain, harmless_doubt = _second_chance(choice, choices, utility, if_right)
             second = None
-            if comparison is not None and comparison.is_trusted and not step.attempts:
-                by_opinion, second = self._opinions.second_opinion(
-                    comparison, choice, choices, utility
-                )
+            if opinions is not None:
+                by_opinion, second = opinions.best_beside(choice, if_right)
                 gain, second = (by_opinion, second) if by_opinion > gain else (gain, None)
             if worth + gain > most:
                 best, most, partner = choice, worth + gain, second
@@ -77,6 +80,7 @@ class Planner(Pacing):
         return (
             1 - draft.confidence < max(step.harmless_doubt * shortness, LEAST_DOUBT)
             or len(step.drafts) >= MAX_DRAFTS
+            or (step.is_polled and draft.confidence > SETTLED and not _has_score(draft))
             or not (step.is_polled or draft.evidence < TELLING_EVIDENCE or _has_score(draft))
         )
 
@@ -85,7 +89,7 @@ class Planner(Pacing):
         confidence, model = draft.confidence, draft.run.choice.model
         best, most = None, utility.right(confidence) * utility.if_right(0.0) + LEAST_GAIN
         by_votes = [0.0] * len(choices)
-        if draft.vote is not None and step.comparison is not None and step.comparison.is_trusted:
+        if draft.vote is not None and step.is_compared:
             by_votes = self.state.predictor.voting.worths(step, choices)
         for choice, by_vote in zip(choices, by_votes, strict=True):
             if choice.cost + LEAST_GAIN > utility.stake * (1 - confidence):
@@ -97,6 +101,8 @@ class Planner(Pacing):
             separation = choice.model.scale.separation
             gain = probability.worth_of_looking(won, lost, separation)
             gain *= 1 + SECOND_OPINION * min(separation / 2, 1.0) ** 2
+            if choice.model is model and step.comparison is not None and step.is_compared:
+                gain *= 1 - repetition(step.comparison, model.position)
             worth = utility.right(confidence + (by_vote if step.is_polled else max(gain, by_vote)))
             worth = worth * utility.if_right(choice.seconds + choice.wait_s) - choice.cost
             if worth > most:
@@ -111,9 +117,10 @@ class Planner(Pacing):
             if model.waiting and step.priority is None:
                 step.priority = self.priority(now, step)
             choice.wait_s = model.wait_s(step.priority or 0.0)
-        utility = ExpectedUtility(
-            now, step, choices, self.state.predictor.lengths, self.time_cost(step.job)
-        )
+        time_cost = self.time_cost(step.job)
+        if step.comparison is not None:
+            time_cost += self._opinions.time_cost(step, self._step_tokens)
+        utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
         for choice in choices:
             choice.cost = choice.price * (choice.seconds + choice.stall_s)
             choice.cost += utility.time_cost * (choice.seconds + choice.wait_s)

@@ -1,27 +1,29 @@
 """How many audits and explorations a model may be sent. An idle hosted model still bills them."""
 
-# Each other request earns this much of one, which keeps them under 2% of all.
-EARNED = 0.019
-MOST_SAVED = 2.0
-# A new router may also make this many, but only for what it has yet to measure.
-FIRST_GRANT = 200
+# Each other request earns this much of one for routine use, and this much for the reserve. That
+# keeps them under 2% of all.
+EARNED = 0.016
+RESERVED = 0.003
+MOST_EARNED = 3.0
+# The reserve starts full. It pays for measuring a model that is new, or that may have got worse.
+FULL_RESERVE = 200.0
 
 
 class Allowance:
     def __init__(self) -> None:
-        self._earned = 0.0
-        self.grant = FIRST_GRANT
+        self.earned = 0.0
+        self.reserve = FULL_RESERVE
+        # The model beside whose attempt its last audit ran.
+        self.partner = ""
 
     def earn(self) -> None:
-        if self._earned < MOST_SAVED:
-            self._earned += EARNED
-
-    @property
-    def has_earned(self) -> bool:
-        return self._earned >= 1
+        if self.earned < MOST_EARNED:
+            self.earned += EARNED
+        if self.reserve < FULL_RESERVE:
+            self.reserve += RESERVED
 
     def spend(self) -> None:
-        if self.has_earned:
-            self._earned -= 1
+        if self.earned >= 1:
+            self.earned -= 1
         else:
-            self.grant = max(self.grant - 1, 0)
+            self.reserve -= 1

@@ -1,6 +1,5 @@
 """What is needed to compare the final answers of one step's outputs."""
 
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 
@@ -10,25 +9,26 @@ class Rates(NamedTuple):
     answered: tuple[int, int]
     coinciding: tuple[int, int]
     agreeing: int
+    reworded: int
 
 
 class Vote(NamedTuple):
     model: int
-    margin: float
+    # Rounded, and with all that the output showed by itself.
+    margin: int
     # A hash of the final answer.
     answer: int
-    # How much likelier the output's other signals are if it is right.
-    evidence: float
 
 
-@dataclass(slots=True)
-class Comparison:
+class Comparison(NamedTuple):
     kind: int
     rates: Rates
     # The chances that an output has an answer, and that two wrong answers are the same.
     answered: float
     collision: float
+    # By model: the chance that it merely repeats its answer, as it does at a temperature of 0.
+    repeats: dict[int, float]
     # Whether agreement has been seen to mean something here.
     is_trusted: bool
-    # Each distinct answer's number.
-    groups: dict[int, int] = field(default_factory=dict)
+    # Whether models word equal answers differently, so that one text twice is only one opinion.
+    is_reworded: bool

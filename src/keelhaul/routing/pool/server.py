@@ -61,6 +61,9 @@ class Server:
     # The evidence that its answers are worse than its model's, and until when that keeps it out.
     decline: float = 0.0
     degraded_until: float | None = None
+    # The running mean of that evidence for one output, and what its peers' excuses of it.
+    mean_ratio: float = 0.0
+    excuse: float = 0.0
     # The steps whose requests it has just broken off, until it is known whether it crashed.
     lost: dict[Step, Loss] = field(default_factory=dict)
     # What its model last counted for it.

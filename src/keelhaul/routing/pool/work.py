@@ -145,9 +145,14 @@ class Step(msgspec.Struct, eq=False):
         return [draft.vote for draft in self.voters if draft.vote is not None]
 
     @property
+    def is_compared(self) -> bool:
+        """Whether its outputs' final answers are expected to say which is right."""
+        return self.comparison is not None and self.comparison.is_trusted
+
+    @property
     def is_polled(self) -> bool:
         """Whether its outputs are judged by their agreement."""
-        return len(self.voters) > 1 and self.comparison is not None and self.comparison.is_trusted
+        return len(self.voters) > 1 and self.is_compared
 
     @property
     def wanted_tokens(self) -> int:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from keelhaul.routing.pool.comparison import Comparison, Rates, Vote
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.quality_signals.vote_posterior import Habit, VotePosterior
+from keelhaul.routing.quality_signals.vote_posterior import Pattern, Voter, posterior
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import Regression
@@ -18,6 +18,7 @@ MOST_COINCIDENCE = 0.9
 # They are believed where attempts at one step agree this much more often than unrelated ones do,
 # as a part of the most that they could (Cohen's kappa).
 LEAST_KAPPA = 0.25
+LEAST_REWORDED = 0.4
 # A kind of step is new until this many of its steps have been compared.
 FIRST_COMPARISONS = 12
 LOOKING_STRIDE = 7
@@ -28,6 +29,11 @@ COLLISION = 0.3
 RIGHT_WITHOUT_ANSWER = 3.0
 LEAST_EVIDENCE = 0.15
 LEAST_CHANGE = 0.02
+# Until it is measured, a model that is asked twice is taken to repeat itself with this chance.
+USUAL_REPETITION = 0.3
+MOST_REPETITION = 0.98
+# The same text twice shows repetition as well as this many equal answers would.
+COPY_WEIGHT = 12
 _COIN_VARIANCE = 0.25
 # Lower than its true variance, so that a change of habit is followed within some hundred steps.
 _CHANGE_NOISE = 0.08
@@ -38,8 +44,8 @@ class _Habits(NamedTuple):
 
     answered: int
     agreeing: int
-    # The share of its repeated attempts that are not mere repetition.
-    fresh: tuple[int, int]
+    # How much more often than usual it merely repeats its answer.
+    repeating: tuple[int, int]
 
 
 class Agreement:
@@ -52,12 +58,19 @@ class Agreement:
         self._looks = 0
         # The last answer seen for each kind of step.
         self._latest: dict[int, int] = {}
-        table.on_eviction += [self._rates.cache_clear, self._habits.cache_clear, self._latest.clear]
+        # Rates move slowly, so what follows from them is kept until the next `refresh`.
+        self._comparisons = lru_cache(CACHED)(self._compare)
+        self.refresh = self._comparisons.cache_clear
+        table.on_eviction += [self._rates.cache_clear, self._habits.cache_clear]
+        table.on_eviction += [self._latest.clear, self.refresh]
 
     def comparison(self, forecast: Forecast, index: int) -> Comparison | None:
         """None if this step's outputs are not expected to have answers."""
-        kind, weights = forecast.features.steps[index][1], self._regression.weights
-        rates = self._rates(kind, forecast.features.workflow, index)
+        features = forecast.features
+        return self._comparisons(features.steps[index][1], features.workflow, index)
+
+    def _compare(self, kind: int, workflow: int, index: int) -> Comparison | None:
+        rates, weights = self._rates(kind, workflow, index), self._regression.weights
         answered = weights[rates.answered[0]] + weights[rates.answered[1]]
         if answered < LEAST_ANSWERED:
             return None
@@ -69,7 +82,13 @@ class Agreement:
         # A hopeless model agrees with nobody, which must not hide that the others do.
         agreeing = max([self._rate(self._agreeing(kind, rates, t.position)) for t in self._models])
         is_trusted = agreeing - coinciding > LEAST_KAPPA * (1 - coinciding)
-        return Comparison(kind, rates, answered, collision, is_trusted)
+        is_reworded, repeats = weights[rates.reworded] > LEAST_REWORDED, {}
+        for model in self._models:
+            repeat = USUAL_REPETITION + sum(
+                [weights[at] for at in self._habits(kind, model.position).repeating]
+            )
+            repeats[model.position] = min(max(round(repeat, 1), 0.0), MOST_REPETITION)
+        return Comparison(kind, rates, answered, collision, repeats, is_trusted, is_reworded)
 
     def should_look(self, forecast: Forecast, index: int) -> bool:
         """Whether to look for an answer where none is expected, which soon needs only a sample."""
@@ -81,7 +100,9 @@ class Agreement:
         """From the first output of a step on this model."""
         kind = forecast.features.steps[index][1]
         rates = self._rates(kind, forecast.features.workflow, index)
-        self._observe((*rates.answered, self._habits(kind, model).answered), answer is not None)
+        self._observe(rates.answered, answer is not None)
+        usual = self._rate(rates.answered)
+        self._observe((self._habits(kind, model).answered,), (answer is not None) - usual)
         if answer is not None:
             self._observe(rates.coinciding, answer == self._latest.get(kind, answer))
             self._latest[kind] = answer
@@ -92,42 +113,27 @@ class Agreement:
         )
         return min(max(RIGHT_WITHOUT_ANSWER * (1 - answered), LEAST_EVIDENCE), 1.0)
 
-    def repetition(self, comparison: Comparison, model: int) -> float:
-        """The chance that a model merely repeats its answer, as it does at a temperature of 0."""
-        return min(1 - self._rate(self._habits(comparison.kind, model).fresh), 0.98)
-
     def is_unmeasured(self, comparison: Comparison, first: ModelState, second: ModelState) -> bool:
         """Whether it is too soon to say how often these two agree."""
         if first is second:
-            return self._is_new(self._habits(comparison.kind, first.position).fresh[0])
+            return self._is_new(self._habits(comparison.kind, first.position).repeating[0])
         weaker = first if first.rank < second.rank else second
         return self._is_new(self._habits(comparison.kind, weaker.position).agreeing)
 
-    def habit(self, comparison: Comparison, votes: list[Vote], model: int) -> Habit | None:
-        for vote in reversed(votes):
-            if vote.model == model:
-                return comparison.groups[vote.answer], self.repetition(comparison, model)
-        return None
-
-    def posterior(self, comparison: Comparison, votes: list[Vote]) -> VotePosterior:
-        posterior, comparison.groups = VotePosterior(comparison.collision), {}
-        for n, vote in enumerate(votes):
-            group = comparison.groups.setdefault(vote.answer, len(comparison.groups))
-            habit = self.habit(comparison, votes[:n], vote.model)
-            posterior = posterior.after(vote.margin, group, habit, vote.evidence)
-        return posterior
-
-    def learn(self, comparison: Comparison, votes: list[Vote]) -> None:
-        """From all of a step's answers, of which there are two or more."""
+    def learn(self, comparison: Comparison, votes: list[Vote], is_verbatim: bool) -> None:
+        """From a step's two or more answers. `is_verbatim` says that the first two are one text."""
         first, second, *_ = votes
+        is_copy, agree = is_verbatim and comparison.is_reworded, first.answer == second.answer
         if (again := first_repeat(votes)) < len(votes):
-            self._learn_repetition(comparison, votes[:again], votes[again])
-        agree = first.answer == second.answer
-        if (
-            first.model != second.model
-            or not agree
-            or self.repetition(comparison, first.model) < 0.8
-        ):
+            weight = COPY_WEIGHT if is_copy and again == 1 else 1
+            self._learn_repetition(comparison, votes[: again + 1], weight)
+        if again == 1:
+            # A model's agreement with itself counts only once it is known to think anew.
+            repeating = self._habits(comparison.kind, first.model).repeating
+            is_copy |= self._is_new(repeating[0]) or repetition(comparison, first.model) >= 0.8
+        elif agree:
+            self._observe((comparison.rates.reworded,), not is_verbatim)
+        if not is_copy:
             weaker = first if first.margin < second.margin else second
             self._observe(self._agreeing(comparison.kind, comparison.rates, weaker.model), agree)
 
@@ -135,14 +141,15 @@ class Agreement:
         """The weights for how often a model agrees with one that is at least as strong."""
         return self._habits(kind, model).agreeing, rates.agreeing
 
-    def _learn_repetition(self, comparison: Comparison, votes: list[Vote], vote: Vote) -> None:
+    def _learn_repetition(self, comparison: Comparison, votes: list[Vote], weight: int) -> None:
         """Of the changes of answer that fresh attempts would bring, repetition prevents a part."""
-        before = self.posterior(comparison, votes)
-        earlier = next(other.answer for other in votes if other.model == vote.model)
-        same = before.after(vote.margin, comparison.groups[earlier]).likelihood / before.likelihood
-        change = max(1 - same, LEAST_CHANGE)
-        positions = self._habits(comparison.kind, vote.model).fresh
-        self._observe(positions, (vote.answer != earlier) / change, _CHANGE_NOISE / change)
+        *before, ((margin, earlier, _), group) = pattern_of(comparison, votes)
+        same = posterior(comparison.collision, (*before, ((margin, 0, 0.0), earlier))).likelihood
+        change = 1 - same / posterior(comparison.collision, tuple(before)).likelihood
+        change = max(change, LEAST_CHANGE)
+        positions = self._habits(comparison.kind, votes[-1].model).repeating
+        excess = 1 - (group != earlier) / change - USUAL_REPETITION
+        self._observe(positions, excess, _CHANGE_NOISE / change / weight)
 
     def _is_new(self, position: int) -> bool:
         known = float(self._regression.precisions[position]) - 1 / RATES.margin_variance
@@ -166,6 +173,7 @@ class Agreement:
             (self._table.derived(RATES, "answered", kind), of_place("answered")),
             (self._table.derived(RATES, "coinciding", kind), of_place("coinciding")),
             of_place("agreeing"),
+            self._table.derived(RATES, "reworded", kind),
         )
 
     def _locate_habits(self, kind: int, model: int) -> _Habits:
@@ -173,8 +181,31 @@ class Agreement:
         return _Habits(
             derived(RATES, "answered by", kind, model),
             derived(RATES, "agreeing", kind, model),
-            (derived(RATES, "fresh", model), derived(RATES, "fresh", kind, model)),
+            (derived(RATES, "repeating", model), derived(RATES, "repeating", kind, model)),
         )
+
+
+def repetition(comparison: Comparison, model: int) -> float:
+    return comparison.repeats.get(model, MOST_REPETITION)
+
+
+def pattern_of(comparison: Comparison, votes: list[Vote]) -> Pattern:
+    groups: dict[int, int] = {}
+    pattern: Pattern = ()
+    for model, margin, answer in votes:
+        voter = next_voter(comparison, votes, pattern, model, margin)
+        pattern += ((voter, groups.setdefault(answer, len(groups))),)
+    return pattern
+
+
+def next_voter(
+    comparison: Comparison, votes: list[Vote], pattern: Pattern, model: int, margin: int
+) -> Voter:
+    """An attempt that follows the votes in `pattern`."""
+    for n in reversed(range(len(pattern))):
+        if votes[n].model == model:
+            return margin, pattern[n][1], repetition(comparison, model)
+    return margin, 0, 0.0
 
 
 def first_repeat(votes: list[Vote]) -> int:

@@ -1,156 +1,255 @@
-"""Notices a model or a server whose outputs have become worse than predicted.
+"""Notices a model whose outputs have become worse than they were, and marks it down.
 
-Each has a CUSUM: the log-likelihood ratio, since it was last 0, of "its odds of being right have
-fallen" against "they have not". One bad server raises its own sum faster than its model's, and a
-bad model does the reverse, so the greater sum names the suspect. A suspect model is measured anew,
-and counts as degraded only if it has lost ground to the others. So harder jobs blame no model.
+A measure is a number from 0 to 1 that falls when a model does: its scores, or how often it agrees
+with another. Each recent stretch of a measure is held against all before it, within strata of like
+steps (Cochran, Mantel and Haenszel). The falls are then explained in the best way: by one model, or
+by harder jobs, which lower every measure. Nothing here depends on what the router has learned.
 """
 
-import heapq
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+from zlib import crc32
 
-from keelhaul.routing.pool.degradation import Degradation
+import numpy as np
+
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import Draft
+from keelhaul.routing.prediction.quality import ordered_margin
+from keelhaul.routing.quality_signals import server_decline
+from keelhaul.routing.quality_signals.style import Styles
+from keelhaul.routing.statistics.features import CACHED
+from keelhaul.routing.statistics.history import History, Key, Packed, Sums
+from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
 
-# The fall in odds that is looked for, and the same as a margin.
-FALL = 4.0
-MARGIN_FALL = 0.7
-# That a model has just got worse, before any evidence.
-PRIOR_ODDS = 0.015
-MODEL_THRESHOLD = 6.0
-SERVER_THRESHOLD = 10.0
-# A job's scores share noise, so each counts for less than an independent one would.
-SCORE_WEIGHT = 0.65
-# A model cannot have got worse before its weight has this precision, nor in its first seconds.
-MEASURED = 25.0
-SETTLING_S = 45.0
-# A suspect's weight gets this precision. With less, it overshoots.
-REOPENED = 80.0
-# And if no other model is in doubt, it loses this much margin at once.
-MARKDOWN = 0.25
-# A model is degraded once it has lost this much margin to the others, and until it lacks only this.
-DEGRADED = 0.45
-RECOVERED = 0.25
-SUSPICION_S = 120.0
-# Nothing is learned of a model that gets no work, so a degraded one slowly regains its margin.
-FORGIVENESS = 0.001
-IDLE_TICKS = 20
-SERVER_OUT_S = 300.0
-# A server must do worse than the running mean of its peers by this much for each comparison.
-PEER_SLACK = 0.12
-PEER_RATE = 0.02
+# The measures: a model's score; whether two models agree; and after two have disagreed, whether a
+# third agrees with either, and if so whether with the weaker.
+SCORE, AGREES, BACKS, SIDES = range(4)
+# How much each falls with harder jobs, and with each of the models that its key names.
+_LOADINGS = {SCORE: (1, 1), AGREES: (1, 1, 0.9), BACKS: (0.7, 1, 0, 0.2), SIDES: (0, 1, -1)}
+# When both of a pair are one model, its fall often leaves no right answer to back.
+_TWICE = {AGREES: (1, 1.2), BACKS: (0.7, 1, 0.7)}
+# Steps are alike if they are of one kind and their jobs seem as easy, to within this margin.
+# Comparisons are too few to be split as finely as scores.
+SCORE_BAND = 0.33
+ANSWER_BAND = 0.8
+SIZE_HARDSHIP = 0.2
+STRATA = 128
+PERIOD_S = 2.0
+LEAST_IN_PERIOD = 8
+# Falls are in standard deviations of one observation. A measure wanders by about this much as
+# prices move steps between models, however many observations there are.
+WANDER = 0.1
+# A model is named if it has fallen by this much, and by this many standard errors more,
+LEAST_FALL = 0.15
+CONFIDENCE = 4.0
+# and if that explains the measures better than anything else does, by this much chi-squared.
+LEAST_LEAD = 4.0
+HANDICAP = 0.12
+# The standard errors that a change in its style counts for.
+CHANGE_CREDIT = 2.5
+# With this part of that evidence it is audited at every chance, and once named at this rate.
+SUSPECTED = 0.6
+RECOVERY_AUDITS = 0.02
+# Its fall is then followed over the shortest stretch that has this standard error.
+FOLLOWED_ERROR = 0.12
+# It has recovered once some stretch shows less than this fall, by this many standard errors.
+RECOVERED = 0.3
+RECOVERY_CONFIDENCE = 2.5
+MARGIN_A_FALL = 1.5
+# Nothing is learned of a model that gets no work, so old evidence fades until it gets some.
+FADING_S = 600.0
+CLOSED_S = 3600.0
+_PRIOR_COUNT = 2.0
+
+
+Histories = tuple[Packed | None, Packed | None]
+
+
+@dataclass(slots=True)
+class _Case:
+    """Against a degraded model: since when, the sums from before, and its fall as last measured."""
+
+    since: float
+    former: Sums
+    fall: float
+    measured_at: float
+
+
+class _Fit(NamedTuple):
+    """For each stretch and each explanation."""
+
+    fall: Sums
+    error: Sums
+    explained: Sums
 
 
 class Declines:
     def __init__(self, models: Sequence[ModelState], regression: Regression) -> None:
         self._models = models
         self._regression = regression
+        self._history = History(3, LEAST_IN_PERIOD)
+        self._styles = Styles(models)
+        self._cases: dict[str, _Case] = {}
+        self._reviewed_at = -math.inf
+        # Each measure's column, and each row's.
+        self._measures: dict[Key, int] = {}
+        self._columns: list[int] = []
 
-    def note_score(self, server: Server, predicted: float, judged: float) -> None:
-        """An output's chances of being right, before its score was seen and after."""
-        ratio = (FALL - (FALL - 1) * judged) / (FALL - (FALL - 1) * predicted)
-        self.note(server, SCORE_WEIGHT * math.log(ratio))
+    def note_output(self, draft: Draft) -> None:
+        is_first = draft.run.step.best is None
+        if is_first:
+            self._styles.note(draft)
+        if (score := draft.completion.quality_score) is not None:
+            key = _stratum(draft, SCORE_BAND, is_first), SCORE, draft.run.model
+            self._history.add(key, (1, score, score * score))
 
-    def note(self, server: Server, ratio: float) -> None:
-        """`ratio` is the log-likelihood ratio of one output."""
-        degradation = server.model.degradation
-        degradation.decline = total if (total := degradation.decline + ratio) > 0 else 0.0
-        server.decline = total if (total := server.decline + ratio) > 0 else 0.0
-        degradation.idle_ticks = 0
+    def note_answers(self, drafts: Sequence[Draft], groups: Sequence[int]) -> None:
+        """A step's outputs that had answers, and each answer's number from 0, or -1 for a copy."""
+        is_reversed = drafts[0].run.choice.model.rank > drafts[1].run.choice.model.rank
+        pair = drafts[is_reversed].run.model, drafts[not is_reversed].run.model
+        stratum = _stratum(drafts[0], ANSWER_BAND)
+        self._note((stratum, AGREES, *pair), groups[1] == 0)
+        if groups[1] == 1 and len(drafts) > 2:
+            third = drafts[2].run.model
+            self._note((stratum, BACKS, third, *pair), groups[2] in (0, 1))
+            if groups[2] in (0, 1) and len({*pair, third}) == 3:
+                self._note((stratum, SIDES, *pair), groups[2] == is_reversed)
 
-    def note_among_peers(self, server: Server, ratio: float) -> None:
-        """As `note`, for evidence that compares a model's servers and says nothing of the model."""
-        degradation = server.model.degradation
-        degradation.peer_ratio += PEER_RATE * (ratio - degradation.peer_ratio)
-        server.decline = max(server.decline + ratio - degradation.peer_ratio - PEER_SLACK, 0.0)
+    def _note(self, key: Key, value: bool) -> None:
+        self._history.add(key, (1, value, value))
 
     def tick(self, now: float) -> None:
-        weights = {
-            model.position: self._regression.weights[model.position] for model in self._models
-        }
+        has_outlier = [server_decline.review(now, model) for model in self._models]
+        if now - self._reviewed_at >= PERIOD_S:
+            self._reviewed_at = now
+            self._styles.review(now)
+            if self._history.advance(now) or self._cases:
+                self._review(now, has_outlier)
         for model in self._models:
-            for server in model.servers:
-                # Poor answers are better than none.
-                if server.degraded_until and (now > server.degraded_until or not model.slots):
-                    server.degrade(None)
-            degradation = model.degradation
-            if degradation.decline and now < degradation.judged_since:
-                degradation.judged_since = now
-            if degradation.former_weights is not None:
-                self._follow(now, model, self._lost(model, degradation.former_weights))
-            odds = PRIOR_ODDS * math.exp(min(degradation.decline, MODEL_THRESHOLD))
-            degradation.doubt = MARGIN_FALL * odds / (1 + odds)
-            if degradation.decline == 0:
-                degradation.calm_weights = weights
-            if (outlier := _outlier(model)) is None:
-                if degradation.decline > MODEL_THRESHOLD:
-                    self._suspect(now, model)
-            elif outlier.decline > SERVER_THRESHOLD:
-                outlier.degrade(now + SERVER_OUT_S)
-                _start_afresh(model)
+            model.margin = ordered_margin(model.rank, len(self._models))
+            # Scores teach a fall within seconds by themselves, and agreement only in minutes.
+            if not model.scale.is_telling:
+                model.margin -= model.degradation.markdown
 
-    def forget(self) -> None:
+    def share(self) -> Histories:
+        return self._history.share(), self._styles.history.share()
+
+    def save(self) -> Histories:
+        return self._history.save(), self._styles.history.save()
+
+    def absorb(self, histories: Histories) -> None:
+        """Take in what another router shared, or what was saved."""
+        self._history.absorb(histories[0])
+        self._styles.history.absorb(histories[1])
+
+    def _review(self, now: float, has_outlier: list[bool]) -> None:
+        starts, recent = self._history.stretches()
+        before, loadings = recent[-1] - recent, self._loadings()
         for model in self._models:
-            model.degradation = Degradation()
-            for server in model.servers:
-                server.decline = 0.0
-                server.degrade(None)
+            if model.name in self._cases:
+                self._follow(now, model, starts, recent, loadings[model.rank])
+        # What a degraded model does to a measure is no news of the others.
+        degraded = [model.rank for model in self._models if model.degradation.is_degraded]
+        loadings *= ~loadings[degraded].any(axis=0)
+        fit = self._fit(recent, before, loadings)
+        for model in self._models:
+            certainties = _certainties(model, starts, fit)
+            best = int(certainties.argmax())
+            model.degradation.audit_rate = 1.0 if certainties[best] > SUSPECTED else 0.0
+            if model.degradation.is_degraded:
+                model.degradation.audit_rate = RECOVERY_AUDITS
+            elif certainties[best] > 1 and not has_outlier[model.rank]:
+                fall = float(fit.fall[best, model.rank])
+                self._cases[model.name] = _Case(starts[best], before[best], fall, now)
+                model.degradation.is_degraded = True
+                model.degradation.markdown = MARGIN_A_FALL * fall
 
-    def _suspect(self, now: float, model: ModelState) -> None:
-        degradation = model.degradation
-        is_measured = self._regression.precisions[model.position] >= MEASURED
-        if (
-            degradation.former_weights is None
-            and is_measured
-            and now > degradation.judged_since + SETTLING_S
-        ):
-            degradation.former_weights = degradation.calm_weights
-        if not degradation.is_degraded:
-            self._regression.reopen(model.position, REOPENED)
-            if all(
-                other.degradation.decline < degradation.decline / 2 for other in self._others(model)
-            ):
-                self._regression.weights[model.position] -= MARKDOWN
-        degradation.suspected_at = now
-        _start_afresh(model)
+    def _follow(
+        self, now: float, model: ModelState, starts: list[float], recent: Sums, loadings: Sums
+    ) -> None:
+        case = self._cases[model.name]
+        stretches = max(sum(start >= case.since for start in starts), 1)
+        former = np.pad(case.former, ((0, recent.shape[1] - len(case.former)), (0, 0)))
+        falls, errors, _ = self._fit(recent[:stretches], former[None], loadings[None])
+        for latest in np.flatnonzero(errors < FOLLOWED_ERROR)[:1].tolist():
+            case.fall, case.measured_at = float(falls[latest, 0]), starts[latest]
+        age_s = now - case.measured_at
+        model.degradation.markdown = MARGIN_A_FALL * case.fall * math.exp(-age_s / FADING_S)
+        if (falls + RECOVERY_CONFIDENCE * errors).min() < RECOVERED or age_s > CLOSED_S:
+            del self._cases[model.name]
+            model.degradation.is_degraded, model.degradation.markdown = False, 0.0
+            rows = [row for key, row in self._history.rows.items() if model.name in key[2:]]
+            self._history.erase(rows, case.since)
+            recent[:, rows] = 0
+            if not model.scale.is_telling:
+                # What was learned of it meanwhile would keep it idle, and so never be corrected.
+                self._regression.forget(np.array([model.position]))
 
-    def _follow(self, now: float, model: ModelState, lost: float) -> None:
-        degradation = model.degradation
-        degradation.is_degraded = lost > (RECOVERED if degradation.is_degraded else DEGRADED)
-        degradation.idle_ticks += 1
-        if degradation.is_degraded and degradation.idle_ticks > IDLE_TICKS:
-            self._regression.weights[model.position] += FORGIVENESS
-        if not degradation.is_degraded and now - degradation.suspected_at > SUSPICION_S:
-            degradation.former_weights = None
+    def _loadings(self) -> Sums:
+        """A row for each model and one for harder jobs: how much each measure falls with it."""
+        for key in list(self._history.rows)[len(self._columns) :]:
+            self._columns.append(self._measures.setdefault(key[1:], len(self._measures)))
+        ranks: dict[object, int] = {model.name: model.rank for model in self._models}
+        loadings = np.zeros((len(ranks) + 1, len(self._measures)))
+        for column, (measure, *names) in enumerate(self._measures):
+            if all(name in ranks for name in names):
+                table = _LOADINGS
+                if len(names) > 1 and names[-1] == names[-2]:
+                    table, names = _TWICE, names[:-1]
+                loadings[-1, column], *shares = table[int(measure)]
+                # A model that is named twice counts by its first place.
+                for name, share in zip(names[::-1], shares[::-1], strict=True):
+                    loadings[ranks[name], column] = share
+        return loadings
 
-    def _others(self, model: ModelState) -> list[ModelState]:
-        return [other for other in self._models if other is not model]
-
-    def _lost(self, model: ModelState, former: dict[int, float]) -> float:
-        """The least margin that it has lost to any other model. Harder jobs lower them all."""
-        weights = self._regression.weights
-        falls = [
-            former.get(other.position, 0.0) - weights[other.position]
-            for other in self._others(model)
-        ]
-        return float(
-            former.get(model.position, 0.0) - weights[model.position] - max(falls, default=0.0)
+    def _fit(self, recent: Sums, before: Sums, loadings: Sums) -> _Fit:
+        """Weighted least squares, for one explanation at a time."""
+        to_measures = np.eye(len(self._measures))[self._columns]
+        counts = recent[..., :1] + 1e-9, before[..., :1] + 1e-9
+        weights = (1 / (1 / counts[0] + 1 / counts[1]))[..., 0]
+        count = weights @ to_measures
+        new, new_squares, old, old_squares = (
+            (weights * sums[..., n] / total[..., 0]) @ to_measures / count
+            for sums, total in zip((recent, before), counts, strict=True)
+            for n in (1, 2)
         )
+        variance = (new_squares + old_squares) / 2 - ((new + old) / 2) ** 2
+        # Shrinking the falls of small samples keeps their tails as light as a normal's.
+        falls = (old - new) / np.sqrt(np.maximum(variance, 1e-4)) * count / (count + _PRIOR_COUNT)
+        precisions = 1 / (1 / count + WANDER**2)
+        information = precisions @ (loadings**2).T + 1e-12
+        fall = (precisions * falls) @ loadings.T / information
+        error = np.sqrt((precisions**2 / count) @ (loadings**2).T + 1e-12) / information
+        return _Fit(fall, error, np.maximum(fall, 0) ** 2 * information)
 
 
-def _outlier(model: ModelState) -> Server | None:
-    """The server, if any, whose decline explains the evidence better than its model's does."""
-    servers = [server for server in model.servers if server.counted_slots]
-    if len(servers) < 2:
-        return None
-    worst, runner_up = heapq.nlargest(2, servers, key=lambda server: server.decline)
-    return worst if worst.decline > max(model.degradation.decline, 2 * runner_up.decline) else None
+def _certainties(model: ModelState, starts: list[float], fit: _Fit) -> Sums:
+    """For each stretch, the evidence that the model fell at its start, where 1 is enough."""
+    own = model.rank
+    surplus = (fit.fall[:, own] - LEAST_FALL) / fit.error[:, own]
+    leads = fit.explained[:, own, None] - np.delete(fit.explained, own, axis=1)
+    # If it takes part in all that is measured, harder jobs explain as much, but are less likely.
+    leads[:, -1] += (LEAST_LEAD + HANDICAP * fit.explained[:, -1]) * (surplus > 2 * CONFIDENCE)
+    if (changed_at := model.degradation.changed_at) is not None:
+        # Something is known to have befallen this model then, so less evidence will do.
+        then = np.abs(np.array(starts) - changed_at).argmin()
+        surplus[then] += CHANGE_CREDIT
+        leads[then] += 2 * LEAST_LEAD
+    certainties: Sums = np.minimum(surplus / CONFIDENCE, leads.min(axis=1) / LEAST_LEAD)
+    return certainties
 
 
-def _start_afresh(model: ModelState) -> None:
-    model.degradation.decline = 0.0
-    for server in model.servers:
-        server.decline = 0.0
+def _stratum(draft: Draft, band: float, is_first: bool = True) -> int:
+    """Which model gets the hard steps changes with the load, so like is compared with like."""
+    step = draft.run.step
+    ease = step.job.forecast.ease.mean - SIZE_HARDSHIP * step.job.forecast.size.mean
+    return _hash(step.request.kind, round(bounded(ease / band, 4)), is_first)
+
+
+@lru_cache(CACHED)
+def _hash(*labels: object) -> int:
+    return crc32(ascii(labels).encode()) % STRATA

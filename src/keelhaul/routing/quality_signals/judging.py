@@ -5,8 +5,8 @@ import math
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft, Signals, Step
 from keelhaul.routing.prediction.quality import Quality
+from keelhaul.routing.quality_signals import server_decline
 from keelhaul.routing.quality_signals.calibration import Calibration
-from keelhaul.routing.quality_signals.decline import Declines
 from keelhaul.routing.quality_signals.validity import Validity
 from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, Limits
@@ -25,12 +25,9 @@ OWN_NOISE = 0.85
 
 
 class Judge:
-    def __init__(
-        self, quality: Quality, declines: Declines, validity: Validity, calibration: Calibration
-    ) -> None:
+    def __init__(self, quality: Quality, validity: Validity, calibration: Calibration) -> None:
         self._calibration = calibration
         self._validity = validity
-        self._declines = declines
         self._quality = quality
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
@@ -79,7 +76,7 @@ class Judge:
         by_score, scored = _read_score(score, bias, model.scale, forecast, unscored)
         draft.evidence = by_length * by_score
         if best is None or model is not best.run.choice.model:
-            self._declines.note_score(draft.run.host, unscored, scored)
+            server_decline.note_score(draft.run.host, unscored, scored)
         # Surprises are few and say the most, so none is passed over and each stands for itself.
         if abs(scored - unscored) > SURPRISE:
             weight = 1

@@ -1,6 +1,5 @@
 """Compares the final answers of a step's outputs: to choose among them, and to learn from them."""
 
-import math
 from collections.abc import Sequence
 
 from keelhaul.jobs.result import Decision
@@ -9,12 +8,29 @@ from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Choice, Draft, Step
 from keelhaul.routing.prediction.quality import Quality
-from keelhaul.routing.quality_signals.agreement import Agreement, first_repeat
+from keelhaul.routing.quality_signals import server_decline
+from keelhaul.routing.quality_signals.agreement import (
+    Agreement,
+    first_repeat,
+    next_voter,
+    pattern_of,
+)
 from keelhaul.routing.quality_signals.calibration import Calibration
-from keelhaul.routing.quality_signals.decline import MARGIN_FALL, Declines
-from keelhaul.routing.quality_signals.final_answer import final_answer
+from keelhaul.routing.quality_signals.decline import Declines
+from keelhaul.routing.quality_signals.final_answer import SHORT_CHARS, final_answer
+from keelhaul.routing.quality_signals.vote_posterior import (
+    PARTS,
+    Pattern,
+    log_ratio,
+    posterior,
+    rounded,
+    worth_of_asking,
+)
 from keelhaul.routing.statistics import probability
+from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import Prospect
+from keelhaul.routing.statistics.sampler import Sampler
 
 # About this part of the uncertainty in whether an output is right is removed by other answers.
 REVEALED = 0.5
@@ -23,8 +39,6 @@ REVEALED = 0.5
 ANCHOR = 0.3
 # The pull stops growing at this distance, so that clear evidence overcomes it.
 ANCHOR_REACH = 0.3
-# The step in a margin by which the likelihood is differentiated.
-NUDGE = 0.001
 
 
 class Voting:
@@ -35,11 +49,16 @@ class Voting:
         self._quality = quality
         self._calibration = calibration
         self._declines = declines
+        self._sampler = Sampler()
+
+    def tick(self) -> None:
+        self._sampler.tick()
+        self._agreement.refresh()
 
     def read(self, draft: Draft, teaches: bool) -> None:
         """Find the output's answer, if it will be compared or will teach where answers occur."""
         step, model = draft.run.step, draft.run.choice.model
-        teaches = teaches and step.best is None
+        teaches = teaches and step.best is None and step.original is None
         if step.comparison is None and not (
             teaches and self._agreement.should_look(step.job.forecast, step.index)
         ):
@@ -50,14 +69,14 @@ class Voting:
         if step.comparison is None:
             return
         if answer is not None:
-            margin = draft.prospect.margin - model.degradation.doubt
-            draft.vote = Vote(model.position, margin, answer, draft.evidence)
+            draft.vote = _vote(model, draft.prospect, draft.evidence, answer)
         elif step.comparison.is_trusted:
             draft.evidence *= self._agreement.evidence_of_no_answer(step.comparison, model.position)
 
     def count(self, step: Step) -> None:
         """Let the answers so far decide which output is best. Side requests' outputs join in."""
-        if step.comparison is None or not step.comparison.is_trusted or step.best is None:
+        comparison = step.comparison
+        if comparison is None or not comparison.is_trusted or step.best is None:
             return
         for draft in step.voters:
             if draft not in step.drafts:
@@ -65,27 +84,25 @@ class Voting:
                 step.attempts += 1
         if len(step.drafts) < 2 or not step.voters:
             return
-        chances = self._agreement.posterior(step.comparison, step.votes).chances()
-        for draft, vote in zip(step.voters, step.votes, strict=True):
-            draft.group = step.comparison.groups[vote.answer] + 1
-            draft.evidence = probability.evidence_for(
-                draft.prospect.chance, chances[draft.group - 1]
-            )
+        pattern = pattern_of(comparison, step.votes)
+        chances = posterior(comparison.collision, pattern).chances
+        for draft, (_, group) in zip(step.voters, pattern, strict=True):
+            draft.group = group + 1
+            draft.evidence = probability.evidence_for(draft.prospect.chance, chances[group])
         # Of outputs with one answer, the likeliest model's is taken to explain it best.
-        step.best = max(step.drafts, key=lambda d: (round(d.confidence, 4), d.prospect.chance))
+        step.best = max(step.drafts, key=lambda d: (round(1e4 * d.confidence), d.prospect.chance))
 
     def worths(self, step: Step, choices: Sequence[Choice]) -> list[float]:
         """How much one more answer from each model would add to the step's chance."""
         assert step.comparison is not None
-        comparison, votes, habit = step.comparison, step.votes, self._agreement.habit
-        posterior = self._agreement.posterior(comparison, votes)
-        return [
-            comparison.answered
-            * posterior.worth_of_asking(
-                c.prospect.margin, habit(comparison, votes, c.model.position)
-            )
-            for c in choices
-        ]
+        comparison, votes, worths = step.comparison, step.votes, []
+        pattern = pattern_of(comparison, votes)
+        for choice in choices:
+            margin = rounded(choice.prospect.margin)
+            voter = next_voter(comparison, votes, pattern, choice.model.position, margin)
+            worth = worth_of_asking(comparison.collision, pattern, voter)
+            worths.append(comparison.answered * worth)
+        return worths
 
     def recall(
         self,
@@ -98,78 +115,83 @@ class Voting:
         if (comparison := self._agreement.comparison(forecast, index)) is None:
             return None
         prospects = self._quality.prospects(forecast, index, [model for model, _ in drafts])
-        votes, committed = [], 0
+        votes: list[Vote] = []
+        committed = 0
         for model, decision in drafts:
             if decision.answer:
                 is_committed = decision.outcome == "committed"
-                committed = decision.answer if is_committed else committed
-                margin, own = prospects[model].margin, evidence if is_committed else 1.0
-                votes.append(Vote(model.position, margin, decision.answer, own))
-        return self._agreement.posterior(comparison, votes).chances()[comparison.groups[committed]]
+                committed = len(votes) if is_committed else committed
+                own = evidence if is_committed else 1.0
+                votes.append(_vote(model, prospects[model], own, decision.answer))
+        pattern = pattern_of(comparison, votes)
+        return posterior(comparison.collision, pattern).chances[pattern[committed][1]]
 
     def conclude(self, step: Step) -> None:
         """Learn from the answers, once the step is committed and its side requests have ended."""
-        comparison, voters, votes = step.comparison, step.voters, step.votes
-        step.voters = []
-        if comparison is None or len(votes) < 2:
+        if step.comparison is None or len(step.voters) < 2:
+            step.voters.clear()
             return
-        self._agreement.learn(comparison, votes)
-        if not comparison.is_trusted:
+        comparison, drafts, votes = step.comparison, step.voters, step.votes
+        step.voters, teaches = [], self._sampler.draw() > 0
+        texts = [draft.completion.text for draft in drafts]
+        copies = [
+            comparison.is_reworded and len(text) > SHORT_CHARS and text in texts[:n]
+            for n, text in enumerate(texts)
+        ]
+        if teaches:
+            self._agreement.learn(comparison, votes, texts[0] == texts[1])
+        if not comparison.is_trusted or (copies[1] and votes[0].model == votes[1].model):
             return
+        pattern, collision = pattern_of(comparison, votes), comparison.collision
+        # A copy confirms nothing, so a model that begins to serve another's weights loses ground.
+        groups = [-1 if copies[n] else group for n, (_, group) in enumerate(pattern)]
+        self._declines.note_answers(drafts, groups)
+        if any(copies):
+            return
+        fall = -rounded(server_decline.MARGIN_FALL)
+        for n, draft in enumerate(drafts):
+            server_decline.note(draft.run.host, log_ratio(collision, pattern, n, fall))
         # A model that agrees with itself may be right or merely set in its ways. So models are
         # judged only by the answers that came before any was asked again.
-        drafts = voters[: first_repeat(votes)]
-        if len(drafts) > 1:
-            self._judge_models(step, comparison, drafts, votes[: len(drafts)])
-        elif voters[0].run.host is not voters[1].run.host:
-            first, second = votes[:2]
-            fallen = [first._replace(margin=first.margin - MARGIN_FALL), second]
-            ratio = self._log_likelihood(comparison, fallen) - self._log_likelihood(
-                comparison, votes[:2]
-            )
-            for draft in voters[:2]:
-                self._declines.note_among_peers(draft.run.host, ratio)
+        if teaches and (fresh := first_repeat(votes)) > 1:
+            self._teach(step, comparison, drafts[:fresh], votes[:fresh])
 
-    def _judge_models(
+    def _teach(
         self, step: Step, comparison: Comparison, drafts: list[Draft], votes: list[Vote]
     ) -> None:
         forecast, models = step.job.forecast, [draft.run.choice.model for draft in drafts]
         # Many steps are in flight at once, and must not all correct the same outdated prediction.
         prospects = list(self._quality.prospects(forecast, step.index, models).values())
-        votes = [v._replace(margin=p.margin) for v, p in zip(votes, prospects, strict=True)]
-        chances = self._agreement.posterior(comparison, votes).chances()
+        for n, (draft, prospect) in enumerate(zip(drafts, prospects, strict=True)):
+            shift = rounded(prospect.margin) - rounded(draft.run.choice.prospect.margin)
+            votes[n] = votes[n]._replace(margin=votes[n].margin + shift)
+        pattern = pattern_of(comparison, votes)
+        chances = posterior(comparison.collision, pattern).chances
         level = sum([prospect.learned for prospect in prospects]) / len(prospects)
-        for draft, model, vote, prospect in zip(drafts, models, votes, prospects, strict=True):
+        for n, (model, prospect) in enumerate(zip(models, prospects, strict=True)):
             model.compared = True
-            own = probability.judged(prospect.chance, vote.evidence)
-            verdict = chances[comparison.groups[vote.answer]] - own, REVEALED * own * (1 - own)
-            self._calibration.learn(model, draft.signals, verdict, of_output=True)
-            self._declines.note(
-                draft.run.host, self._log_ratio(comparison, votes, model, -MARGIN_FALL)
-            )
-            curvature = REVEALED * probability.information(prospect.margin)
-            gradient = self._log_ratio(comparison, votes, model, NUDGE) / NUDGE
-            gradient -= (
-                ANCHOR * curvature * probability.bounded(prospect.learned - level, ANCHOR_REACH)
-            )
-            lesson = gradient / prospect.deviation, curvature / prospect.deviation**2
+            own = probability.chance(votes[n].margin / PARTS)
+            verdict = chances[pattern[n][1]] - own, REVEALED * own * (1 - own)
+            self._calibration.learn(model, drafts[n].signals, verdict, of_output=True)
+            gradient, curvature = _lesson(comparison.collision, pattern, n, prospect)
+            pull = ANCHOR * probability.bounded(prospect.learned - level, ANCHOR_REACH)
+            lesson = gradient - pull * curvature * prospect.deviation, curvature
             self._quality.learn(forecast, step.index, model, lesson)
             forecast.ease.learn(model.position, lesson)
 
-    def _log_ratio(
-        self, comparison: Comparison, votes: list[Vote], model: ModelState, shift: float
-    ) -> float:
-        """How much likelier the answers would be if the model's margin were higher by `shift`."""
-        shifted = [
-            vote._replace(margin=vote.margin + shift) if vote.model == model.position else vote
-            for vote in votes
-        ]
-        return self._log_likelihood(comparison, shifted) - self._log_likelihood(comparison, votes)
 
-    def _log_likelihood(self, comparison: Comparison, votes: list[Vote]) -> float:
-        """Of the answers' pattern, given what each output showed by itself."""
-        alone = [1 + probability.chance(vote.margin) * (vote.evidence - 1) for vote in votes]
-        return math.log(self._agreement.posterior(comparison, votes).likelihood / math.prod(alone))
+def _vote(model: ModelState, prospect: Prospect, evidence: float, answer: int) -> Vote:
+    margin = prospect.margin
+    if evidence != 1:
+        margin = probability.probit(probability.judged(prospect.chance, evidence))
+    return Vote(model.position, rounded(margin), answer)
+
+
+def _lesson(collision: float, pattern: Pattern, index: int, prospect: Prospect) -> Lesson:
+    """What the answers showed of one attempt's margin."""
+    rise = log_ratio(collision, pattern, index, 1) - log_ratio(collision, pattern, index, -1)
+    curvature = REVEALED * probability.information(prospect.margin)
+    return rise * PARTS / 2 / prospect.deviation, curvature / prospect.deviation**2
 
 
 def _answer(completion: Completion) -> int | None:
