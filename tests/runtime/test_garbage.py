@@ -17,8 +17,9 @@ async def collecting(monkeypatch):
     monkeypatch.setattr(garbage, "_LOOK_S", 0.01)
     monkeypatch.setattr(garbage, "_UNSEEN_S", 0.05)
     monkeypatch.setattr(garbage, "_LONGEST_GAP_S", 0.01)
-    task = asyncio.create_task(garbage.collect_garbage())
-    yield
+    waiters = []
+    task = asyncio.create_task(garbage.collect_garbage(lambda: len(waiters)))
+    yield waiters
     task.cancel()
     gc.unfreeze()
     gc.enable()
@@ -32,14 +33,17 @@ async def test_a_steady_flow_of_cycles_is_noticed_and_collected(collecting):
             await asyncio.sleep(0.001)
 
 
-async def test_a_cycle_that_was_set_aside_goes_when_memory_grows(collecting, monkeypatch):
+async def test_all_is_scanned_only_after_growth_that_waiters_do_not_explain(collecting, monkeypatch):
     cycle = Cycle()
     gone = weakref.ref(cycle)
     await asyncio.sleep(0.2)
     del cycle
-    await asyncio.sleep(0.1)
+    collecting += range(100_000)
+    grown_kib = garbage._peak_kib() + (1 << 20)
+    monkeypatch.setattr(garbage, "_peak_kib", lambda: grown_kib)
+    await asyncio.sleep(0.3)
     assert gone() is not None
-    monkeypatch.setattr(garbage, "_peak_kib", lambda: 1 << 40)
+    collecting.clear()
     async with asyncio.timeout(60):
         while gone() is not None:
             await asyncio.sleep(0.01)

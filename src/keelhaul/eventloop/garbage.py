@@ -1,40 +1,38 @@
 """Collects cyclic garbage in short pauses, and only while there is any.
 
 Left alone, the collector scans every job in flight every few seconds, which stops a worker for a
-tenth of a second. Nearly everything here is freed by reference counts, and even scanning each new
-object once takes a twentieth of a worker's time. So only the objects made in a short sample period
-are scanned, and the others are frozen unscanned unless the sample held garbage. All are scanned
-when memory has grown or minutes have passed.
+tenth of a second or much more. Nearly everything here is freed by reference counts, and even one
+look at each new object takes a twentieth of a worker's time. So a sample of them gets a look, and
+the others are set aside unseen unless the sample held garbage. All are scanned only when memory has
+grown by more than the work in hand explains.
 """
 
 import asyncio
 import gc
-import random
 import resource
 import time
+from collections.abc import Callable
 
 _LOOK_S = 0.1
-# The time between samples, while the samples hold no garbage.
+# Between samples, while they hold no garbage.
 _UNSEEN_S = 1.9
-# The largest share of the time to spend scanning. In a flood each scan meets thousands of requests
-# in flight, so scans become rarer.
+# Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
 _MOST_SHARE = 0.02
-# The gap has a bound, because while jobs pile up a longer gap means a longer scan, and so a longer
-# gap again.
+# While jobs pile up, a longer gap means a longer look, and so a longer gap again.
 _LONGEST_GAP_S = 0.3
-# The interval is drawn at random, so that nodes which start together do not pause together.
-_FULL_SCAN_S = (300, 600)
 _GROWTH_KIB = 256 << 10
+# A waiter takes about 16 KiB, and a job less. A scan of 8,000 waiters takes long enough to lose an
+# election, so growth that they explain is scanned once they have gone, when that is quick.
+_ITEM_KIB = 24
 
 
-async def collect_garbage() -> None:
-    """Runs until cancelled."""
+async def collect_garbage(items_in_hand: Callable[[], int] = lambda: 0) -> None:
+    """Runs until cancelled. The items are a process's waiters and jobs."""
     gc.disable()
     gc.freeze()
     while True:
-        due_at = time.monotonic() + random.uniform(*_FULL_SCAN_S)
         most_kib = _peak_kib() + _GROWTH_KIB
-        while time.monotonic() < due_at and _peak_kib() < most_kib:
+        while _peak_kib() < most_kib + _ITEM_KIB * items_in_hand():
             began_at = time.thread_time()
             found = gc.collect(0)
             gap_s = (time.thread_time() - began_at) / _MOST_SHARE

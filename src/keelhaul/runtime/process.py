@@ -111,13 +111,18 @@ class Process(ABC):
         try:
             async with asyncio.TaskGroup() as tasks:
                 loops = self._start_working(tasks), self._reload_on_signal(), self._discover()
-                running = [tasks.create_task(each) for each in (*loops, collect_garbage())]
+                collecting = collect_garbage(lambda: self._items_in_hand(api))
+                running = [tasks.create_task(each) for each in (*loops, collecting)]
                 await self._stop.wait()
                 await self._stop_working(api)
                 for task in running:
                     task.cancel()
         except* (OSError, CannotStart) as errors:
             raise CannotStart(str(_first(errors))) from errors
+
+    def _items_in_hand(self, api: ApiServer) -> int:
+        executors = self.service.worker.executors.values() if self.service.worker else ()
+        return len(api.shared.waiting) + sum(len(executor.core.runs) for executor in executors)
 
     async def _start_working(self, tasks: asyncio.TaskGroup) -> None:
         service, workers, layout = self.service, self._workers, await self.join()
