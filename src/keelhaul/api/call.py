@@ -109,30 +109,32 @@ class Call:
         if not self.shared.capacity.waiters.fits(self.tenant, 1):
             raise unavailable("This key's share of the node's waiters is in use.")
 
-    @contextlib.contextmanager
-    def waiting(self) -> Iterator[None]:
+    def waiting(self) -> contextlib.AbstractContextManager[None]:
         """Take a waiter's place. The block raises a Problem if the key goes or the node stops."""
         self.release()
-        self.shared.waiting.add(self)
-        self.shared.capacity.waiters.add(self.tenant, 1)
-        try:
-            with self.until_hang_up():
-                yield
-        finally:
-            self.shared.capacity.waiters.add(self.tenant, -1)
-            self.shared.waiting.remove(self)
+        return self.until_hang_up(is_waiter=True)
 
     @contextlib.contextmanager
-    def until_hang_up(self) -> Iterator[None]:
+    def until_hang_up(self, *, is_waiter: bool = False) -> Iterator[None]:
         """The block raises ConnectionError if the client goes away. It must change nothing."""
         if not self.connection.connected:
             raise ConnectionResetError
         self.connection.on_hang_up = self._hung_up
+        self._task = task = asyncio.current_task()
+        if is_waiter:
+            self.shared.waiting.add(self)
+            self.shared.capacity.waiters.add(self.tenant, 1)
         try:
-            with self._interruptible():
-                yield
+            yield
+        except asyncio.CancelledError:
+            if task is None or self._interruption is None or task.uncancel():
+                raise
+            raise self._interruption from None
         finally:
-            self.connection.on_hang_up = None
+            self._task = self._interruption = self.connection.on_hang_up = None
+            if is_waiter:
+                self.shared.capacity.waiters.add(self.tenant, -1)
+                self.shared.waiting.remove(self)
 
     def interrupt(self, cause: Exception) -> None:
         """Make the call's wait or upload raise `cause`."""
@@ -142,18 +144,6 @@ class Call:
 
     def _hung_up(self) -> None:
         self.interrupt(ConnectionResetError())
-
-    @contextlib.contextmanager
-    def _interruptible(self) -> Iterator[None]:
-        self._task = task = asyncio.current_task()
-        try:
-            yield
-        except asyncio.CancelledError:
-            if task is None or self._interruption is None or task.uncancel():
-                raise
-            raise self._interruption from None
-        finally:
-            self._task = self._interruption = None
 
     # The request's body
 
@@ -165,7 +155,7 @@ class Call:
             if http.content.is_eof():
                 # The usual case: it came with the headers, so no timer is needed.
                 return http.content.read_nowait()
-            with self._interruptible():
+            with self.until_hang_up():
                 body = await self._arriving_body()
         except TimeoutError:
             detail = (

@@ -171,7 +171,8 @@ class Front:
     async def _read(self, read: Read) -> JobState:
         shard, until = self._shard(read), self._now() + read.wait_s
         signals = self._jobs.ended if read.after_version is None else self._jobs.changed
-        if read.wait_s and self._is_proposed(shard, read.key_hash):
+        is_unknown = read.wait_s and self._jobs.live(shard, read.key_hash) is None
+        if is_unknown and self._is_proposed(shard, read.key_hash):
             await self._jobs.changed.wait(read.key_hash, _COMMIT_NEWS_S)
         while True:
             # The wait comes before the read index, so a long poll usually needs no read index at

@@ -245,12 +245,12 @@ class NodeService:
 
         return await asyncio.gather(*map(ask, range(self._started().layout.partitions)))
 
-    async def _ask(
+    def _ask(
         self,
         partition: int,
         request: requests.Request,
         result: type[_T],
         *,
         wait_s: float = 0.0,
-    ) -> _T:
-        return await self._started().ask(partition, request, result, wait_s)
+    ) -> Awaitable[_T]:
+        return self._started().ask(partition, request, result, wait_s)
