@@ -33,7 +33,7 @@ async def test_a_steady_flow_of_cycles_is_noticed_and_collected(collecting):
             await asyncio.sleep(0.001)
 
 
-async def test_all_is_scanned_only_after_growth_that_waiters_do_not_explain(collecting, monkeypatch):
+async def test_a_full_scan_follows_growth_that_waiters_do_not_explain(collecting, monkeypatch):
     cycle = Cycle()
     gone = weakref.ref(cycle)
     await asyncio.sleep(0.2)
