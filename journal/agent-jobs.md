@@ -76,6 +76,13 @@ the virtual clock, `keelhaul load --skips` and `keelhaul chaos` all run the exec
 After a fail-over, the running step's span begins when the job did, since the new leader does not know better. Spans that a
 killed process had not yet sent are lost.
 
+On one node at 50 jobs a second, three alternating runs on a busy machine took 2.88, 3.07 and 3.16 ms of CPU a step with spans off,
+3.29, 3.52 and 3.20 with all on, and 3.12, 3.38 and 3.14 with 1% sampled.
+
+## The Node client
+
+The test pins `openai` 6, which runs on Node 20. The same script passed with 7.83.0 on Node 22.
+
 ## Lists by workflow
 
 The workflow is a column of the catalog, with no index. An index would cost each job a write and about 30 bytes, for a query
