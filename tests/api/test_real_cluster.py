@@ -66,6 +66,15 @@ async def test_a_job_is_the_same_at_every_node_until_it_is_deleted(nodes):
     assert (await nodes[0].ask("POST", "/v1/jobs", json=JOB, headers=key)).status == 202
 
 
+async def test_a_quiet_event_stream_has_heartbeats_and_then_its_news(nodes):
+    path = (await nodes[0].ask("POST", "/v1/jobs", json=JOB | {"open": True})).headers["Location"]
+    async with nodes[1].http.get(f"{nodes[1].url}{path}/events") as events:
+        before = await events.content.readuntil(b": waiting\n\n")
+        assert b"data: \n" not in before
+        await nodes[2].ask("POST", f"{path}/cancel")
+        assert b'"code":"cancelled"' in (await events.read()).splitlines()[-2]
+
+
 async def test_a_running_job_can_be_cancelled_but_not_deleted(nodes):
     path = (await nodes[0].ask("POST", "/v1/jobs", json=LONG_JOB)).headers["Location"]
     waiting = asyncio.create_task(nodes[1].ask("GET", f"{path}?wait=300"))

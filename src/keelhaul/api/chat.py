@@ -171,7 +171,7 @@ async def _outcome(
 ) -> Outcome:
     try:
         with call.waiting():
-            while (ended := await next_change(call, chat.job_id, None)) is None:
+            while (ended := await next_change(call, chat.job_id)) is None:
                 if heartbeat is not None:
                     await heartbeat()
     except Problem as problem:

@@ -21,9 +21,11 @@ HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
 _PATIENCE_S = 5.0
 _PAUSE_S = 0.2
+# No job passes this one, so only its end is news.
+_NO_VERSION = 1 << 62
 
 
-async def next_change(call: Call, job_id: str, after_version: int | None) -> Rendered | None:
+async def next_change(call: Call, job_id: str, after_version: int = _NO_VERSION) -> Rendered | None:
     """The job once it has ended or passed that version, or None when a heartbeat is due."""
     failing_since = None
     while True:
@@ -36,7 +38,7 @@ async def next_change(call: Call, job_id: str, after_version: int | None) -> Ren
             # A cut-off node answers at once, which must not become a busy loop.
             await asyncio.sleep(_PAUSE_S)
         else:
-            is_news = job.ended or (after_version is not None and job.version > after_version)
+            is_news = job.ended or job.version > after_version
             return job if is_news else None
 
 

@@ -107,6 +107,7 @@ class Service(Protocol):
         """Return the job once it has ended or passed `after_version`, or when `wait_s` is up.
 
         Without `after_version`, an open job that waits for more steps is returned too.
+        With it, a job that has not passed that version may come with an empty `json`.
         """
 
     def watch(self, job_id: str, tenant: str | None) -> DraftWatcher:

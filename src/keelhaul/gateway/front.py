@@ -78,7 +78,16 @@ class Front:
             )
 
     async def read(self, read: Read) -> Rendered:
-        return (await self._read(read)).render(with_request=read.with_request)
+        shard, until = self._shard(read), self._now() + read.wait_s
+        is_unknown = read.wait_s and self._jobs.live(shard, read.key_hash) is None
+        if is_unknown and self._is_proposed(shard, read.key_hash):
+            await self._jobs.changed.wait(read.key_hash, _COMMIT_NEWS_S)
+        # The wait comes first, so a long poll usually needs no read index at all.
+        has_news = await self._wait(shard, read, until)
+        if not has_news and read.after_version is not None and self._is_fresh(shard):
+            # A stream only sends a heartbeat then, which is not worth a read index and the text.
+            return Rendered(read.job_id, read.after_version, False, b"")
+        return (await self._read(read, until)).render(with_request=read.with_request)
 
     async def cancel(self, job: Read) -> Rendered:
         async with in_time() as doubt:
@@ -168,19 +177,20 @@ class Front:
                     raise Problem(422, "key_reused", "This key was used with another body.")
                 return job.render(), False
 
-    async def _read(self, read: Read) -> JobState:
-        shard, until = self._shard(read), self._now() + read.wait_s
+    async def _wait(self, shard: int, read: Read, until: float) -> bool:
+        """Until this replica has what the reader wants. False if the time ran out first."""
         signals = self._jobs.ended if read.after_version is None else self._jobs.changed
-        is_unknown = read.wait_s and self._jobs.live(shard, read.key_hash) is None
-        if is_unknown and self._is_proposed(shard, read.key_hash):
-            await self._jobs.changed.wait(read.key_hash, _COMMIT_NEWS_S)
+        while self._keeps_waiting(shard, read):
+            if (left_s := until - self._now()) <= 0:
+                return False
+            if self.closing:
+                raise unavailable("This node is stopping.")
+            await signals.wait(read.key_hash, left_s)
+        return True
+
+    async def _read(self, read: Read, until: float | None = None) -> JobState:
+        shard, until = self._shard(read), until or self._now()
         while True:
-            # The wait comes before the read index, so a long poll usually needs no read index at
-            # all.
-            while self._keeps_waiting(shard, read) and (left_s := until - self._now()) > 0:
-                if self.closing:
-                    raise unavailable("This node is stopping.")
-                await signals.wait(read.key_hash, left_s)
             async with in_time(min(0.0, until - self._now())):
                 history = await self._find_current(shard, read)
                 if history is None:
@@ -190,7 +200,8 @@ class Front:
             if job.ended or is_wanted or self._now() >= until:
                 return job
             if shard in self._condition.out_of_step:
-                await signals.wait(read.key_hash, _OUT_OF_STEP_POLL_S)
+                await self._jobs.changed.wait(read.key_hash, _OUT_OF_STEP_POLL_S)
+            await self._wait(shard, read, until)
 
     async def _unpack(self, shard: int, history: list[Entry]) -> JobState:
         job = await self._jobs.unpack(history)
@@ -207,12 +218,10 @@ class Front:
         return state
 
     async def _find_current(self, number: int, read: Read) -> list[Entry] | None:
-        shard = self._replica.shards[number]
-        fresh = self._replica.up and self._now() - shard.current_at < _FRESH_S
         live = self._jobs.live(number, read.key_hash)
         # No read index is needed for an ended job, which never changes. Nor is one needed for a
         # stream's next version, since the stream's first read had one.
-        will_do = fresh and (live is None or _is_news(live_version(live), read))
+        will_do = self._is_fresh(number) and (live is None or _is_news(live_version(live), read))
         if will_do and (history := await self._find(read)) is not None:
             return history
         await self._read_barrier.catch_up(number)
@@ -221,6 +230,9 @@ class Front:
     async def _find(self, read: Read) -> list[Entry] | None:
         history = await self._jobs.find(self._shard(read), read.key_hash)
         return history if history is not None and _is_asked_for(history, read) else None
+
+    def _is_fresh(self, shard: int) -> bool:
+        return self._replica.up and self._now() - self._replica.shards[shard].current_at < _FRESH_S
 
     def _keeps_waiting(self, shard: int, read: Read) -> bool:
         history = self._jobs.live(shard, read.key_hash)
