@@ -39,7 +39,9 @@ def print_load(loads, start, end):
     }
     print("  " + ", ".join(f"{name} {total[name]}" for name in COUNTS.split() if total[name]))
     print(
-        f"  miss {1 - total['good'] / max(1, total['offered']):.2%},",
+        f"  admitted {total['acknowledged'] / (end - start):.0f} a second,",
+        f"refused {1 - total['acknowledged'] / max(1, total['offered']):.2%},",
+        f"miss {1 - total['good'] / max(1, total['offered']):.2%},",
         f"late {1 - total['on_time'] / max(1, total['completed']):.2%},",
         f"ack ms {percentiles(total['acknowledged_times'])},",
         f"lag ms {percentiles(total['offered_times'])},",
