@@ -106,7 +106,8 @@ def measure(change, options, folder):
             took_s = run.elapsed_s - WARM_S
             causes, after = run.report().causes, summarize(run.rows(), WARM_S - 10)
     print(
-        f"{change}: took {took_s:.0f} s; of {after.offered} jobs {after.miss_rate:.2%} missed,",
+        f"{change}: took {took_s:.0f} s; of {after.offered} jobs {after.miss_rate:.2%} missed",
+        f"({1 - after.share_right:.2%} wrong, {1 - after.share_on_time:.2%} late),",
         f"{after.busy + after.rejected + after.unanswered} refused, {after.failed} failed,",
         f"{after.lost + after.broken} lost or wrong, {after.unfinished} unfinished; {causes}",
         flush=True,
