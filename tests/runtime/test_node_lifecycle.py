@@ -126,4 +126,4 @@ def test_another_number_of_partitions_is_refused(tmp_path):
         write_config(cluster.config_path, changed)
         cluster.start("n1")
         eventually(lambda: not cluster.children["n1"].alive)
-        assert "formed" in cluster.log("n1").read_text().splitlines()[-1]
+        assert "keelhaul repartition" in cluster.log("n1").read_text().splitlines()[-1]

@@ -50,8 +50,8 @@ class ModelState:
         # Slots on healthy servers, and those servers that have one free.
         self.slots = 0
         self.open: list[Server] = []
-        # Its requests, and those of them that take up one of these slots. The others are on
-        # servers that are down, or whose slots have moved to another router.
+        # Its requests, and how many of these slots are in use. A request may be on a server that is
+        # down or on a slot that has moved away, and a slot may still run its last holder's request.
         self.running = 0
         self.taken = 0
         self.waiting: dict[Step, Choice] = {}
@@ -76,7 +76,7 @@ class ModelState:
         A usual step counts as 1. One that is about to end counts as 0, and an endless one as 2,
         since it can hold no more than its own slot.
         """
-        load = self.taken * self._occupancy / self.running if self.running else 0.0
+        load = self.taken * (self._occupancy / self.running if self.running else 0.5)
         if waiting := len(self.waiting):
             load += waiting * self._chance_of_outlasting(self.waiting_tokens / waiting)
         return 2 * load
@@ -92,7 +92,8 @@ class ModelState:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
-        taken = len(server.runs) if len(server.runs) < slots else slots
+        taken = len(server.runs) + server.occupied
+        taken = taken if taken < slots else slots
         self.taken += taken - server.counted_runs
         server.counted_runs = taken
         is_open = slots > 0 and server.has_free_slot
