@@ -14,7 +14,7 @@ from keelhaul.routing.state import RouterState
 SLOWER_OF_TWO = 0.17
 # More answers can always buy a little more certainty with time. So where they are compared, taking
 # as long again as a usual step costs this much more, which keeps jobs within about a sixth longer.
-TIME_COST = 0.008
+TIME_COST = 0.011
 # A new router draws on the reserves to learn how models agree, but only for this many steps.
 HURRIED_STEPS = 2000
 # A model that is drawn for a step, and whose speed is not yet known, is explored with this chance.

@@ -107,17 +107,22 @@ class Declines:
             key = _stratum(draft, SCORE_BAND, is_first), SCORE, draft.run.model
             self._history.add(key, (1, score, score * score))
 
-    def note_answers(self, drafts: Sequence[Draft], groups: Sequence[int]) -> None:
-        """A step's outputs that had answers, and each answer's number from 0, or -1 for a copy."""
-        is_reversed = drafts[0].run.choice.model.rank > drafts[1].run.choice.model.rank
-        pair = drafts[is_reversed].run.model, drafts[not is_reversed].run.model
-        stratum = _stratum(drafts[0], ANSWER_BAND)
-        self._note((stratum, AGREES, *pair), groups[1] == 0)
-        if groups[1] == 1 and len(drafts) > 2:
-            third = drafts[2].run.model
-            self._note((stratum, BACKS, third, *pair), groups[2] in (0, 1))
-            if groups[2] in (0, 1) and len({*pair, third}) == 3:
-                self._note((stratum, SIDES, *pair), groups[2] == is_reversed)
+    def note_answers(self, drafts: Sequence[Draft], matches: Sequence[int]) -> None:
+        """The last of a step's two or three answers has just come.
+
+        For each, `matches` has the index of the first that is equal to it, or -1 for a copy.
+        """
+        runs = [draft.run for draft in drafts]
+        is_reversed = runs[0].choice.model.rank > runs[1].choice.model.rank
+        pair = runs[is_reversed].model, runs[not is_reversed].model
+        # A second answer that was not asked for at the start was asked for out of doubt.
+        stratum = _stratum(drafts[0], ANSWER_BAND, runs[0].started_at == runs[1].started_at)
+        if len(runs) == 2:
+            self._note((stratum, AGREES, *pair), matches[1] == 0)
+        elif matches[1] == 1:
+            self._note((stratum, BACKS, runs[2].model, *pair), matches[2] in (0, 1))
+            if matches[2] in (0, 1) and len({run.model for run in runs}) == 3:
+                self._note((stratum, SIDES, *pair), matches[2] == is_reversed)
 
     def _note(self, key: Key, value: bool) -> None:
         self._history.add(key, (1, value, value))
@@ -243,7 +248,7 @@ def _certainties(model: ModelState, starts: list[float], fit: _Fit) -> Sums:
     return certainties
 
 
-def _stratum(draft: Draft, band: float, is_first: bool = True) -> int:
+def _stratum(draft: Draft, band: float, is_first: bool) -> int:
     """Which model gets the hard steps changes with the load, so like is compared with like."""
     step = draft.run.step
     ease = step.job.forecast.ease.mean - SIZE_HARDSHIP * step.job.forecast.size.mean

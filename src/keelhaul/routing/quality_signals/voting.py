@@ -20,14 +20,12 @@ from keelhaul.routing.quality_signals.decline import Declines
 from keelhaul.routing.quality_signals.final_answer import SHORT_CHARS, final_answer
 from keelhaul.routing.quality_signals.vote_posterior import (
     PARTS,
-    Pattern,
     log_ratio,
     posterior,
     rounded,
     worth_of_asking,
 )
 from keelhaul.routing.statistics import probability
-from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
 from keelhaul.routing.statistics.sampler import Sampler
@@ -36,7 +34,7 @@ from keelhaul.routing.statistics.sampler import Sampler
 REVEALED = 0.5
 # Agreement says little about how two good models differ, and left alone that would drift. So each
 # lesson also pulls its model toward its place in the configured order, with this weight.
-ANCHOR = 0.3
+ANCHOR = 0.15
 # The pull stops growing at this distance, so that clear evidence overcomes it.
 ANCHOR_REACH = 0.3
 
@@ -76,7 +74,11 @@ class Voting:
     def count(self, step: Step) -> None:
         """Let the answers so far decide which output is best. Side requests' outputs join in."""
         comparison = step.comparison
-        if comparison is None or not comparison.is_trusted or step.best is None:
+        if comparison is None or not comparison.is_trusted:
+            return
+        if len(step.voters) in (2, 3) and not step.voters[-1].group:
+            self._note_latest(comparison, step.voters)
+        if step.best is None:
             return
         for draft in step.voters:
             if draft not in step.drafts:
@@ -91,6 +93,17 @@ class Voting:
             draft.evidence = probability.evidence_for(draft.prospect.chance, chances[group])
         # Of outputs with one answer, the likeliest model's is taken to explain it best.
         step.best = max(step.drafts, key=lambda d: (round(1e4 * d.confidence), d.prospect.chance))
+
+    def _note_latest(self, comparison: Comparison, drafts: list[Draft]) -> None:
+        """At once, or the steps that are slow to settle would seem to come in a run at the end."""
+        answers = [draft.vote and draft.vote.answer for draft in drafts]
+        copies = _copies(comparison, drafts)
+        if not copies[1] or drafts[0].run.model != drafts[1].run.model:
+            # A copy confirms nothing, so a model that begins to serve another's weights loses out.
+            matches = [
+                -1 if copy else answers.index(a) for a, copy in zip(answers, copies, strict=True)
+            ]
+            self._declines.note_answers(drafts, matches)
 
     def worths(self, step: Step, choices: Sequence[Choice]) -> list[float]:
         """How much one more answer from each model would add to the step's chance."""
@@ -133,28 +146,26 @@ class Voting:
             return
         comparison, drafts, votes = step.comparison, step.voters, step.votes
         step.voters, teaches = [], self._sampler.draw() > 0
-        texts = [draft.completion.text for draft in drafts]
-        copies = [
-            comparison.is_reworded and len(text) > SHORT_CHARS and text in texts[:n]
-            for n, text in enumerate(texts)
-        ]
         if teaches:
-            self._agreement.learn(comparison, votes, texts[0] == texts[1])
-        if not comparison.is_trusted or (copies[1] and votes[0].model == votes[1].model):
+            is_verbatim = drafts[0].completion.text == drafts[1].completion.text
+            self._agreement.learn(comparison, votes, is_verbatim)
+        if not comparison.is_trusted or any(_copies(comparison, drafts)):
             return
         pattern, collision = pattern_of(comparison, votes), comparison.collision
-        # A copy confirms nothing, so a model that begins to serve another's weights loses ground.
-        groups = [-1 if copies[n] else group for n, (_, group) in enumerate(pattern)]
-        self._declines.note_answers(drafts, groups)
-        if any(copies):
-            return
         fall = -rounded(server_decline.MARGIN_FALL)
         for n, draft in enumerate(drafts):
             server_decline.note(draft.run.host, log_ratio(collision, pattern, n, fall))
         # A model that agrees with itself may be right or merely set in its ways. So models are
         # judged only by the answers that came before any was asked again.
         if teaches and (fresh := first_repeat(votes)) > 1:
-            self._teach(step, comparison, drafts[:fresh], votes[:fresh])
+            chances = posterior(collision, pattern[:fresh]).chances
+            for draft, ((margin, _, _), group) in zip(drafts, pattern[:fresh], strict=False):
+                model, own = draft.run.choice.model, probability.chance(margin / PARTS)
+                model.compared, verdict = True, (chances[group] - own, REVEALED * own * (1 - own))
+                self._calibration.learn(model, draft.signals, verdict, of_output=True)
+            # An answer that was asked for out of doubt is no fair sample of the other's model.
+            if drafts[0].run.started_at == drafts[1].run.started_at:
+                self._teach(step, comparison, drafts[:fresh], votes)
 
     def _teach(
         self, step: Step, comparison: Comparison, drafts: list[Draft], votes: list[Vote]
@@ -162,20 +173,15 @@ class Voting:
         forecast, models = step.job.forecast, [draft.run.choice.model for draft in drafts]
         # Many steps are in flight at once, and must not all correct the same outdated prediction.
         prospects = list(self._quality.prospects(forecast, step.index, models).values())
-        for n, (draft, prospect) in enumerate(zip(drafts, prospects, strict=True)):
-            shift = rounded(prospect.margin) - rounded(draft.run.choice.prospect.margin)
-            votes[n] = votes[n]._replace(margin=votes[n].margin + shift)
-        pattern = pattern_of(comparison, votes)
-        chances = posterior(comparison.collision, pattern).chances
+        votes = [_vote(m, prospects[n], 1.0, votes[n].answer) for n, m in enumerate(models)]
+        collision, pattern = comparison.collision, pattern_of(comparison, votes)
         level = sum([prospect.learned for prospect in prospects]) / len(prospects)
         for n, (model, prospect) in enumerate(zip(models, prospects, strict=True)):
-            model.compared = True
-            own = probability.chance(votes[n].margin / PARTS)
-            verdict = chances[pattern[n][1]] - own, REVEALED * own * (1 - own)
-            self._calibration.learn(model, drafts[n].signals, verdict, of_output=True)
-            gradient, curvature = _lesson(comparison.collision, pattern, n, prospect)
-            pull = ANCHOR * probability.bounded(prospect.learned - level, ANCHOR_REACH)
-            lesson = gradient - pull * curvature * prospect.deviation, curvature
+            rise = log_ratio(collision, pattern, n, 1) - log_ratio(collision, pattern, n, -1)
+            curvature = REVEALED * probability.information(prospect.margin)
+            pull = ANCHOR * curvature * probability.bounded(prospect.learned - level, ANCHOR_REACH)
+            deviation = prospect.deviation
+            lesson = (rise * PARTS / 2 - pull) / deviation, curvature / deviation**2
             self._quality.learn(forecast, step.index, model, lesson)
             forecast.ease.learn(model.position, lesson)
 
@@ -187,11 +193,13 @@ def _vote(model: ModelState, prospect: Prospect, evidence: float, answer: int) -
     return Vote(model.position, rounded(margin), answer)
 
 
-def _lesson(collision: float, pattern: Pattern, index: int, prospect: Prospect) -> Lesson:
-    """What the answers showed of one attempt's margin."""
-    rise = log_ratio(collision, pattern, index, 1) - log_ratio(collision, pattern, index, -1)
-    curvature = REVEALED * probability.information(prospect.margin)
-    return rise * PARTS / 2 / prospect.deviation, curvature / prospect.deviation**2
+def _copies(comparison: Comparison, drafts: list[Draft]) -> list[bool]:
+    """Which outputs have the very text of an earlier one, where that is no coincidence."""
+    texts = [draft.completion.text for draft in drafts]
+    return [
+        comparison.is_reworded and len(text) > SHORT_CHARS and text in texts[:n]
+        for n, text in enumerate(texts)
+    ]
 
 
 def _answer(completion: Completion) -> int | None:
