@@ -15,10 +15,6 @@ HIGH_WATER_BYTES = 64 << 10
 # How much the kernel holds back for a batched connection before it wakes the loop.
 LOW_WATER_BYTES = 32 << 10
 MAX_HEAD_BYTES = 16 << 10
-# The end of an event and of its HTTP chunk. The last chunk of a body ends otherwise.
-_MID_STREAM = b"\n\n\r\n"
-# At most this many reads, each under this size, are put by unparsed.
-_MOST_PUT_BY, _LARGEST_PUT_BY = 32, 2048
 # Linux's `struct tcp_info`, as far as `tcpi_last_data_recv`, which is in milliseconds.
 _LAST_DATA = struct.Struct("52xI")
 
@@ -45,7 +41,6 @@ class Connection(asyncio.Protocol):
         "_socket",
         "_time",
         "_transport",
-        "_unparsed",
         "body",
         "eager",
         "heard_at",
@@ -68,7 +63,6 @@ class Connection(asyncio.Protocol):
         self._time = loop.time
         # The reply's first bytes. Headers are rarely needed, so they are not parsed one by one.
         self._head = b""
-        self._unparsed: list[bytes] = []
         self._reader: Reader | None = None
         self._closed = False
         self._complete = False
@@ -123,8 +117,6 @@ class Connection(asyncio.Protocol):
         if self.is_batched and self.is_open:
             info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
             self._fetch_held(max(now - _LAST_DATA.unpack(info)[0] / 1000, self.heard_at))
-        if self._unparsed:
-            self._parse()
 
     def _fetch_held(self, came_at: float) -> None:
         try:
@@ -149,24 +141,11 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes, came_at: float = 0.0) -> None:
-        self.heard_at = came_at or self._time()
-        unparsed = self._unparsed
-        unparsed.append(data)
-        # Most reads end here, having touched as little memory as they could.
-        if (
-            self.eager
-            or not data.endswith(_MID_STREAM)
-            or len(data) >= _LARGEST_PUT_BY
-            or len(unparsed) >= _MOST_PUT_BY
-        ):
-            self._parse()
-
-    def _parse(self) -> None:
-        reader, data = self._reader, b"".join(self._unparsed)
-        self._unparsed.clear()
+        reader = self._reader
         if reader is None:
             self.close()  # nothing was asked, so the next reply could not be trusted
             return
+        self.heard_at = came_at or self._time()
         if not self.status:
             self._head = (self._head + data)[:MAX_HEAD_BYTES]
         try:
@@ -176,22 +155,18 @@ class Connection(asyncio.Protocol):
             reader.on_end(reusable=False, cause="the reply is not valid HTTP")
             return
         if self._complete:
-            self._reader, self.eager = None, True
+            self._reader = None
             unsent = self._transport.get_write_buffer_size()
             reader.on_end(reusable=self._keep_alive and not unsent, cause=None)
         elif len(self.body) > (0 if self.eager or self.is_collecting else HIGH_WATER_BYTES):
             reader.on_body()
 
     def eof_received(self) -> None:
-        if self._unparsed:
-            self._parse()
         # A body with no length and no chunks has no other way to end.
         is_proper = self._reader is not None and self.status and not self.header(_FRAMING)
         self._lose(None if is_proper else "the server closed the connection")
 
     def connection_lost(self, exc: Exception | None) -> None:
-        if self._unparsed:
-            self._parse()
         del self._parser  # it points back here, and cycles wait for the garbage collector
         self._lose("the connection was reset")
 
@@ -227,8 +202,6 @@ class SecureConnection(Connection):
             super().data_received(data)
             return
         super().data_received(data, self._came_at)
-        if self._unparsed:
-            self._parse()
         self.is_collecting = False
         if self.is_batched:
             self._set_low_water(LOW_WATER_BYTES)
