@@ -91,6 +91,7 @@ def test_steps_that_queue_for_the_worker_cost_second_drafts_first_and_then_jobs(
     worker.hold("a", 100)
     for _ in range(40):
         worker.tick(0.0, lag)
+    worker.hold("a", 20)
     assert (worker.load.is_high, worker.refuses("a")) == (felt, refused)
 
 
@@ -105,6 +106,30 @@ def test_a_flood_is_held_steadily_to_what_the_worker_can_run_and_spares_other_te
     assert worker.load.is_high, "second drafts stay off while jobs are refused"
     worker.run(5, {"calm": 1})
     assert worker.run(5, {"flood": 1, "calm": 1})[0] == {"flood": 0, "calm": 0}
+
+
+def test_floods_share_the_limit_by_weight():
+    worker = Worker()
+    worker.account.weigh({"gold": 3})
+    worker.run(60, {"gold": 10, "plain": 25})
+    assert worker.account.jobs["gold"] / worker.account.total_jobs == pytest.approx(0.75, abs=0.03)
+
+
+def test_a_spell_of_lateness_refuses_only_a_part_and_refusals_end_with_it():
+    worker, offers = Worker(), {"a": 1, "b": 1}
+    worker.run(40, offers)
+    refused, _ = worker.run(20, offers, late_s=0.06)
+    assert 0.05 < mean(refused.values()) < 0.4
+    worker.run(1, offers, late_s=0.015)
+    assert worker.run(10, offers, late_s=0.015)[0] == {"a": 0, "b": 0}
+
+
+def test_lateness_that_no_refusal_can_mend_leaves_no_debt():
+    worker, offers = Worker(), {"a": 1, "b": 1}
+    worker.run(40, offers)
+    worker.run(10, offers, late_s=0.2)
+    worker.run(2, offers)
+    assert worker.run(10, offers)[0] == {"a": 0, "b": 0}
 
 
 def test_a_flood_of_small_tenants_is_held_too():

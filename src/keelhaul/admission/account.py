@@ -1,29 +1,55 @@
-"""What each tenant has in flight in one partition."""
+"""What each tenant has in flight, and its weight. A leader and each of its routers keep one."""
 
 from collections import Counter
+from collections.abc import Mapping
 
 
 class Account:
     def __init__(self) -> None:
+        self.weights: Mapping[str, float] = {}
         self.jobs = Counter[str]()
         # The size of the jobs' requests when unpacked.
         self.text_bytes = Counter[str]()
         self.total_jobs = 0
         self.total_text_bytes = 0
+        # All that were ever removed.
+        self.ended_jobs = 0
+        # Of the tenants that have jobs.
+        self._total_weight = 0.0
 
-    def add(self, tenant: str, text_bytes: int) -> None:
-        self._change(tenant, 1, text_bytes)
+    def weight(self, tenant: str) -> float:
+        return self.weights.get(tenant, 1.0)
+
+    def weigh(self, weights: Mapping[str, float]) -> None:
+        self.weights = weights
+        self._total_weight = sum(map(self.weight, self.jobs))
+
+    def share(self, tenant: str) -> float:
+        """The tenant's weight over that of all who have jobs, itself included."""
+        weight = self.weight(tenant)
+        return weight / max(self._total_weight + weight * (tenant not in self.jobs), weight)
+
+    def is_over_share(self, tenant: str) -> bool:
+        # The margin is for rounding in the sum of the weights.
+        return self.jobs[tenant] > self.share(tenant) * self.total_jobs + 1e-3
+
+    def add(self, tenant: str, text_bytes: int = 0) -> None:
+        if tenant not in self.jobs:
+            self._total_weight += self.weight(tenant)
+        self.jobs[tenant] += 1
+        self.total_jobs += 1
+        self.grow(tenant, text_bytes)
 
     def grow(self, tenant: str, text_bytes: int) -> None:
-        self._change(tenant, 0, text_bytes)
+        if text_bytes:
+            self.text_bytes[tenant] += text_bytes
+            self.total_text_bytes += text_bytes
 
-    def remove(self, tenant: str, text_bytes: int) -> None:
-        self._change(tenant, -1, -text_bytes)
+    def remove(self, tenant: str, text_bytes: int = 0) -> None:
+        self.jobs[tenant] -= 1
+        self.total_jobs -= 1
+        self.ended_jobs += 1
+        self.grow(tenant, -text_bytes)
         if not self.jobs[tenant]:
             del self.jobs[tenant], self.text_bytes[tenant]
-
-    def _change(self, tenant: str, jobs: int, text_bytes: int) -> None:
-        self.jobs[tenant] += jobs
-        self.text_bytes[tenant] += text_bytes
-        self.total_jobs += jobs
-        self.total_text_bytes += text_bytes
+            self._total_weight = self._total_weight - self.weight(tenant) if self.jobs else 0.0

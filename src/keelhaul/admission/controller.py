@@ -4,18 +4,19 @@ It guards the disks, memory and CPU. Whether the model servers have room is the 
 which is put only for the jobs that pass here.
 
 CPU is guarded by a limit on jobs in flight, since a job costs CPU for as long as it runs. The limit
-begins when lateness adds up, which a burst or a single pause does not make it do.
+begins when lateness adds up, which a burst or a single pause does not make it do. It falls by a
+part of the jobs that end, because its effect shows only as they do: a faster cut would refuse
+everything for a while, and then leave the processes idle.
 """
 
 import math
-import random
 from typing import NamedTuple
 
 from keelhaul.admission.account import Account
 from keelhaul.admission.fair_share import is_within_share
-from keelhaul.admission.load import AIM_S, LEAST_LATE_S, MOST_LATE_S
+from keelhaul.admission.load import AIM_S, MOST_LATE_S
+from keelhaul.admission.refusal import Refusal
 from keelhaul.clock import PauseAwareClock
-from keelhaul.routing.interface import Refusal
 
 # Every node keeps the packed text of every unfinished job in memory.
 _PACKED_BYTES = 1280 << 20
@@ -27,12 +28,12 @@ _BACKGROUND_BYTES = 1 << 30
 # The limit begins once lateness past the first has added up, over ticks, to the second.
 _TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
 # It begins above the jobs in flight, which stops a flood at once and spares a steady load a while.
-_HEADROOM = 1.25
-# It changes each second by this power of the aim over the lateness.
-_GAIN = 0.3
-# Jobs take a while to drain, and cutting far below them would leave the processes idle later.
-_DEEPEST_CUT = 0.8
-_LEAST_LIMIT = 0.05
+_HEADROOM = 1.15
+# While processes are late, the part of the ended jobs that is replaced is this power of the aim
+# over the lateness.
+_REPLACED_POWER = 0.5
+# The logarithm of the limit changes by this each second if they are idle, or as late as can be.
+_FASTEST_CHANGE = 0.6
 # So few jobs are not what makes a process late.
 _FEW_JOBS = 8
 
@@ -55,8 +56,8 @@ class Storage(NamedTuple):
 class Controller:
     def __init__(self, account: Account) -> None:
         self._account = account
-        # The same for each tenant, which is max-min fairness: the busiest are refused first.
         self._most_jobs = math.inf
+        self._ended_jobs = 0
         self._late_s = 0.0
         self._debt_s = 0.0
         self._rush_s = 0.0
@@ -70,8 +71,8 @@ class Controller:
 
     @property
     def is_refusing(self) -> bool:
-        """For lack of CPU, or nearly: the busiest tenant's jobs come and go around the limit."""
-        return self._most_jobs < math.inf and self._most_jobs < 1.1 * self._busiest() + 1
+        """For lack of CPU, or nearly: jobs come and go around the limit."""
+        return self._most_jobs < 1.1 * self._account.total_jobs + 1
 
     def refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         if storage.trouble:
@@ -109,9 +110,10 @@ class Controller:
         self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
-                self._most_jobs = _HEADROOM * self._busiest()
+                self._most_jobs = max(_HEADROOM * self._account.total_jobs, _FEW_JOBS)
         elif self._rush_s <= 0:
-            self._steer(elapsed_s, max(late_s, LEAST_LATE_S))
+            self._steer(elapsed_s, late_s)
+        self._ended_jobs = self._account.ended_jobs
 
     def _memory_refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         account = self._account
@@ -124,18 +126,20 @@ class Controller:
         return None
 
     def _cpu_refusal(self, tenant: str) -> Refusal | None:
-        jobs = self._account.jobs
-        # Chance lets a limit below one job still pass some of a crowd of small tenants.
-        if jobs[tenant] + random.random() < self._most_jobs or self._account.total_jobs < _FEW_JOBS:
+        account, limit = self._account, self._most_jobs
+        if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
             return None
-        return Refusal("The scheduler has all the jobs it can run.", 2.0, over_share=len(jobs) > 1)
-
-    def _busiest(self) -> int:
-        return max(self._account.jobs.values(), default=0)
+        cause = "The scheduler has all the jobs it can run."
+        return Refusal(cause, 2.0, account.is_over_share(tenant))
 
     def _steer(self, elapsed_s: float, late_s: float) -> None:
-        limit = self._most_jobs * (AIM_S / late_s) ** (_GAIN * elapsed_s)
-        if limit > 2 * self._busiest() + _FEW_JOBS:
-            limit = math.inf
-        usual_jobs = self._account.total_jobs / max(len(self._account.jobs), 1)
-        self._most_jobs = max(limit, _DEEPEST_CUT * (usual_jobs - 1), _LEAST_LIMIT)
+        jobs, limit = self._account.total_jobs, self._most_jobs
+        if late_s < AIM_S:
+            limit, change = max(limit, jobs), (1 - late_s / AIM_S) ** 2
+        else:
+            replaced = math.pow(AIM_S / late_s, _REPLACED_POWER)
+            limit -= (1 - replaced) * (self._account.ended_jobs - self._ended_jobs)
+            # Near the worst lateness clients repeat their requests, which makes it worse still.
+            change = -(((late_s - AIM_S) / (MOST_LATE_S - AIM_S)) ** 3)
+        limit = max(limit * math.exp(_FASTEST_CHANGE * change * elapsed_s), _FEW_JOBS)
+        self._most_jobs = math.inf if limit > 2 * jobs + _FEW_JOBS else limit

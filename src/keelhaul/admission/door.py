@@ -7,8 +7,8 @@ that it admits. A tenant's offers beyond that get the same refusal here, at once
 import random
 from dataclasses import dataclass
 
+from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.problem import Problem
-from keelhaul.routing.interface import Refusal
 
 # Submissions are forwarded as if this many more jobs had been admitted, so that new room is soon
 # found.

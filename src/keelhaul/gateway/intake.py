@@ -14,9 +14,9 @@ from typing import TypeVar
 from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
 from keelhaul.admission.door import Door
 from keelhaul.admission.fair_share import FairShare
+from keelhaul.admission.refusal import Refusal
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.jobs.problem import Problem, busy
-from keelhaul.routing.interface import Refusal
 
 _T = TypeVar("_T")
 

@@ -1,14 +1,14 @@
 """The jobs in flight, their predicted work, and whose they are."""
 
 import math
-from collections import Counter
 from collections.abc import Sequence
 
 from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
-from keelhaul.routing.pool.step_queue import StepQueue
-from keelhaul.routing.pool.work import Job
+from keelhaul.routing.pool.step_queue import COMPETING_S, StepQueue
+from keelhaul.routing.pool.tenants import Tenants
+from keelhaul.routing.pool.work import Job, Run
 from keelhaul.routing.predictor import Predictor
 
 # Steps that wait may be this much longer than those that were measured.
@@ -16,11 +16,10 @@ STEP_MARGIN = 1.3
 DETOUR_MARGIN = 3.0
 # A model that has yet to be measured is taken to be at most this many times as fast as the others.
 UNMEASURED_SPEED = 2.0
-LATELY_S = 60.0
 DRAFTS_RATE = 0.005
 # Jobs for each slot. A hand-over alone can bring a router nearly this many for a few seconds.
 CROWDED = 1.25
-LEAST_EXPOSURE = 0.3
+NEARLY_FULL = 0.85
 # Short steps end first, so a new pool seems quicker than it is, until each slot has run a few times
 # this many. A crowded pool learns more slowly, because it serves hurried jobs first.
 SETTLING_REQUESTS = 2.0
@@ -35,8 +34,8 @@ class Backlog:
         self._shared_queue = shared_queue
         self._predictor = predictor
         self.jobs: dict[Task, Job] = {}
-        # Parked jobs, by tenant. They compete for no slot, so the sums below leave them out.
-        self.parked = Counter[str]()
+        self.tenants = Tenants()
+        # Parked jobs compete for no slot, so these sums leave them out.
         self._active = 0
         self._tokens = 0.0
         self._steps = 0
@@ -45,26 +44,16 @@ class Backlog:
         self.token_s = Speed().token_s
         # The outputs made for each that is committed.
         self.drafts_per_step = 1.0
-        # Each job's tokens over its deadline.
-        self._urgency = 0.0
-        self._by_tenant: dict[str, int] = {}
-        self._squared_counts = 0
-        self._last_tenant: str | None = None
-        self._tenant_changed_at = -math.inf
 
     def enter(self, job: Job) -> None:
         self.jobs[job.task] = job
-        if self._last_tenant not in (None, job.tenant):
-            self._tenant_changed_at = max(self._tenant_changed_at, job.task.accepted_at)
-        self._last_tenant = job.tenant
         self._add(job, 1)
-        self._count(job.tenant, 1)
+        self.tenants.enter(job)
 
     def revise(self, job: Job, step_tokens: list[float]) -> None:
         tokens = sum(step_tokens)
         if not job.is_parked:
             self._tokens += tokens - job.remaining_tokens
-            self._urgency += (tokens - job.remaining_tokens) / job.deadline_s
             self._steps += len(step_tokens) - len(job.step_tokens)
         job.step_tokens, job.remaining_tokens = step_tokens, tokens
         if tokens > job.most_remaining_tokens:
@@ -73,29 +62,28 @@ class Backlog:
     def leave(self, job: Job) -> None:
         del self.jobs[job.task]
         self._add(job, -1)
-        self._count(job.tenant, -1)
+        self.tenants.remove(job.tenant)
 
     def park(self, job: Job) -> None:
         job.is_parked = True
-        self.parked[job.tenant] += 1
+        self.tenants.parked[job.tenant] += 1
         self._add(job, -1)
 
     def unpark(self, job: Job) -> None:
         if job.is_parked:
             job.is_parked = False
-            self.parked[job.tenant] -= 1
-            if not self.parked[job.tenant]:
-                del self.parked[job.tenant]
+            parked = self.tenants.parked
+            parked[job.tenant] -= 1
+            if not parked[job.tenant]:
+                del parked[job.tenant]
             self._add(job, 1)
-
-    def jobs_of(self, tenant: str) -> int:
-        return self._by_tenant.get(tenant, 0)
 
     def note_commit(self, drafts: int) -> None:
         self.drafts_per_step += DRAFTS_RATE * ((drafts or 1) - self.drafts_per_step)
 
-    def note_output(self, model: ModelState) -> None:
-        model.speed.experience += CROWDED_EXPERIENCE if self.is_crowded else 1.0
+    def note_output(self, now: float, run: Run) -> None:
+        self.tenants.note_request(run.step.job.tenant, now - run.started_at)
+        run.choice.model.speed.experience += CROWDED_EXPERIENCE if self.is_crowded else 1.0
 
     @property
     def inexperience(self) -> float:
@@ -103,29 +91,17 @@ class Backlog:
         requests = sum([model.speed.experience for model in self._models])
         return math.exp(-requests / (SETTLING_REQUESTS * max(self.slots, 1)))
 
-    def is_over_share(self, now: float, tenant: str) -> bool:
-        # Another tenant has a share even between its jobs.
-        tenants = max(len(self._by_tenant), 2 if now - self._tenant_changed_at < LATELY_S else 1)
-        return self._by_tenant.get(tenant, 0) * tenants > len(self.jobs)
-
-    def crowding(self, tenant: str) -> float:
-        """The tenant's jobs in flight over those of the average job's tenant, up to 1."""
-        count = self._by_tenant.get(tenant, 0) + 1
-        return min(count * (len(self.jobs) + 1) / (self._squared_counts + 1), 1.0)
-
-    def exposure(self, tenant: str) -> float:
-        """The part of a queue that this tenant's jobs are taken to wait through."""
-        return max(self.crowding(tenant), LEAST_EXPOSURE)
-
-    @property
-    def dominance(self) -> float:
-        """The share of the jobs in flight that the average job's tenant has."""
-        return (self._squared_counts + 1) / (len(self.jobs) ** 2 + 1)
-
-    @property
-    def deadline_s(self) -> float:
-        """The usual deadline of the work in flight, in which the tight ones count for most."""
-        return self._tokens / self._urgency if self._urgency > 0 else math.inf
+    def exposure(self, tenant: str, priority: float = math.inf) -> float:
+        """What a wait is multiplied by for this tenant, since some turns go by tenants' shares."""
+        queues = self._queues()
+        if not (tokens := sum([queue.tokens_ahead(priority) for queue in queues])):
+            return 1.0
+        queued_part = sum([queue.tokens_ahead(priority, tenant) for queue in queues]) / tokens
+        exposure = queued_part / self.tenants.served_part(tenant, queued_part)
+        # Shares that are assured to a batch which is due much later hold nobody up.
+        competing = sum([queue.ahead_of(priority + COMPETING_S) for queue in queues])
+        is_mostly_later = 2 * competing < sum([len(queue.places) for queue in queues])
+        return min(exposure, 1.0) if is_mostly_later else exposure
 
     @property
     def slots(self) -> int:
@@ -134,6 +110,10 @@ class Backlog:
     @property
     def is_crowded(self) -> bool:
         return self._active >= CROWDED * self.slots
+
+    @property
+    def is_nearly_full(self) -> bool:
+        return sum([model.taken for model in self._models]) >= NEARLY_FULL * self.slots
 
     def gauge(self) -> None:
         """Measure the pool afresh. Its pace changes far more slowly than it is asked for."""
@@ -152,10 +132,10 @@ class Backlog:
     def wait_s(self, priority: float = math.inf) -> float:
         """How long a new job that may use any model would queue in all, over its steps.
 
-        It passes the steps of a later priority, whichever line they wait in.
+        It passes the steps of a later priority, whichever queue they wait in.
         """
         passed_jobs, passed_tokens = 0, 0.0
-        for queue in (self._shared_queue, *[model.queue for model in self._models]):
+        for queue in self._queues():
             count, tokens = queue.behind(priority)
             passed_jobs, passed_tokens = passed_jobs + count, passed_tokens + tokens
         jobs, slots = self._active - passed_jobs, self.slots
@@ -171,6 +151,12 @@ class Backlog:
         # The queue may be for only some of the models, and then the job can go round it.
         round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(models, priority)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
+
+    def queued_tokens(self, priority: float) -> float:
+        """Of the jobs that wait ahead of this priority, unless another model has room for them."""
+        if not (tokens := sum([queue.tokens_ahead(priority) for queue in self._queues()])):
+            return 0.0
+        return min(tokens, DETOUR_MARGIN * self.wait_s(priority) * self.tokens_per_s)
 
     def shortest_queue_s(self, models: Sequence[ModelState], priority: float) -> float:
         """The wait for one step on the best of these models, with jobs that are yet to start."""
@@ -189,6 +175,9 @@ class Backlog:
         ]
         return max(min(waits, default=0.0), 0.0)
 
+    def _queues(self) -> list[StepQueue]:
+        return [self._shared_queue, *[model.queue for model in self._models]]
+
     def _least_step_s(self, model: ModelState) -> float:
         if model.speed.samples:
             return model.speed.least_step_s
@@ -198,14 +187,4 @@ class Backlog:
     def _add(self, job: Job, sign: int) -> None:
         self._active += sign
         self._steps += sign * len(job.step_tokens)
-        if self._active:
-            self._tokens += sign * job.remaining_tokens
-            self._urgency += sign * job.remaining_tokens / job.deadline_s
-        else:
-            self._tokens = self._urgency = 0.0
-
-    def _count(self, tenant: str, change: int) -> None:
-        before = self._by_tenant.pop(tenant, 0)
-        if after := before + change:
-            self._by_tenant[tenant] = after
-        self._squared_counts += after * after - before * before
+        self._tokens = self._tokens + sign * job.remaining_tokens if self._active else 0.0

@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
+from keelhaul.admission.refusal import Refusal as Refusal
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import JobRequest
@@ -121,13 +122,6 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
 
 
 @dataclass(slots=True)
-class Refusal:
-    cause: str
-    retry_after_s: float
-    over_share: bool = False
-
-
-@dataclass(slots=True)
 class Send:
     """Open the request. It ends in one call of `finished` or `failed`, unless it is closed."""
 
@@ -227,6 +221,9 @@ class Router(Protocol):
 
     def occupy(self, slots: Mapping[str, int]) -> None:
         """Set how many held slots other routers still fill. They count as room that is coming."""
+
+    def weigh(self, weights: Mapping[str, float]) -> None:
+        """Set the tenants' shares of slot time. One that is not named has a weight of 1."""
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""

@@ -1,8 +1,10 @@
 """The choices that make one router differ from another."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
+from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
@@ -46,24 +48,24 @@ class Policy(ABC):
         assert step.best is not None
         return step.best
 
-    def queueing_s(self, now: float, job: Job) -> float:
-        """How long a new job would queue in all, if it may use any model."""
+    def refusal(self, now: float, job: Job, restricted_s: float) -> Refusal | None:
+        """Asked of every new job. `restricted_s` is its wait for models that it cannot avoid."""
+        return self.refusal_to_queue(job, max(self.state.backlog.wait_s(), restricted_s))
+
+    def refusal_to_queue(self, job: Job, wait_s: float, turn: float = math.inf) -> Refusal | None:
+        """`wait_s` is for the work ahead of the job's `turn`, if tenants had no shares."""
+        if not wait_s:
+            return None
         backlog = self.state.backlog
-        return backlog.exposure(job.tenant) * backlog.wait_s()
+        wait_s *= backlog.exposure(job.tenant, turn)
+        if (excess_s := wait_s - self.patience_s(job, backlog.run_s(job))) <= 0:
+            return None
+        cause = f"The job would queue for about {wait_s:.0f} s."
+        return Refusal(cause, min(max(excess_s, 1.0), 30.0))
 
     def patience_s(self, job: Job, service_s: float) -> float:
         """The longest predicted queueing with which a job that needs `service_s` is admitted."""
         return DEFAULT_PATIENCE_S
-
-    def note_offer(self, job: Job) -> None:  # noqa: B027
-        """Told of every job that is offered, before it is admitted or refused."""
-
-    def sheds(self, now: float, job: Job) -> bool:
-        """Whether to refuse a job that could bear its queueing, because an overload has lasted."""
-        return False
-
-    def note_verdict(self, now: float, job: Job, *, is_admitted: bool) -> None:  # noqa: B027
-        """Told what became of the job that was last offered."""
 
     def price(self, model: ModelState) -> float:
         """How dear the model is now, for the operator."""

@@ -69,6 +69,9 @@ class PolicyRouter:
             server.occupied = slots.get(url, 0)
             server.model.recount(server)
 
+    def weigh(self, weights: Mapping[str, float]) -> None:
+        self.state.backlog.tenants.weigh(weights)
+
     def admit(self, now: float, task: Task) -> Refusal | None:
         job = self._new_job(task)
         refusal = admission.refusal(now, job, self.state, self.policy)
@@ -135,7 +138,7 @@ class PolicyRouter:
         blame.note_answer(self.state, now, run)
         self._watch.clock.tick(now)
         draft = self.state.predictor.read(now, run, completion, self._watch.clock.woke_at)
-        self.state.backlog.note_output(model)
+        self.state.backlog.note_output(now, run)
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)
             return

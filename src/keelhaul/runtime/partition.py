@@ -275,7 +275,7 @@ class Partition:
         replica, load = self.replica, self._executor.load
         while True:
             now = self._now()
-            late_s = max(load.late_s, self.leader.executors.late_s)
+            late_s = max(load.timers_late_s, self.leader.executors.late_s)
             self._admission.observe(now, late_s)
             self._commits.economize(late_s)
             self.leader.executors.economize(self._admission.is_refusing)

@@ -1,54 +1,94 @@
+from collections import Counter
+
 import pytest
+from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.routing.queueing.tenants import MAX_TENANTS, Tenants
+from keelhaul.jobs.request import StepRequest
 
-CAPACITY = 100
+LOOSE = {"deadline_s": 3600, "timeout_s": 7200}
 
 
-def offer(tenants, seconds, **jobs_per_s):
-    for _ in range(2 * seconds):
-        for name, rate in jobs_per_s.items():
-            for _ in range(rate // 2):
-                tenants.count(name, 1.0)
-        tenants.update(0.5, CAPACITY)
+def warm_pool(**weights):
+    """Its 32 slots finish about 27 steps a second."""
+    pool = ScriptedPool(models(2, 8))
+    pool.router.weigh(weights)
+    pool.length = lambda attempt: 400 if "essay" in attempt.task.request.input else 100
+    for text in "An essay.", "A sum.":
+        pool.run(30, 3, steps=2, text=text, workflow=text)
+    pool.run(15)
+    return pool
+
+
+def shares(pool, seconds, **offers):
+    """Each tenant's part of the slots in use, while it offers so many such jobs a second."""
+    used = Counter()
+    for tick in range(10 * seconds):
+        for tenant, (rate, job) in offers.items():
+            for _ in range(int((tick + 1) * rate / 10) - int(tick * rate / 10)):
+                pool.submit(tenant=tenant, **job)
+        pool.run(0.1)
+        used.update(a.task.request.tenant for s in pool.servers.values() for a in s.streams)
+    return {tenant: count / used.total() for tenant, count in used.items()}
+
+
+@pytest.mark.parametrize("deadline_s", [None, 20])
+@pytest.mark.parametrize(("weights", "share"), [({}, 0.5), ({"a": 3}, 0.75), ({"b": 4}, 0.2)])
+def test_floods_share_the_slots_by_weight_whatever_they_offer(weights, share, deadline_s):
+    pool, job = warm_pool(**weights), {"steps": 3, "deadline_s": deadline_s}
+    shares(pool, 5, a=(12, job), b=(40, job))
+    for seconds in 20, 80, 60:
+        assert shares(pool, seconds, a=(12, job), b=(40, job))["a"] == pytest.approx(
+            share, abs=0.06
+        )
+
+
+def test_a_share_is_of_slot_time_and_not_of_jobs_or_steps():
+    pool = warm_pool(long=2)
+    long = {"steps": 6, "text": "An essay.", "workflow": "An essay.", "deadline_s": 120}
+    offers = {"long": (3, long), "short": (60, {"text": "A sum.", "deadline_s": 120})}
+    shares(pool, 15, **offers)
+    for seconds in 45, 120, 60:
+        assert shares(pool, seconds, **offers)["long"] == pytest.approx(2 / 3, abs=0.08)
+
+
+@pytest.mark.parametrize("min_model", [None, "large"])
+def test_batches_share_by_weight_whichever_came_first_and_a_reload_applies_to_them(min_model):
+    pool, step = warm_pool(a=3), StepRequest("Do it.", min_model=min_model)
+    for tenant in "b", "a":
+        for _ in range(1500):
+            pool.submit(steps=2, step=step, tenant=tenant, **LOOSE)
+        pool.run(8)
+    assert shares(pool, 20)["a"] == pytest.approx(0.75, abs=0.06)
+    pool.router.weigh({"a": 1, "b": 3})
+    pool.run(4)
+    assert shares(pool, 20)["a"] == pytest.approx(0.25, abs=0.06)
 
 
 def test_what_one_tenant_leaves_unused_goes_to_the_others():
-    tenants = Tenants()
-    offer(tenants, 30, big=80, small=10)
-    assert not tenants.is_over_part("big")
-    offer(tenants, 30, big=80, small=10, other=40)
-    assert [tenants.is_over_part(name) for name in ("big", "small", "other")] == [
-        True,
-        False,
-        False,
-    ]
+    pool = warm_pool(a=10, b=2)
+    offers = {"a": (2, {"steps": 2}), "b": (30, {"steps": 2}), "c": (30, {"steps": 2})}
+    shares(pool, 10, **offers)
+    found = shares(pool, 120, **offers)
+    assert found["b"] / found["c"] == pytest.approx(2, rel=0.15)
+    assert {task.request.tenant for task, _ in pool.refusals} == {"b", "c"}
 
 
-def test_only_a_tenant_that_bursts_alone_counts_for_less():
-    tenants = Tenants()
-    offer(tenants, 200, a=30, b=30)
-    offer(tenants, 15, a=120, b=120)
-    assert tenants.least_weight == 1
-    offer(tenants, 30, a=30, b=30)
-    offer(tenants, 15, a=180, b=30)
-    assert (tenants.weight("a"), tenants.weight("b")) == (pytest.approx(0.27, abs=0.05), 1)
-    offer(tenants, 15, a=30, b=30)
-    assert tenants.least_weight == 1
-
-
-def test_a_flood_is_seen_after_more_tenants_than_are_kept():
-    tenants = Tenants()
-    for number in range(5 * MAX_TENANTS):
-        tenants.count(f"tenant-{number}", 1.0)
-    assert tenants.weight("unknown") == 1
-    offer(tenants, 40, hog=300, light=10)
-    assert tenants.is_over_part("hog")
-    assert not tenants.is_over_part("light")
+def test_a_batch_that_is_due_much_later_takes_no_share_from_urgent_jobs():
+    pool = warm_pool(batch=5)
+    for _ in range(2000):
+        pool.submit(steps=2, tenant="batch", **LOOSE)
+    found = shares(pool, 60, urgent=(10, {"steps": 2, "deadline_s": 20}))
+    assert not pool.refusals
+    assert 0.6 < found["urgent"] < 0.85
 
 
 def test_being_one_of_many_small_tenants_does_not_exempt_a_long_job_from_shedding():
-    tenants = Tenants()
-    offer(tenants, 30, **{f"school-{number}": 6 for number in range(50)})
-    assert not tenants.may_be_shed("school-0", 1.0)
-    assert tenants.may_be_shed("school-0", 50.0)
+    pool, long = warm_pool(), []
+    for second in range(150):
+        for number in range(40):
+            pool.submit(steps=1 + number % 2, tenant=f"{second} {number}", deadline_s=30)
+        long.append(pool.submit(steps=12, tenant=f"long {second}", deadline_s=30))
+        pool.run(1)
+    assert sum(task is not None for task in long[-60:]) < 6
+    queue = pool.router.state.shared_queue
+    assert len(queue._by_tenant) < 200, "tenants that have left are forgotten"

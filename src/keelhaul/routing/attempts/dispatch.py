@@ -145,7 +145,7 @@ class Dispatcher:
     def fill(self, now: float, model: ModelState) -> None:
         """Give the model's free slots to the steps that wait for it."""
         while model.open and model.waiting:
-            for step in model.queue.front(QUEUE_LOOKAHEAD):
+            for step in model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants):
                 choice = model.waiting[step]
                 server = self._policy.pick_server(now, step, choice)
                 if server is not None:
@@ -175,7 +175,7 @@ class Dispatcher:
         for _ in range(most):
             if not shared_queue.places or self._is_full():
                 return
-            self.route(now, shared_queue.front(1)[0])
+            self.route(now, shared_queue.next_up(1, self._state.backlog.tenants)[0])
 
     def _offer_to_others(self, now: float, model: ModelState) -> None:
         for other in self._state.models:

@@ -1,96 +1,134 @@
-"""Chooses whom to refuse once an overload has lasted.
+"""The price of the pool's time in an overload, as the longest job that is worth admitting.
 
 A surge is best queued, because the calm after it works the backlog off. When no calm comes, a long
-queue only delays every job, and each long job takes the place of several short ones. So the queue
-is then drained and kept short, by a limit on a job's tokens that falls as the queue grows.
+queue only delays every job, and each long job takes the place of several short ones. Nobody knows
+which it will be, but an overload that has gone on for long is likely to go on. So the overload's
+age, against the deadlines, says how fast the queue may grow or must shrink, and a limit on a job's
+tokens holds it to that. The same limit prices other uses of the pool, such as second attempts.
+
+All is reckoned in tokens, since the pool's measured speed varies too much to steer by.
 """
 
 import math
 
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.pool.work import Job
-from keelhaul.routing.statistics.probability import bounded
 
-# An overload begins with a refusal, and goes on while refusals come to this share of what the pool
-# can do, with no longer pause than this. So a queue that refuses nobody is never cut short.
+# The pool is overloaded while refusals and the queue's growth come to this part of what it can do.
+# Clients that wait for their answers cause neither, however long a queue they keep.
 LEAST_EXCESS = 0.15
-LONGEST_PAUSE_S = 10.0
-# It has lasted once it is this old. Jobs with no deadline are promised a minute.
-LASTING_S = 35.0
+EXCESS_MEMORY_S = 3.0
+# After an overload, its age falls by a factor of e in this time.
+FORGETTING_S = 5.0
+# An overload is as likely as not to outlast a job's wait once it is this old, plus this part of the
+# job's deadline. The odds go with the first power of the age, and a job's charge with the second.
+EVEN_AGE_S = 18.0
+EVEN_DEADLINE = 0.4
+AGE_POWER = 8.0
+CHARGE_POWER = 1.5
+# Jobs with no deadline are promised that the limit spares them for this long.
 PROMISED_S = 60.0
-# A job whose deadline is this many times the overload's age is expected to outwait it.
-OUTWAITING = 10.0
-# Work counts as queued if it could have been shed from the start, or is due within the overload's
-# age and this many mean run times.
-DUE_RUNS = 4.0
-# A short queue is this part of the mean job's run time, and at least these seconds.
-QUEUE_RUNS = 0.22
-LEAST_QUEUE_S = 2.0
-# The share of the pool that drains the queue. Draining at once would refuse even the shortest jobs.
-DRAIN = 0.25
-# An admitted job takes its turn within this many times the queue.
-TURN_QUEUES = 3.0
+# Work is left out if it can wait this much longer than the overload has lasted.
+HORIZON_S = 300.0
+# The part of the pool that drains the queue is this over the usual deadline, within these bounds:
+# looser deadlines make time worth less, and draining at once would refuse even the shortest jobs.
+DRAIN_S = 22.0
+LEAST_DRAIN, MOST_DRAIN = 0.15, 0.45
+# The jobs for each slot that multiply the limit by e.
+WIDTH = 0.25
+# The bounds on the logarithm of the limit over the mean job, so that it can always turn quickly.
+LEAST_LOG_LIMIT, MOST_LOG_LIMIT = -3.0, 1.0
+# The limit is higher for a tenant that has fewer jobs than this for each slot that it is assured
+# of: its logarithm, by this many times the shortfall.
+JOBS_A_SLOT = 1.6
+FAVOUR = 12.0
 # Jobs over the limit get this much work, whatever their length, for each token of those under it.
-LONG_SHARE = 0.05
-# A step costs this much for each share of the limit that it takes: the chance of a job's success.
+LONG_SHARE = 0.03
+# What a refused job would have been worth, which is its chance of success.
 REFUSED_WORTH = 0.6
 MOST_STEP_PRICE = 0.25
+MEAN_OF_JOBS = 300
 
 
 class Shedding:
     def __init__(self, backlog: Backlog) -> None:
+        # The tokens of the mean job that is offered, and of the jobs that wait.
+        self.mean_tokens = 400.0
+        self.queued = 0.0
         self._backlog = backlog
-        self._started_at = self._ends_at = -math.inf
+        self._offers = 0
+        # The mean over the offers' tokens of 1 / deadline, times `mean_tokens`.
+        self._urgency = 0.0
+        self._age_s = 0.0
+        # Tokens: refused since the last update, and refused or added to the queue each second.
+        self._refused = self._excess = 0.0
         # The queue at which the limit is the mean job's tokens.
-        self._aim_s = math.inf
-        self._most_tokens = math.inf
+        self._aim = self._most_tokens = math.inf
+        # From 0 to 1: how sure it is that more work now means a job refused.
+        self._scarcity = 0.0
         # The tokens that jobs over the limit may still have.
         self._credit = 0.0
-        self.turn_s = math.inf
 
-    def note_refusal(self, now: float, job: Job) -> None:
-        if now > self._ends_at:
-            self._started_at = self._ends_at = now
-        pool_s = self._backlog.run_s(job) / self._backlog.slots
-        self._ends_at = min(self._ends_at + pool_s / LEAST_EXCESS, now + LONGEST_PAUSE_S)
+    def lasting(self, deadline_s: float) -> float:
+        """The chance that the overload outlasts the wait that this deadline allows."""
+        odds = math.pow(self._maturity(deadline_s), AGE_POWER)
+        return odds / (1 + odds)
 
-    def update(self, now: float, elapsed_s: float, mean_tokens: float) -> None:
-        lasted_s, run_s = self._lasted_s(now), mean_tokens * self._backlog.token_s
-        due_at = now + max(OUTWAITING * LASTING_S, lasted_s + DUE_RUNS * run_s)
-        queue_s = self._backlog.wait_s(due_at) if lasted_s else 0.0
-        short_s = max(QUEUE_RUNS * run_s, LEAST_QUEUE_S)
-        self.turn_s = TURN_QUEUES * max(queue_s, short_s)
-        if not queue_s:
-            self._aim_s = self._most_tokens = math.inf
-            return
-        if self._aim_s == math.inf:
-            self._aim_s = queue_s + short_s
-        self._aim_s = max(self._aim_s - DRAIN * elapsed_s, short_s)
-        self._most_tokens = mean_tokens * math.exp(bounded((self._aim_s - queue_s) / short_s, 20))
+    def price(self, tokens: float) -> float:
+        """What this much more work costs, in jobs that are refused."""
+        return min(self._scarcity * REFUSED_WORTH * tokens / self._most_tokens, MOST_STEP_PRICE)
 
-    def applies_to(self, now: float, job: Job) -> bool:
-        if self._most_tokens == math.inf:
-            return False
-        if job.task.request.deadline_s is None:
-            return self._lasted_s(now) >= PROMISED_S
-        return job.deadline_s < OUTWAITING * self._lasted_s(now)
+    def note_offer(self, job: Job) -> None:
+        self._offers += self._offers < MEAN_OF_JOBS
+        tokens = job.remaining_tokens
+        self.mean_tokens += (tokens - self.mean_tokens) / self._offers
+        self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
+
+    def note_refusal(self, job: Job) -> None:
+        self._refused += job.remaining_tokens
 
     def lets_in(self, job: Job) -> bool:
         """Whether the job is short enough, or it is a long job's turn."""
-        tokens = job.remaining_tokens
-        if tokens <= self._most_tokens:
+        tenants, tokens = self._backlog.tenants, job.remaining_tokens
+        room = JOBS_A_SLOT * tenants.assured_slots(job.tenant) / (tenants.jobs[job.tenant] + 1)
+        limit = self._most_tokens * math.exp(FAVOUR * min(max(room - 1, 0.0), 2.0))
+        # A job that may well outwait the overload is charged for only a part of its tokens.
+        charged = math.pow(min(self._maturity(job.deadline_s), 1.0), CHARGE_POWER)
+        if charged * tokens <= limit:
             self._credit = min(self._credit + LONG_SHARE * tokens, tokens)
-            return True
-        if self._credit <= 0:
+        elif job.task.request.deadline_s is None and self._age_s < PROMISED_S:
+            # The jobs that come after the minute must not pay for this one all at once.
+            self._aim += tokens
+        elif self._credit > 0:
+            self._credit -= tokens
+        else:
             return False
-        self._credit -= tokens
         return True
 
-    def price(self, tokens: float) -> float:
-        """What this much more work costs in jobs that are refused."""
-        return min(REFUSED_WORTH * tokens / self._most_tokens, MOST_STEP_PRICE)
+    def update(self, now: float, elapsed_s: float) -> None:
+        backlog, mean = self._backlog, self.mean_tokens
+        self._measure(now, elapsed_s)
+        deadline_s = mean / self._urgency if self._urgency else HORIZON_S
+        lasting, slots = self.lasting(deadline_s), max(backlog.slots, 1)
+        self._scarcity = max(lasting, min(self.queued / (mean * slots), 1.0))
+        drain = min(max(DRAIN_S / deadline_s, LEAST_DRAIN), MOST_DRAIN)
+        growth = drain * ((1 - lasting) / (lasting + 1e-9) - 1)
+        # Chance moves a queue by about the root of the slots. A shorter one would leave some idle.
+        shortest = mean * math.sqrt(slots)
+        aim = max(self._aim + elapsed_s * growth * backlog.tokens_per_s, shortest)
+        width = max(WIDTH * mean * slots, 2 * shortest)
+        log_limit = min(max((aim - self.queued) / width, LEAST_LOG_LIMIT), MOST_LOG_LIMIT)
+        self._aim, self._most_tokens = self.queued + log_limit * width, mean * math.exp(log_limit)
 
-    def _lasted_s(self, now: float) -> float:
-        """The overload's age, or 0 if there is none or it may yet be a surge."""
-        age_s = now - self._started_at
-        return age_s if age_s >= LASTING_S and now <= self._ends_at else 0.0
+    def _maturity(self, deadline_s: float) -> float:
+        return self._age_s / (EVEN_AGE_S + EVEN_DEADLINE * deadline_s)
+
+    def _measure(self, now: float, elapsed_s: float) -> None:
+        backlog, before = self._backlog, self.queued
+        self.queued = backlog.queued_tokens(now + HORIZON_S + self._age_s)
+        excess, self._refused = self.queued - before + self._refused, 0.0
+        self._excess += (excess - elapsed_s * self._excess) / EXCESS_MEMORY_S
+        if backlog.slots and self._excess > LEAST_EXCESS * backlog.tokens_per_s:
+            self._age_s += elapsed_s
+        else:
+            self._age_s *= math.exp(-elapsed_s / FORGETTING_S)

@@ -1,0 +1,105 @@
+"""What each tenant has in flight, against its share of the slots.
+
+Shares are max-min fair: in proportion to weight, with what one tenant leaves going to the others.
+A part of the pool is handed out by share, and the rest to whichever jobs are due first. That part
+is all of it if weights are configured, or if one or two tenants have most of the jobs. When many
+overload the pool at once, it is small: their equal shares would fill the pool with long jobs.
+"""
+
+import math
+from collections import Counter
+
+from keelhaul.admission.account import Account
+from keelhaul.routing.pool.work import Job
+
+LEAST_BY_SHARE = 0.1
+CONCENTRATION_POWER = 4.0
+# A tenant still counts as present for this long after its last job began.
+LATELY_S = 60.0
+LEAST_WORTH = 0.1
+REQUEST_RATE = 0.05
+
+
+class Tenants(Account):
+    def __init__(self) -> None:
+        super().__init__()
+        # The jobs that are backing off or have no server, and so compete for no slot.
+        self.parked = Counter[str]()
+        # The part of the pool that is handed out by share.
+        self.by_share = 1.0
+        self.least_worth = 1.0
+        self._slots = 1
+        # The mean time that a request holds its slot: everyone's, and by tenant.
+        self._usual_s = 1.0
+        self._request_s: dict[str, float] = {}
+        # The slots that a tenant of weight 1 is sure of.
+        self._level = math.inf
+        self._worth: dict[str, float] = {}
+        self._last: str | None = None
+        self._changed_at = -math.inf
+
+    def enter(self, job: Job) -> None:
+        tenant = job.tenant
+        if self._last not in (None, tenant):
+            self._changed_at = max(self._changed_at, job.task.accepted_at)
+        self._last = tenant
+        self.add(tenant)
+
+    def note_request(self, tenant: str, seconds: float) -> None:
+        mean_s = self._request_s.get(tenant, self._usual_s)
+        self._request_s[tenant] = mean_s + REQUEST_RATE * (seconds - mean_s)
+
+    def update(self, slots: int) -> None:
+        """Work the shares out afresh."""
+        self._slots = max(slots, 1)
+        self._request_s = {t: mean_s for t, mean_s in self._request_s.items() if t in self.jobs}
+        if self._request_s:
+            self._usual_s = sum(self._request_s.values()) / len(self._request_s)
+        wanted = self.jobs - self.parked
+        total = wanted.total()
+        if self.weights or not total:
+            self.by_share = 1.0
+        else:
+            # The Herfindahl index, which is 1 / n for n equal tenants.
+            concentration = sum([jobs * jobs for jobs in wanted.values()]) / total**2
+            by_share = math.pow(2 * concentration, CONCENTRATION_POWER)
+            self.by_share = min(max(by_share, LEAST_BY_SHARE), 1.0)
+        self._level = self._fill(wanted, self.by_share * self._slots)
+        self._worth, self.least_worth = {}, 1.0
+        if total > slots:
+            served = {t: min(self.assured_slots(t) / jobs, 1.0) for t, jobs in wanted.items()}
+            most = max(served.values())
+            for tenant, part in served.items():
+                self._worth[tenant] = max(1 - self.by_share * (1 - part / most), LEAST_WORTH)
+            self.least_worth = min(self._worth.values())
+
+    def assured_slots(self, tenant: str) -> float:
+        return min(self.weight(tenant) * self._level, self.by_share * self._slots)
+
+    def served_part(self, tenant: str, queued_part: float) -> float:
+        """The part of the pool that will serve a tenant which has this part of the queue."""
+        return self.assured_slots(tenant) / self._slots + (1 - self.by_share) * queued_part
+
+    def worth(self, tenant: str) -> float:
+        """What one of its jobs counts for. A flood must not outbid others for the strong models."""
+        return self._worth.get(tenant, 1.0)
+
+    def crowds_others(self, now: float, tenant: str) -> bool:
+        """Whether it is over its share. Another tenant has a share even between its jobs."""
+        if len(self.jobs) == 1:
+            return tenant in self.jobs and now - self._changed_at < LATELY_S
+        return self.is_over_share(tenant)
+
+    def charge(self, tenant: str) -> float:
+        """What a turn costs. It is measured, since a bias in predictions would skew the shares."""
+        return self._request_s.get(tenant, self._usual_s) / self.weight(tenant)
+
+    def _fill(self, wanted: Counter[str], slots: float) -> float:
+        """Water-filling: each tenant gets its weight times the result, or else all it wants."""
+        demands = sorted([(jobs / self.weight(t), self.weight(t)) for t, jobs in wanted.items()])
+        weight_left = sum([weight for _, weight in demands])
+        for demand, weight in demands:
+            if demand * weight_left > slots:
+                return slots / weight_left
+            slots, weight_left = slots - demand * weight, weight_left - weight
+        return math.inf
