@@ -12,9 +12,9 @@ class Account:
         self.text_bytes = Counter[str]()
         self.total_jobs = 0
         self.total_text_bytes = 0
-        # All that were ever removed.
+        # The number of jobs that have ever been removed.
         self.ended_jobs = 0
-        # Of the tenants that have jobs.
+        # The sum of the weights of the tenants that have jobs.
         self._total_weight = 0.0
 
     def weight(self, tenant: str) -> float:

@@ -1,12 +1,12 @@
 """Decides, at a partition's leader, whether the scheduler itself has room for a new job.
 
-It guards the disks, memory and CPU. Whether the model servers have room is the router's question,
-which is put only for the jobs that pass here.
+It guards the disks, memory and CPU. Whether the model servers have room is for the router to
+decide, and it is asked only about the jobs that pass here.
 
 CPU is guarded by a limit on jobs in flight, since a job costs CPU for as long as it runs. The limit
-begins when lateness adds up, which a burst or a single pause does not make it do. It falls by a
-part of the jobs that end, because its effect shows only as they do: a faster cut would refuse
-everything for a while, and then leave the processes idle.
+applies only once timers have run late for some time, so a burst or a single pause does not trigger
+it. It is lowered by admitting fewer jobs than end, because its effect shows only as jobs end. A
+faster cut would refuse everything for a while, and then leave the processes idle.
 """
 
 import math
@@ -20,25 +20,29 @@ from keelhaul.clock import PauseAwareClock
 
 # Every node keeps the packed text of every unfinished job in memory.
 _PACKED_BYTES = 1280 << 20
-# Its executor also keeps it unpacked, and repetitive text is thousands of times larger so.
+# A job's executor also keeps its text unpacked, and repetitive text can be thousands of times
+# larger in that form.
 _UNPACKED_BYTES = 1280 << 20
 # Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
 _BACKGROUND_BYTES = 1 << 30
 
-# The limit begins once lateness past the first has added up, over ticks, to the second.
+# Lateness above `_TOLERATED_S` is summed over ticks, and the limit applies once that sum reaches
+# `_MOST_DEBT_S`.
 _TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
-# It begins above the jobs in flight, which stops a flood at once and spares a steady load a while.
+# The first limit is this many times the jobs in flight. That stops a flood at once, but does not
+# yet refuse a steady load.
 _HEADROOM = 1.15
-# While processes are late, the part of the ended jobs that is replaced is this power of the aim
-# over the lateness.
+# While processes are late, each job that ends makes room for (target lateness / lateness) to this
+# power of a new one.
 _REPLACED_POWER = 0.5
-# The logarithm of the limit changes by this each second if they are idle, or as late as can be.
+# The logarithm of the limit rises by this much each second when processes are idle, and falls by it
+# when they are as late as can be.
 _FASTEST_CHANGE = 0.6
-# So few jobs are not what makes a process late.
+# This few jobs in flight cannot be the cause of a process's lateness.
 _FEW_JOBS = 8
 
-# Offers that the doors should pass on for each admitted job. Routers do best when they can choose
-# among several, but each costs CPU at the leader and at an executor.
+# How many submissions the receiving processes should forward for each job that is admitted. Routers
+# do best when they can choose among several, but each costs CPU at the leader and at an executor.
 _OFFERS_WANTED, FEWEST_OFFERS_WANTED = 3.0, 1.5
 
 _RUSH_S = 3.0
@@ -65,13 +69,15 @@ class Controller:
 
     @property
     def offers_wanted(self) -> float:
-        """The routers' choice is the first thing to go when CPU runs short."""
+        """Fewer when CPU runs short, since the routers' choice among jobs is the first thing to
+        give up.
+        """
         shortage = min(self._late_s / (AIM_S / 2), 1.0) ** 2
         return _OFFERS_WANTED - shortage * (_OFFERS_WANTED - FEWEST_OFFERS_WANTED)
 
     @property
     def is_refusing(self) -> bool:
-        """For lack of CPU, or nearly: jobs come and go around the limit."""
+        """Whether the jobs in flight are at or near the limit that guards the CPU."""
         return self._most_jobs < 1.1 * self._account.total_jobs + 1
 
     def refusal(self, tenant: str, storage: Storage) -> Refusal | None:
@@ -90,7 +96,7 @@ class Controller:
         if not is_within_share(own_bytes, _BACKGROUND_BYTES - all_bytes):
             is_shared = own_bytes < all_bytes < _BACKGROUND_BYTES
             return Refusal("Too many background jobs are waiting.", 30.0, over_share=is_shared)
-        # They are refused before lateness has added up, so that normal jobs need not be.
+        # Background jobs are refused at the first lateness, so that normal jobs need not be.
         if self.is_refusing or self._late_s > AIM_S:
             return Refusal("The scheduler has no CPU to spare for background jobs.", 1.0)
         return None

@@ -1,17 +1,19 @@
-"""Whether a process is short of CPU. Everything that sheds or batches work reads this one signal.
+"""Whether a process is short of CPU. Everything that sheds or batches work reads this signal.
 
-The sign is lateness: of the process's timers, or of the steps that are waiting for it.
+It measures how late the process's timers run, and how long ready steps wait to be started.
 """
 
-# A request takes 10 to 20 times a timer's lateness, and clients begin to repeat it at a second or
-# two. Aiming lower costs jobs, because a loop that is never late batches nothing.
+# The target for how late timers run. A request takes 10 to 20 times that long, and clients begin to
+# repeat it after a second or two. A lower target would admit fewer jobs, because a loop that is
+# never late cannot batch its work.
 AIM_S = 0.03
 MOST_LATE_S = 0.2
-# The share of a job's time that may go in waiting for this process before jobs are refused, which
-# is a certain miss. A small part of it is enough to give up second drafts.
+# Jobs are refused once they spend `_AIMED_LAG` of their time waiting for this process. A refusal is
+# a certain miss, so second drafts are given up much earlier, at `_FELT_LAG`.
 _AIMED_LAG = 0.1
 _FELT_LAG = 0.02
-# Admission holds an overloaded process near the aim, and it must go on economizing there.
+# The signal clears only well below the target, because admission control holds an overloaded
+# process near the target, where it must go on saving CPU.
 _RELIEVED_S = 0.7 * AIM_S
 _SMOOTHING = 0.3
 
@@ -19,7 +21,7 @@ _SMOOTHING = 0.3
 class LoadSignal:
     def __init__(self) -> None:
         self.late_s = 0.0
-        # Of the timers alone. Steps that queue here hold up no other process.
+        # The lateness of the timers alone. Steps that queue in this process hold up no other.
         self.timers_late_s = 0.0
         self.is_high = False
         self._lag = 0.0

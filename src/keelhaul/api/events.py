@@ -21,7 +21,7 @@ HEARTBEAT = b": waiting\n\n"
 # A fail-over is ridden out. After this long, the client is better off at another node.
 _PATIENCE_S = 5.0
 _PAUSE_S = 0.2
-# No job passes this one, so only its end is news.
+# No job reaches this version, so a read that waits for it returns only at the job's end.
 _NO_VERSION = 1 << 62
 
 
@@ -44,7 +44,9 @@ async def next_change(call: Call, job_id: str, after_version: int = _NO_VERSION)
 
 @contextlib.contextmanager
 def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
-    """The block ends quietly on trouble, which whoever follows the job itself meets too."""
+    """Errors end the block quietly, since the reader of the job itself will meet and
+    report them.
+    """
     watcher = call.service.watch(job_id, call.tenant)
     with contextlib.suppress(ConnectionError, Problem), contextlib.closing(watcher):
         yield watcher

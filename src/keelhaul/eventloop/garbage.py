@@ -1,10 +1,10 @@
 """Collects cyclic garbage in short pauses, and only while there is any.
 
 Left alone, the collector scans every job in flight every few seconds, which stops a worker for a
-tenth of a second or much more. Nearly everything here is freed by reference counts, and even one
-look at each new object takes a twentieth of a worker's time. So a sample of them gets a look, and
-the others are set aside unseen unless the sample held garbage. All are scanned only when memory has
-grown by more than the work in hand explains.
+tenth of a second or much more. Nearly everything here is freed by reference counts, and even
+scanning each new object once takes a twentieth of a worker's time. So only the objects made in a
+short sample period are scanned, and the others are frozen unscanned unless the sample held garbage.
+All are scanned only when memory has grown by more than the jobs and waiters explain.
 """
 
 import asyncio

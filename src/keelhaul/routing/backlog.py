@@ -17,7 +17,8 @@ DETOUR_MARGIN = 3.0
 # A model that has yet to be measured is taken to be at most this many times as fast as the others.
 UNMEASURED_SPEED = 2.0
 DRAFTS_RATE = 0.005
-# Jobs for each slot. A hand-over alone can bring a router nearly this many for a few seconds.
+# The pool is crowded at this many jobs for each slot. A hand-over alone can bring a router nearly
+# this many for a few seconds.
 CROWDED = 1.25
 NEARLY_FULL = 0.85
 # Short steps end first, so a new pool seems quicker than it is, until each slot has run a few times
@@ -39,10 +40,11 @@ class Backlog:
         self._active = 0
         self._tokens = 0.0
         self._steps = 0
-        # As last gauged: the whole pool's pace, and one slot's.
+        # The tokens a second of the whole pool, and the time for a token on one slot, as of the
+        # last `gauge`.
         self.tokens_per_s = 0.0
         self.token_s = Speed().token_s
-        # The outputs made for each that is committed.
+        # The mean number of outputs that are made for each one that is committed.
         self.drafts_per_step = 1.0
 
     def enter(self, job: Job) -> None:
@@ -148,12 +150,12 @@ class Backlog:
         drain_s = STEP_MARGIN * jobs * job_steps / steps_per_s
         if self.tokens_per_s and any(model.speed.samples for model in models):
             drain_s = min(drain_s, max(self._tokens - passed_tokens, 0.0) / self.tokens_per_s)
-        # The queue may be for only some of the models, and then the job can go round it.
+        # The queue may be for only some of the models, in which case the job can use the others.
         round_s = DETOUR_MARGIN * job_steps * self.shortest_queue_s(models, priority)
         return min(drain_s * (jobs + 1 - slots) / jobs, round_s)
 
     def queued_tokens(self, priority: float) -> float:
-        """Of the jobs that wait ahead of this priority, unless another model has room for them."""
+        """The tokens of the jobs that wait ahead of this priority and cannot use another model."""
         if not (tokens := sum([queue.tokens_ahead(priority) for queue in self._queues()])):
             return 0.0
         return min(tokens, DETOUR_MARGIN * self.wait_s(priority) * self.tokens_per_s)

@@ -1,7 +1,7 @@
 """What a router is told and what it asks for.
 
-One router serves one router: the jobs that a worker owns and the server slots that it holds. The
-node and the virtual-clock benchmark drive it through this interface alone. Times are seconds on any
+One router serves one executor: the jobs that it runs and the server slots that it holds. The node
+and the virtual-clock benchmark drive it through this interface alone. Times are seconds on any
 monotonic clock. After each call, the driver performs `take_actions()` in order.
 """
 
@@ -220,7 +220,10 @@ class Router(Protocol):
         """
 
     def occupy(self, slots: Mapping[str, int]) -> None:
-        """Set how many held slots other routers still fill. They count as room that is coming."""
+        """Set how many held slots still run their last holder's requests.
+
+        Those will soon be free.
+        """
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""

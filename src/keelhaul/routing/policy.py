@@ -16,7 +16,9 @@ DEFAULT_PATIENCE_S = 30.0
 
 
 class Policy(ABC):
-    """Every `choices` is not empty, is in the configured order, and holds only usable models."""
+    """Each `choices` that is passed holds only usable models, at least one, in the configured
+    order.
+    """
 
     # Whether a step's model is chosen late: not while all are full, and again if it waits long.
     reconsiders = False
@@ -37,7 +39,7 @@ class Policy(ABC):
         return step.job.due_at
 
     def is_content(self, step: Step) -> bool:
-        """A quick way to say that `try_again` need not be asked."""
+        """A cheap test that the step's output will do, so that `try_again` need not be called."""
         return False
 
     def try_again(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice | None:
@@ -68,7 +70,7 @@ class Policy(ABC):
         return DEFAULT_PATIENCE_S
 
     def price(self, model: ModelState) -> float:
-        """How dear the model is now, for the operator."""
+        """The model's present price, to be shown to the operator."""
         return 0.0
 
     def tick(self, now: float) -> None:  # noqa: B027

@@ -1,4 +1,4 @@
-"""The front door: takes the driver's events and hands each to the part that it concerns."""
+"""The router's entry point, which takes the driver's events and passes each to its handler."""
 
 import contextlib
 import math
@@ -225,7 +225,7 @@ class PolicyRouter:
         return msgspec.msgpack.encode((learned, ids)) if learned or ids else None
 
     def absorb(self, now: float, shared: bytes) -> None:
-        # News that cannot be read can be done without.
+        # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
             learned, ids = _decode_shared(shared)
             self._model_ids.absorb(ids)

@@ -20,7 +20,8 @@ MAX_ATTEMPTS_TO_IMPROVE = 8
 REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
 QUEUE_LOOKAHEAD = 8
-# A waiting step's model is chosen again after twice its predicted wait, or this part of its time.
+# A waiting step's model is chosen again after twice its predicted wait, or after this share of its
+# run time.
 RECONSIDER = 0.3
 TOO_LONG = ("context_exceeded", "No model allowed for it has room for its prompt and output.")
 
@@ -217,7 +218,9 @@ class Dispatcher:
                 return
 
     def _reroute(self, now: float, step: Step) -> None:
-        """Steps that get servers back come in their thousands, and must not all pick one model."""
+        """Routes with some randomness, or the thousands of steps freed by an outage's end pick one
+        model.
+        """
         if step.ticket is None:
             return
         allowed = fitting.allowed_models(step, self._state.models)
@@ -227,7 +230,7 @@ class Dispatcher:
             self.start(now, step)
 
     def give_up(self, now: float, step: Step, code: str, message: str) -> None:
-        """Nothing more can be tried, so settle for what there is."""
+        """Nothing more can be tried. Commits the best output if there is one, or fails the job."""
         if step.drafts:
             self._commit(now, step, self._policy.best_draft(step))
         elif step.runs:

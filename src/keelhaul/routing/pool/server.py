@@ -61,7 +61,7 @@ class Server:
     # The evidence that its answers are worse than its model's, and until when that keeps it out.
     decline: float = 0.0
     degraded_until: float | None = None
-    # The running mean of that evidence for one output, and what its peers' excuses of it.
+    # The running mean of that evidence for one output, and the part of it that its peers show too.
     mean_ratio: float = 0.0
     excuse: float = 0.0
     # The steps whose requests it has just broken off, until it is known whether it crashed.
@@ -110,7 +110,9 @@ class Server:
         return [r.step for r in self.runs if r.step.suspected_until > now and r.step is not step]
 
     def may_host(self, now: float, step: Step) -> bool:
-        """False if a crash here could not be told to be one suspect's doing or another's."""
+        """False if another suspect is here, so that a crash could not be blamed on just one of
+        them.
+        """
         return step.suspected_until <= now or all(
             max(len(step.crashes), len(other.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
@@ -152,7 +154,7 @@ class Server:
             streaming = {r.step.job.tenant for r in heard if r.silent_s(now) < SILENCE_S}
         breaker.failure = failure
         breaker.strike(now, run.step.job.tenant, witness or run.task.id, streaming, rng)
-        # A server whose streams end badly is not cleared by starting another.
+        # A server whose streams end badly has not recovered just because it starts another.
         is_refusal = run.last_heard_at is None or failure.fault is Fault.REJECTED
         breaker.clearable_at = now + breaker.canary_gap_s if is_refusal else math.inf
         self.model.recount(self)
@@ -176,7 +178,7 @@ class Server:
         self.model.recount(self)
 
     def hear(self, at: float) -> None:
-        """Output arrived."""
+        """Notes that output arrived."""
         if at > self.heard_at:
             self.heard_at = at
             self.awaited_at = at if self.runs else math.inf
@@ -196,13 +198,16 @@ class Server:
             self._restore()
 
     def survive(self, until: float) -> None:
-        """The requests that it broke off before this time did not crash it."""
+        """Notes that the server is alive, so requests that it broke off before `until` did not
+        crash it.
+        """
         self.lost = {step: loss for step, loss in self.lost.items() if loss.at > until}
 
     def succeed(self, now: float, run: Run) -> None:
         self.hear(now)
         if self.breaker.strikes and (failed := self.breaker.strikes.get(run.step.job.tenant)):
-            # It fails now and then. One that always fails keeps its share until that is clear.
+            # A server that fails now and then gets less work. One that always fails keeps its
+            # share, so that its breaker soon trips.
             self.slowness = min(self.slowness * FAILURE_SLOWNESS ** len(failed), MOST_SLOWNESS)
         self.breaker.succeed(now, run.step.job.tenant, run.started_at)
         if not self.counted_slots:

@@ -28,7 +28,8 @@ LEAST_DEADLINE_S = 0.1
 DEFAULT_MAX_TOKENS = 8192
 # A request that has been silent for this long reserves nothing.
 SILENCE_S = 3.0
-# A request's rest is predicted again after about half of it, at four characters a token.
+# A request's remaining length is predicted again once about half of it has come. This is the
+# characters to wait for each predicted token, at four to a token.
 REVISION_CHARS = 2.0
 # After failing this often on one model, a step prefers another.
 TRIES_PER_MODEL = 2
@@ -137,7 +138,7 @@ class Step(msgspec.Struct, eq=False):
     # The side requests to send with its first attempt, each with a reason, and those now running.
     companions: tuple[tuple[Choice, str], ...] = ()
     sides: list[Run] = []
-    # If this is a side request's stand-in, the step that it stands in for.
+    # For the copy on which a side request runs: the real step.
     original: Step | None = None
 
     @property
@@ -160,7 +161,7 @@ class Step(msgspec.Struct, eq=False):
 
 
 class Plan(msgspec.Struct, gc=False):
-    """What a job's later steps come to."""
+    """The predicted effect and time of a job's later steps."""
 
     # The chance of ending right if the job is spoiled before them, and how much higher if sound.
     mended: float

@@ -1,9 +1,11 @@
 """Decides how each model's scores are read: how often it is wrong, and how well they show it.
 
-Three things say. The histogram's shape does if it has two bells. The traces that `validity` finds
-say whether the scores mean anything. And verdicts correct both. A verdict is news of an output that
-does not come from its own score or length: other models' answers to the same step, or a label on
-its job. Each correction is the sum of a weight for all models and one for the model.
+There are three sources. The shape of the scores' histogram gives both if it has two modes. The
+traces that `validity` finds say whether the scores mean anything. Verdicts correct both.
+
+A verdict is evidence about an output that does not come from its own score or length: other models'
+answers to the same step, or a label on its job. Each correction is the sum of a weight for all
+models and one for the model.
 """
 
 import math
@@ -27,7 +29,7 @@ SMOOTH_SEPARATION = 2.0
 UNDERSTATEMENT = 1.1
 # Its bells are believed without any trace as the chance that they are real rises past this.
 LEAST_CLARITY = 0.9
-# Scores are always read a little, so that they can be found out if they start to mean something.
+# Scores always count a little, so that the router notices if they start to mean something.
 LEAST_SEPARATION = 0.12
 # A grader that is sure of itself is still wrong at times.
 MOST_SEPARATION = 3.2
@@ -97,7 +99,7 @@ class Calibration:
         """
         positions, learn = self._positions(model.position), self._regression.learn
         if signals.rank is not None:
-            # A correction that has nothing left to correct must not wind up further.
+            # A correction that has reached its limit stops learning in that direction.
             separation = self._separations.get(model.position, TRUSTED)
             if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
                 learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)

@@ -25,7 +25,8 @@ from keelhaul.routing.statistics.probability import Prospect
 
 # Labels are wrong at times too.
 LABEL_NOISE = 0.005
-# The most labels in a row that are believed. No failure is until its tenant has had a success.
+# The most equal labels in a row that are believed. No label of failure is believed until its tenant
+# has labelled a success.
 LONGEST_STREAK = {False: 15, True: 200}
 MAX_TENANTS = 10_000
 
@@ -84,7 +85,9 @@ class Labels:
         error, variance = correct - chance, chance * (1 - chance)
 
         def lesson(slope: float) -> Lesson:
-            """For something that raises the job's chance by `slope` for each unit."""
+            """The label's lesson for a quantity that raises the job's chance by `slope` for each
+            unit.
+            """
             return error * slope / variance, slope * slope / variance
 
         # How much of a change in the job's soundness after a step lasts to its end.

@@ -46,7 +46,8 @@ def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
         # The servers may be starting, or have said when to come back.
         return _is_full(backlog, tenant, MAX_JOBS_WITHOUT_SERVERS)
     if backlog.tenants.parked[tenant] >= OUTAGE_JOBS:
-        # The waiting jobs may be what fails, and only a new one can show that.
+        # The waiting jobs may themselves be the cause of the failures, and only a new job can show
+        # that.
         return now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
     return any(
         step.job.tenant == tenant and not step.setbacks and now - step.ready_at > OUTAGE_DOUBT_S
