@@ -4,7 +4,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Callable
 
-from keelhaul.gateway.local_jobs import Signals
+from keelhaul.gateway.local_jobs import Waiters
 from keelhaul.leader.drafts import WATCHED_S, Feed, Piece
 from keelhaul.leader.job import Stage
 from keelhaul.leader.leader import Leader
@@ -20,7 +20,7 @@ class LeaderDrafts:
         self._now = asyncio.get_running_loop().time
         # By term and id, the longest unused first. A term's jobs know nothing of earlier feeds.
         self._feeds = OrderedDict[tuple[int, int], Feed]()
-        self._changed = Signals()
+        self._changed = Waiters()
 
     def subscribe(self, request: Subscribe, term: int) -> None:
         now, feed = self._now(), self._feed(term, request.feed)

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager
 from keelhaul.admission.controller import Controller, Storage
 from keelhaul.consensus.replica import Replica
 from keelhaul.gateway.leader_drafts import LeaderDrafts
-from keelhaul.gateway.local_jobs import LocalJobs, Signals
+from keelhaul.gateway.local_jobs import LocalJobs, Waiters
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.history import unpacked_bytes
@@ -70,8 +70,8 @@ class LeaderRequests:
         self._pump = pump
         self._now = asyncio.get_running_loop().time
         self._locked: set[bytes] = set()
-        self._unlocked = Signals()
-        self._decided = Signals()
+        self._unlocked = Waiters()
+        self._decided = Waiters()
         self._drafts = LeaderDrafts(leader, pump)
         self._labels: OrderedDict[Label, None] = OrderedDict()
 

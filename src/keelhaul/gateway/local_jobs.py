@@ -16,7 +16,7 @@ from keelhaul.jobs.row import Row
 _LARGE_BYTES = 512 << 10
 
 
-class Signals:
+class Waiters:
     """Wakes whoever waits on a key. A waiter must look again, since nothing says why it woke."""
 
     def __init__(self) -> None:
@@ -54,11 +54,11 @@ def _wake(woken: asyncio.Future[None]) -> None:
 class LocalJobs:
     def __init__(self, replica: Replica, archived: EndedJobs) -> None:
         # By key hash.
-        self.changed = Signals()
+        self.changed = Waiters()
         # Also when an open job begins to wait.
-        self.ended = Signals()
+        self.ended = Waiters()
         # By shard: its commit index rose, or this node stopped leading it.
-        self.progressed = Signals()
+        self.progressed = Waiters()
         self._replica = replica
         self._archived = archived
         self._unpacking = asyncio.Lock()

@@ -12,7 +12,7 @@ from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.attempts import requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
-from keelhaul.routing.attempts.watch import Watch
+from keelhaul.routing.attempts.watch import Watchdog
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -52,7 +52,7 @@ class PolicyRouter:
         self._skips = Skips()
         self._model_ids = ModelIds(state.models)
         self._retries = Retries(state, self._dispatcher)
-        self._watch = Watch(state, self._dispatcher, self._retries)
+        self._watch = Watchdog(state, self._dispatcher, self._retries)
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = self.state.models[:]

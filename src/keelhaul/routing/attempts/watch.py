@@ -32,7 +32,7 @@ ABANDON_LIVE_S = 120.0
 ABANDON_THINKING_S = 300.0
 
 
-class Watch:
+class Watchdog:
     def __init__(self, state: RouterState, dispatcher: Dispatcher, retries: Retries) -> None:
         self._state = state
         self._dispatcher = dispatcher
