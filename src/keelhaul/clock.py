@@ -1,6 +1,4 @@
-"""A clock that stops while its process is paused, so that a pause is not taken for a peer's
-silence.
-"""
+"""A clock that stops while its process is paused, so a pause is not taken for a silent peer."""
 
 import math
 

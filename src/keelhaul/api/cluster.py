@@ -78,9 +78,7 @@ async def survey(service: Service) -> tuple[ClusterStatus, list[WorkerReport]]:
 
 
 def _is_majority(nodes: list[NodeState], reports: list[WorkerReport]) -> bool:
-    """Counts the nodes that answered, since just after a cut the failure detector still shows them
-    up.
-    """
+    """Counts those that answered, since just after a cut the others still look up."""
     voters = {node.name for node in nodes if node.votes}
     return 2 * len(voters & {r.node for r in reports if not r.is_runner}) > len(voters)
 

@@ -44,9 +44,7 @@ async def next_change(call: Call, job_id: str, after_version: int = _NO_VERSION)
 
 @contextlib.contextmanager
 def watching(call: Call, job_id: str) -> Iterator[DraftWatcher]:
-    """Errors end the block quietly, since the reader of the job itself will meet and
-    report them.
-    """
+    """Errors end the block quietly, since the reader of the job itself will report them."""
     watcher = call.service.watch(job_id, call.tenant)
     with contextlib.suppress(ConnectionError, Problem), contextlib.closing(watcher):
         yield watcher

@@ -48,9 +48,7 @@ async def delete(call: Call) -> web.Response:
 async def _for_each(
     call: Call, status: ListedStatus | None, act: Callable[[JobSummary], Awaitable[bool]]
 ) -> web.Response:
-    """Goes from the newest job back, so that jobs which arrive meanwhile cannot keep it from
-    ending.
-    """
+    """Goes from the newest job back, so that new arrivals cannot keep it from ending."""
     named = decode_query(call.http.query, TagQuery).tenant
     tenant = acting_for(call.tenant, named or None) or DEFAULT_TENANT
     if len(call.id) > MAX_TAG_CHARS:

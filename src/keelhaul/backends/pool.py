@@ -72,9 +72,7 @@ class ConnectionPool:
         return ssl.create_default_context()
 
     def take(self, origin: Origin) -> Connection | None:
-        """Takes the connection that has been idle longest, so that spares stay open for the next
-        burst.
-        """
+        """Takes the one that has been idle longest, so that spares stay open for a burst."""
         idle = self._idle.get(origin)
         while idle:
             _, connection = idle.pop(0)

@@ -122,9 +122,7 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
 def _tool_answers(
     steps: tuple[StepRequest, ...], earlier: tuple[StepResult, ...]
 ) -> dict[int, dict[str, int]]:
-    """Maps each step that called tools, and each of its calls, to the step that first
-    answered it.
-    """
+    """For each step that called tools, and each call: the step that first answered it."""
     answers: dict[int, dict[str, int]] = {}
     for index, result in enumerate(earlier):
         call_id = steps[index].tool_call_id

@@ -48,9 +48,7 @@ def peer_client_context(config: Config) -> ssl.SSLContext | None:
 def _listening_context(
     config: Callable[[], Config], choose: Callable[[_Contexts], ssl.SSLContext]
 ) -> ssl.SSLContext | None:
-    """A socket keeps the context that it was opened with, so that context switches each new
-    connection to the newest certificates.
-    """
+    """A socket keeps its first context, so this one hands each connection to the newest."""
 
     def switch(connection: ssl.SSLSocket | ssl.SSLObject, *_: object) -> None:
         if (tls := config().tls) is not None:

@@ -155,9 +155,7 @@ class CatchUp:
             self._ask(source, fetch, is_backfill=is_backfill)
 
     def _stand_in(self, shard: Shard, source: int) -> int:
-        """Chooses a peer with a whole archive in place of a source that is still backfilling its
-        own.
-        """
+        """Chooses a peer with a whole archive in place of a source that is backfilling."""
         heartbeats, number = self._detector.up_peers(), shard.number
         if source in heartbeats and heartbeats[source].backfilling:
             for node, heartbeat in heartbeats.items():

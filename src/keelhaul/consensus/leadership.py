@@ -36,9 +36,7 @@ class Leadership:
         self._outbox.tell_all = True
 
     def next_append(self, now: float, stamp: float, heard: dict[int, float]) -> Append:
-        """The new entries for the heartbeat that has this `stamp` and echoes the stamps
-        in `heard`.
-        """
+        """The new entries, for the heartbeat that has `stamp` and echoes those in `heard`."""
         self.read_index.sent(stamp, heard)
         shard, sent = self.shard, self._sent
         self._sent = shard.log.last_index

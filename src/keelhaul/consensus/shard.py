@@ -162,9 +162,7 @@ class Shard:
             self.ledger.forget_rows(self.archived.through)
 
     def _check_same_history(self, transfer: Transfer) -> None:
-        """Stops the node if a committed entry differs, which only a fault past the limits can
-        cause.
-        """
+        """Stops the node if a committed entry differs, as after faults beyond the limits."""
         marks = [(transfer.index_term, transfer.index_time_s)]
         marks += [(entry.term, entry.time_s) for entry in transfer.entries]
         ours, place = self.log.at(self.commit), self.commit - transfer.index

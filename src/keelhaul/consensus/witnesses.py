@@ -42,9 +42,7 @@ def attesting_witnesses(
     serial: Serial,
     shards: list[Shard],
 ) -> set[int]:
-    """The witnesses of this disk's last stop if all of them attest this start, and
-    otherwise none.
-    """
+    """The witnesses of this disk's last stop if all attest this start, and otherwise none."""
     stops = {
         node: said.stop
         for node, heartbeat in heartbeats.items()

@@ -48,9 +48,7 @@ class DiskSpace:
         self.full_in_s = max(0, room) / bytes_per_s if bytes_per_s > 0 else None
 
     def discount_copying(self, *, is_own: bool) -> None:
-        """Discards samples taken while ended jobs were copied from peers, as that growth will not
-        last.
-        """
+        """Discards samples taken while ended jobs were copied, as that growth will not last."""
         self._shared_samples = 0
         if is_own:
             self._samples.clear()

@@ -14,11 +14,13 @@ import time
 from collections.abc import Callable
 
 _LOOK_S = 0.1
-# Between samples, while they hold no garbage.
+# The time between samples, while the samples hold no garbage.
 _UNSEEN_S = 1.9
-# Of the time. In a flood each look finds thousands of requests in flight, so looks get rarer.
+# The largest share of the time to spend scanning. In a flood each scan meets thousands of requests
+# in flight, so scans become rarer.
 _MOST_SHARE = 0.02
-# While jobs pile up, a longer gap means a longer look, and so a longer gap again.
+# The gap has a bound, because while jobs pile up a longer gap means a longer scan, and so a longer
+# gap again.
 _LONGEST_GAP_S = 0.3
 _GROWTH_KIB = 256 << 10
 # A waiter takes about 16 KiB, and a job less. A scan of 8,000 waiters takes long enough to lose an

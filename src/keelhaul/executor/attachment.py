@@ -25,8 +25,6 @@ class Attachment:
         return best != before
 
     def send(self, notice: Notice) -> None:
-        """With no leader the notice is dropped, since attaching tells the next one all that it
-        needs.
-        """
+        """With no leader it is dropped, since attaching tells the next one all that it needs."""
         if self.node is not None:
             self.outbox.append(notice)

@@ -13,9 +13,7 @@ _SHORTEST_DEADLINE_S = 5.0
 
 
 class Ready:
-    """Jobs from a fail-over have their own queue, since their number says nothing about
-    the load.
-    """
+    """Jobs from a fail-over queue apart, since their number says nothing about the load."""
 
     def __init__(self) -> None:
         self._flowing: deque[tuple[float, Run]] = deque()
@@ -38,9 +36,7 @@ class Ready:
         return flowing.popleft()[1]
 
     def lag(self, now: float) -> float:
-        """The share of its deadline that a job would lose if every step waited as long as the
-        oldest.
-        """
+        """The share of its deadline that a job loses if each step waits as the oldest has."""
         if not self._flowing:
             return 0.0
         since, run = self._flowing[0]

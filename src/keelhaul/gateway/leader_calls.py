@@ -28,9 +28,7 @@ class NotDone(Exception):
 
 @dataclass(slots=True)
 class Doubt:
-    """Records whether any try of a request may have taken effect, which decides between 503 and
-    504.
-    """
+    """Whether any try of a request may have taken effect, which makes a 503 a 504."""
 
     raised: bool = False
 

@@ -66,9 +66,7 @@ class Relay:
             problem, self._failed_at[node] = outcome, self._now()
 
     def _choose(self, links: Mapping[int, Link], tried: set[int]) -> int | None:
-        """Picks the node with the fewest outstanding requests, so that a paused one soon
-        gets none.
-        """
+        """Picks the node with the fewest open requests, so that a paused one soon gets none."""
         now = self._now()
 
         def rank(node: int) -> tuple[bool, int, float]:

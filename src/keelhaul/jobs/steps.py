@@ -103,9 +103,7 @@ def _holds(test: SkipIf, output: str) -> bool:
 
 
 def _is_same(found: Any, wanted: Any) -> bool:
-    """Compares them as JSON values, in which true and 1 differ although to Python they
-    are equal.
-    """
+    """Compares them as JSON values, in which true and 1 differ, unlike in Python."""
     if found != wanted or isinstance(found, bool) != isinstance(wanted, bool):
         return False
     if isinstance(found, dict):

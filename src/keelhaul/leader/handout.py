@@ -56,9 +56,7 @@ class Handout:
         return True
 
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
-        """Leaves a job with the executor that claims it, if that executor is up to date with the
-        log.
-        """
+        """Leaves a job with the executor that claims it, if that is up to date with the log."""
         outbox = self.executors.outbox[executor.connection]
         if job is None or job.executor is not None or job.stage is Stage.OFFERED:
             outbox.append(Drop(claim.key_hash, claim.nonce))

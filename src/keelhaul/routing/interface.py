@@ -268,9 +268,7 @@ class Router(Protocol):
         """What was learned since the last call, for other routers. Called about once a second."""
 
     def absorb(self, now: float, shared: bytes) -> None:
-        """Take in another router's `share`. Some are lost, and a router with no slots gets them
-        too.
-        """
+        """Take in another router's `share`. Some are lost. Routers with no slots get them too."""
 
     def save(self) -> bytes: ...
 

@@ -16,9 +16,7 @@ DEFAULT_PATIENCE_S = 30.0
 
 
 class Policy(ABC):
-    """Each `choices` that is passed holds only usable models, at least one, in the configured
-    order.
-    """
+    """Each `choices` holds only usable models, at least one, in the configured order."""
 
     # Whether a step's model is chosen late: not while all are full, and again if it waits long.
     reconsiders = False

@@ -218,8 +218,10 @@ class Dispatcher:
                 return
 
     def _reroute(self, now: float, step: Step) -> None:
-        """Routes with some randomness, or the thousands of steps freed by an outage's end pick one
-        model.
+        """Routes a waiting step again, as if it were new unless it has a history.
+
+        When an outage ends, thousands of steps come here at once. `start` lets them wait for any
+        model, so that they do not all pick the same one.
         """
         if step.ticket is None:
             return

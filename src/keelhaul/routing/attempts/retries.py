@@ -115,9 +115,7 @@ class Retries:
             self._dispatcher.route(now, step)
 
     def _backoff_until(self, now: float, step: Step) -> float:
-        """Exponential back-off from the first failure, so a slow attempt's own time counts toward
-        it.
-        """
+        """Backs off exponentially from the first failure, so a slow attempt's time counts."""
         due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
         backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
         return now + backoff_s * self._state.rng.uniform(0.5, 1.5)

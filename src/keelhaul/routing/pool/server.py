@@ -110,9 +110,7 @@ class Server:
         return [r.step for r in self.runs if r.step.suspected_until > now and r.step is not step]
 
     def may_host(self, now: float, step: Step) -> bool:
-        """False if another suspect is here, so that a crash could not be blamed on just one of
-        them.
-        """
+        """False if a crash here could not be blamed on just one of two suspect steps."""
         return step.suspected_until <= now or all(
             max(len(step.crashes), len(other.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
@@ -198,9 +196,7 @@ class Server:
             self._restore()
 
     def survive(self, until: float) -> None:
-        """Notes that the server is alive, so requests that it broke off before `until` did not
-        crash it.
-        """
+        """The server is alive, so requests that it broke off before `until` did not crash it."""
         self.lost = {step: loss for step, loss in self.lost.items() if loss.at > until}
 
     def succeed(self, now: float, run: Run) -> None:

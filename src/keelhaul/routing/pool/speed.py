@@ -77,9 +77,7 @@ class Speed(msgspec.Struct):
                 self.decode_s = decode_s * self.output_chars / chars
 
     def observe_pause(self, pause_s: float) -> None:
-        """Learns from a stream that went on after a long pause, as is usual on a very
-        slow server.
-        """
+        """Learns from a stream that went on after a long pause, as on a very slow server."""
         self.pause_s += max(pause_s - self.pause_s, 0.0) / min(self.samples + 1, MEMORY)
 
     def observe_prompt(self, chars: int, tokens: int) -> None:

@@ -85,9 +85,7 @@ class Labels:
         error, variance = correct - chance, chance * (1 - chance)
 
         def lesson(slope: float) -> Lesson:
-            """The label's lesson for a quantity that raises the job's chance by `slope` for each
-            unit.
-            """
+            """The lesson for a quantity that raises the job's chance by `slope` a unit."""
             return error * slope / variance, slope * slope / variance
 
         # How much of a change in the job's soundness after a step lasts to its end.

@@ -45,9 +45,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
 
 
 def note_answer(state: RouterState, now: float, run: Run) -> None:
-    """The step got an answer, so the servers that rejected it or fell silent on it were
-    at fault.
-    """
+    """The step got an answer, so servers that rejected it or fell silent were at fault."""
     step = run.step
     run.host.succeed(now, run)
     for server, (rejected_at, failure) in step.rejections.items():

@@ -41,9 +41,7 @@ class Canaries:
 
 
 def _may_try_early(step: Step, server: Server, choice: Choice | None) -> bool:
-    """Bad jobs can trip a good server's breaker, so other jobs may try it before a canary
-    is due.
-    """
+    """Bad jobs can trip a good server's breaker, so others may try it before that is due."""
     breaker = server.breaker
     if not breaker.tripped or step.runs:
         return False

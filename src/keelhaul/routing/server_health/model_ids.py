@@ -32,9 +32,7 @@ class ModelIds:
         return ids
 
     def absorb(self, ids: Ids) -> None:
-        """Ids of servers held here are ignored, or a router yet to reload could undo a
-        reload here.
-        """
+        """Ids of servers held here are ignored, or another router could undo a reload here."""
         for model in self._models:
             if told := ids.get(model.name):
                 for url in told.keys() - {server.url for server in model.servers}:

@@ -25,9 +25,7 @@ class BloomFilter:
         return self._added > self._room
 
     def note_filled(self) -> None:
-        """Leaves room for more, so that a filter which was sized too small is not rebuilt
-        at once.
-        """
+        """Leaves room for more, so that a filter sized too small is not rebuilt at once."""
         self._room = max(self._room, self._added * 5 // 4)
 
     def add(self, key_hashes: bytes) -> None:

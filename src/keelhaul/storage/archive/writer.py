@@ -198,9 +198,7 @@ class Writer:
         self._strays = []
 
     def _paced(self, slices: Iterator[bytes]) -> Iterator[bytes]:
-        """Joins the remaining slices if a sync is slow, since many would then delay the
-        log longer.
-        """
+        """Joins the remaining slices if a sync is slow, as many would delay the log longer."""
         for content in slices:
             self.give_way()
             started = time.monotonic()
