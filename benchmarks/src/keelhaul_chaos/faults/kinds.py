@@ -165,6 +165,11 @@ def stalled_disk(stage: Stage, nodes: list[str]) -> InForce:
     return _rigged(stage, fault, nodes, syncs_hang=True)
 
 
+def slow_disk(stage: Stage, nodes: list[str]) -> InForce:
+    """Excuses nothing. Each sync takes from 0.4 to 2.4 s."""
+    return _rigged(stage, Fault(f"slow-disk on {' '.join(nodes)}"), nodes, sync_s=1.4)
+
+
 def full_disk(stage: Stage, nodes: list[str]) -> InForce:
     return _disk_error(stage, nodes, "full-disk", errno.ENOSPC)
 

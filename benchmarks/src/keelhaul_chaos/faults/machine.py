@@ -28,9 +28,16 @@ class Machine:
         path = [str(Path(rig.__file__).parent), *os.environ.get("PYTHONPATH", "").split(os.pathsep)]
         return {rig.VARIABLE: str(self._scratch), "PYTHONPATH": os.pathsep.join(filter(None, path))}
 
-    def set(self, *, clock_s: float = 0.0, syncs_hang: bool = False, write_error: int = 0) -> None:
+    def set(
+        self,
+        *,
+        clock_s: float = 0.0,
+        syncs_hang: bool = False,
+        write_error: int = 0,
+        sync_s: float = 0.0,
+    ) -> None:
         with (self._scratch / "controls").open("r+b") as controls:
-            controls.write(rig.CONTROLS.pack(clock_s, syncs_hang, write_error))
+            controls.write(rig.CONTROLS.pack(clock_s, syncs_hang, write_error, sync_s))
 
     def disk_bytes(self) -> int:
         total = 0

@@ -63,6 +63,15 @@ SCENARIOS = {
         expected=(targets.none_failed, targets.none_refused),
         warm_s=60,
     ),
+    "slow-majority": Scenario(
+        about="5 of 12 nodes lose power for 4 minutes, and 5 of the rest have uneven, slow disks",
+        script=scripts.slow_majority,
+        nodes=12,
+        workers=2,
+        servers=60,
+        speed=1,
+        load=0.3,
+    ),
     "long-absence": _full_scale(
         about="One node is away for 5 minutes at full load",
         script=scripts.long_absence,

@@ -15,6 +15,17 @@ async def lose_minority(fault: schedule.NodeFault, away_s: float, stage: Stage) 
     await asyncio.sleep(15)
 
 
+async def slow_majority(stage: Stage) -> None:
+    """The first nodes by name are the leaders. Every log is compacted twice meanwhile."""
+    lost = sorted(stage.nodes)[: stage.largest_minority]
+    slow = stage.rng.sample(stage.others(lost), stage.largest_minority)
+    async with kinds.slow_disk(stage, slow):
+        await asyncio.sleep(12)
+        async with kinds.power_loss(stage, lost):
+            await asyncio.sleep(260)
+    await stage.settle()
+
+
 async def rolling_restart(stage: Stage) -> None:
     for node in stage.nodes:
         async with kinds.restart(stage, [node]):

@@ -7,6 +7,7 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import struct
 import time
 from collections.abc import Sequence
@@ -14,8 +15,9 @@ from pathlib import Path
 from typing import Any
 
 VARIABLE = "KEELHAUL_CHAOS_RIG"
-# Seconds added to the wall clock, whether syncs hang, and the error that writes get.
-CONTROLS = struct.Struct("<d?H")
+# Seconds added to the wall clock, whether syncs hang, the error that writes get, and the mean time
+# that a sync takes.
+CONTROLS = struct.Struct("<d?Hd")
 # An inode with an offset and a length written, or with length 0 when it was synced.
 JOURNAL_ENTRY = struct.Struct("<QQQ")
 
@@ -32,6 +34,8 @@ def install(folder: Path) -> None:
     def reach_disk() -> None:
         while CONTROLS.unpack(controls)[1]:
             time.sleep(0.02)
+        if mean_s := CONTROLS.unpack(controls)[3]:
+            time.sleep(mean_s * random.uniform(2, 12) / 7)
         if error := CONTROLS.unpack(controls)[2]:
             raise OSError(error, os.strerror(error))
 
