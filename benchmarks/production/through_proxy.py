@@ -34,7 +34,7 @@ def main(folder):
         cluster = stage.cluster
         with (
             proxy(folder, cluster) as url,
-            LoadRun(stage.plan(urls=[url], duration_s=150, jobs_per_s=50)) as load,
+            LoadRun(stage.plan(urls=[url], duration_s=200, jobs_per_s=50)) as load,
         ):
             restart_each(cluster, load)
             for secret in (OLD, NEW), (NEW, OLD), NEW:

@@ -29,7 +29,8 @@ def proxy(folder, cluster):
     text = text.replace("listen 8080", f"listen 127.0.0.1:{port}")
     kinds = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     paths = "".join(f"{kind}_temp_path {folder};" for kind in kinds)
-    settings = f"daemon off; master_process off; pid {folder}/pid; events {{}}"
+    settings = f"daemon off; master_process off; pid {folder}/pid; "
+    settings += "events { worker_connections 32768; }"
     (folder / "nginx.conf").write_text(f"{settings} http {{ access_log off; {paths}\n{text} }}")
     nginx = Child([NGINX, "-e", "stderr", "-c", folder / "nginx.conf"], log=folder / "nginx.log")
     url = f"http://127.0.0.1:{port}"
