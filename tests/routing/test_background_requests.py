@@ -2,6 +2,7 @@ import math
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
@@ -106,6 +107,18 @@ def test_a_normal_step_that_the_only_free_server_has_failed_gets_a_background_sl
     assert normal in pool.completed
 
 
+def test_a_slot_that_moves_to_another_executor_is_freed_at_once():
+    pool = ScriptedPool(models(3, 4, ONE))
+    jobs = fill(pool, 12)
+    pool.run(0.5)
+    draining = [replace(pool.models[0], draining=("only-2",))]
+    pool.router.hold(pool.now, draining, {"only-0": 1})
+    pool.perform()
+    assert background_streams(pool) == [1, 0, 4]
+    pool.run(15)
+    assert [job.results[0].attempts for job in jobs] == [1] * 12
+
+
 def test_a_background_step_goes_round_a_server_that_gives_no_answers():
     pool = ScriptedPool(models(3, 4, ONE))
     pool.fault = lambda attempt: Fault.UNUSABLE if attempt.server == "only-0" else None
@@ -127,14 +140,19 @@ def test_the_second_router_goes_when_background_jobs_stop_and_returns_with_them(
 def test_the_cost_of_a_full_batch_is_measured(slope):
     batching, random = Batching(), Random(0)
     assert batching.slope == USUAL_SLOPE
-    for _ in range(1000):
-        fill = random.choice([0.3, 0.4, 1.0])
-        batching.observe(fill, 0.02 * math.exp(slope * fill) * random.uniform(0.9, 1.1))
-    assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.03)
+    for _ in range(4000):
+        fill = random.choice([0.5, 0.5, 0.9])
+        token_s = 0.02 * math.exp(slope * fill) * random.uniform(0.9, 1.1)
+        # Background outputs are shorter here, and the first 16 tokens come in one chunk.
+        tokens, seen = random.randrange(32, 200 if fill > 0.5 else 600), random.gauss(fill, 0.15)
+        batching.observe(seen, tokens, (tokens - 16) * token_s, is_background=fill > 0.5)
+    assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.04)
 
 
 def test_the_quota_falls_as_normal_load_and_the_cost_of_batching_rise():
-    quotas = [[spare_slots(n, 320, 20, slope) for n in (10, 100, 310)] for slope in (0.01, 0.5, 2)]
+    quotas = [
+        [spare_slots(n, 320, 20, 0.04 / slope) for n in (10, 100, 310)] for slope in (0.01, 0.5, 2)
+    ]
     for series in *quotas, *zip(*quotas, strict=True):
         assert list(series) == sorted(series, reverse=True)
     assert quotas[0][1] > 180 > 70 > quotas[1][1] > quotas[2][1] > quotas[2][2] == 1

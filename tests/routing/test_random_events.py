@@ -2,12 +2,14 @@
 
 import math
 import random
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
 from support.scripted_pool import models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.trials import Trial
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import (
     Close,
@@ -23,7 +25,8 @@ from keelhaul.routing.interface import (
 
 
 class Storm:
-    def __init__(self, seed):
+    def __init__(self, seed, *, is_mixed=False):
+        self.is_mixed = is_mixed
         self.rng, self.router, self.now = random.Random(seed), create_router(seed), 0.0
         self.all_models = models(2, 3, ("a", "b", "c"), contexts=(600, 100_000, 20_000))
         self.tasks, self.open, self.committing, self.probes = set(), {}, [], []
@@ -67,6 +70,9 @@ class Storm:
             tenant=pick([None, "x", str(self.rng.random())]),
             deadline_s=pick([None, 5e-324, 2, 60, 2e6]),
         )
+        if self.is_mixed:
+            trial = pick([None, None, Trial("t", 1, {"a": 1, "c": 2}), Trial("t", 1, {"gone": 1})])
+            request = replace(request, priority=pick(["normal", "background"]), trial=trial)
         task = Task(f"job_{self.rng.random()}", request, self.now - pick([0, 0, 500]))
         if self.rng.random() < 0.2 or self.router.admit(self.now, task) is None:
             self.tasks.add(task)
@@ -144,9 +150,11 @@ class Storm:
                 self.perform()
 
 
-@pytest.mark.parametrize("seed", [*range(8), 108, 195])
-def test_every_job_ends_and_nothing_is_left(seed):
-    storm = Storm(seed)
+@pytest.mark.parametrize(
+    ("seed", "is_mixed"), [*product([*range(8), 108, 195], [False]), *product(range(6), [True])]
+)
+def test_every_job_ends_and_nothing_is_left(seed, is_mixed):
+    storm = Storm(seed, is_mixed=is_mixed)
     for number in range(3000):
         storm.event()
         if number % 20 == 0:

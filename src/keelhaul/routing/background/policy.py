@@ -14,7 +14,7 @@ from keelhaul.routing.state import RouterState
 
 # A step that has an output waits this long for room to make a better one.
 SECOND_ATTEMPT_S = 2.0
-# No deadline or price holds second attempts back, and a hard job would otherwise take hours.
+# No deadline or congestion price holds further attempts back, though other jobs wait.
 MOST_OUTPUTS = 2
 
 

@@ -6,11 +6,14 @@ closer together on the rest by as much as they can bear.
 """
 
 import math
+from collections import defaultdict, deque
+from collections.abc import Mapping
 
 from keelhaul.routing.pool.model import ModelState
 
-# How much slower a normal request may become.
-SLOWDOWN = 0.04
+# How much slower normal requests may become on average, and on any one model. A full model gets no
+# background requests, which leaves more of the first to the others.
+MEAN_SLOWDOWN, MOST_SLOWDOWN = 0.02, 0.05
 # Normal requests are averaged over this long, and forgotten after a pause of the second length.
 AVERAGE_OVER_S = 3.0
 IDLE_S = 5.0
@@ -21,6 +24,7 @@ USUAL_SLOPE = 0.5
 # The guess counts for as much as about ten requests at different batch sizes.
 USUAL_WEIGHT = 0.5
 REMEMBERED_REQUESTS = 2000
+RECENT_FILLS, MEAN_RATE = 50, 0.05
 LEAST_SLOPE = 0.01
 
 
@@ -30,48 +34,77 @@ class Quota:
         # Whether no normal job has used the model lately.
         self.is_idle = True
         self.batching = Batching()
-        self._normal = 0.0
+        self.normal = 0.0
         self._used_at = -math.inf
 
-    def update(self, now: float, elapsed_s: float, model: ModelState) -> None:
-        """`model` is the model as the router of normal jobs sees it."""
+    def observe(self, now: float, elapsed_s: float, model: ModelState) -> None:
         if demand := model.running + len(model.waiting):
             rate = 1.0 if now - self._used_at > IDLE_S else min(elapsed_s / AVERAGE_OVER_S, 1.0)
-            self._normal += rate * (demand - self._normal)
+            self.normal += rate * (demand - self.normal)
             self._used_at = now
         self.is_idle = now - self._used_at > IDLE_S
-        if self.is_idle or not model.slots:
-            self.requests = model.slots
-            return
-        servers = sum([server.counted_slots > 0 for server in model.servers])
-        self.requests = spare_slots(self._normal, model.slots, servers, self.batching.slope)
+        if self.is_idle:
+            self.normal = 0.0
 
 
-def spare_slots(normal: float, slots: int, servers: int, slope: float) -> int:
-    """The quota beside this many normal requests. It is at least 1, so that work goes on."""
+def review(now: float, elapsed_s: float, quotas: Mapping[ModelState, Quota]) -> None:
+    """The models are as the router of normal jobs sees them."""
+    for model, quota in quotas.items():
+        quota.observe(now, elapsed_s, model)
+    slowed = sum([q.normal for model, q in quotas.items() if _room(q.normal, model.slots) > 1])
+    normal = sum([quota.normal for quota in quotas.values()])
+    slowdown = min(MEAN_SLOWDOWN * normal / (slowed or 1), MOST_SLOWDOWN)
+    for model, quota in quotas.items():
+        quota.requests = model.slots
+        if model.slots and not quota.is_idle:
+            servers = sum([server.counted_slots > 0 for server in model.servers])
+            fuller = slowdown / quota.batching.slope
+            quota.requests = spare_slots(quota.normal, model.slots, servers, fuller)
+
+
+def spare_slots(normal: float, slots: int, servers: int, fuller: float) -> int:
+    """The quota, if the servers of these normal requests may have a share `fuller` more slots busy.
+
+    It is at least 1, so that work goes on.
+    """
     size = slots / servers
     batch = max(normal / servers, 1.0)
-    bearable = min(batch + SLOWDOWN * size / slope, size)
+    bearable = min(batch + fuller * size, size)
     # An arriving request finds the usual number there, and adds itself.
     kept = min(math.ceil((normal + 1) / bearable), servers)
     spare = slots - kept * size + kept * bearable - max(normal + 1, kept)
-    return max(math.floor(min(spare, slots - normal - HEADROOM * math.sqrt(normal))), 1)
+    return max(math.floor(min(spare, _room(normal, slots))), 1)
+
+
+def _room(normal: float, slots: int) -> float:
+    return slots - normal - HEADROOM * math.sqrt(normal)
 
 
 class Batching:
-    """A linear regression of the logarithm of a token's time on how full the server is."""
+    """A linear regression of the logarithm of a token's time on how full the server is.
+
+    A server may have been fuller or emptier for most of a request than at its end. That noise would
+    flatten the slope, so each request counts at the mean fill of its priority. A short output seems
+    quicker, since its first chunk is not timed, so each is compared with others of its length.
+    """
 
     def __init__(self) -> None:
         self._count = 0
-        self._fill = self._log_s = self._variance = self._covariance = 0.0
+        self._fills = defaultdict[bool, deque[float]](lambda: deque(maxlen=RECENT_FILLS))
+        self._means_by_length: dict[int, tuple[float, float]] = {}
+        self._variance = self._covariance = 0.0
 
-    def observe(self, fill: float, token_s: float) -> None:
+    def observe(self, fill: float, tokens: int, decode_s: float, *, is_background: bool) -> None:
+        (fills := self._fills[is_background]).append(fill)
+        fill = sum(fills) / len(fills)
+        log_s, length = math.log(decode_s / tokens), int(2 * math.log2(tokens))
+        mean_fill, mean_log_s = self._means_by_length.get(length, (fill, log_s))
+        fill_gap, log_gap = fill - mean_fill, log_s - mean_log_s
+        means = mean_fill + MEAN_RATE * fill_gap, mean_log_s + MEAN_RATE * log_gap
+        self._means_by_length[length] = means
         self._count += self._count < REMEMBERED_REQUESTS
-        rate, fill_gap, log_s = 1 / self._count, fill - self._fill, math.log(token_s)
-        self._fill += rate * fill_gap
-        self._log_s += rate * (log_s - self._log_s)
-        self._variance += rate * (fill_gap * (fill - self._fill) - self._variance)
-        self._covariance += rate * (fill_gap * (log_s - self._log_s) - self._covariance)
+        self._variance += (fill_gap * fill_gap - self._variance) / self._count
+        self._covariance += (fill_gap * log_gap - self._covariance) / self._count
 
     @property
     def slope(self) -> float:

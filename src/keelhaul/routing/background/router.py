@@ -9,9 +9,11 @@ import math
 from collections.abc import Mapping, Sequence
 
 from keelhaul.config.schema import Model
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.attempts.dispatch import QUEUE_LOOKAHEAD
 from keelhaul.routing.background.policy import BackgroundPolicy, apartness
+from keelhaul.routing.background.quota import review
 from keelhaul.routing.interface import (
     Action,
     Attempt,
@@ -27,7 +29,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.routing.model_choice.planner import Planner
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import Run, Step
+from keelhaul.routing.pool.work import Job, Run, Step
 from keelhaul.routing.router import PolicyRouter
 from keelhaul.routing.state import RouterState
 
@@ -37,7 +39,7 @@ PAUSE_S = 1.0
 # This part of them is then preempted in each tick.
 EXCESS, EXCESS_S, EXCESS_A_TICK = 1.25, 2.0, 0.05
 # The time for a token cannot be told from a shorter output.
-TIMED_TOKENS = 16
+TIMED_TOKENS = 32
 # The background router is discarded once it has had no job for this long.
 UNUSED_S = 60.0
 
@@ -59,6 +61,13 @@ class BackgroundRouter(PolicyRouter):
             server.twin = twin = self._normal.servers[url]
             twin.twin, server.occupied = server, twin.occupied
             server.model.recount(server)
+        # A slot's new holder cannot preempt a request from here, and may have normal steps waiting.
+        in_use = {url for model in models for url in model.servers if url not in model.draining}
+        for url, server in (self.state.leaving | self.state.servers).items():
+            if url in in_use and server.twin is not None:
+                kept = max(server.slots - len(server.twin.runs), 0)
+                for run in list(server.runs)[kept:]:
+                    self.preempt(now, run)
         self._review_quotas(now)
 
     def tick(self, now: float) -> None:
@@ -105,13 +114,20 @@ class BackgroundRouter(PolicyRouter):
         decode_s = now - (run.first_heard_at or now)
         if tokens >= TIMED_TOKENS and decode_s > 0 and server.twin and server.slots:
             fill = min((len(server.runs) + len(server.twin.runs)) / server.slots, 1.0)
-            self.policy.quotas[run.model].batching.observe(fill, decode_s / tokens)
+            batching = self.policy.quotas[run.model].batching
+            batching.observe(fill, tokens, decode_s, is_background=run.task.is_background)
+
+    def _new_job(self, task: Task) -> Job:
+        """Its time has the usual price even with no deadline, or a long job would take hours."""
+        job = super()._new_job(task)
+        job.deadline_s = min(job.deadline_s, DEFAULT_DEADLINE_S)
+        return job
 
     def _review_quotas(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - self._ticked_at, now
-        for model, normal in zip(self.state.models, self._normal.models, strict=True):
+        review(now, elapsed_s, {m: self.policy.quotas[m.name] for m in self._normal.models})
+        for model in self.state.models:
             quota = self.policy.quotas[model.name]
-            quota.update(now, elapsed_s, normal)
             excess = model.running - math.ceil(EXCESS * quota.requests)
             if excess <= 0:
                 self._within_quota_at[model.name] = now
@@ -152,11 +168,15 @@ class PriorityRouter(PolicyRouter):
         self._held: tuple[Sequence[Model], Mapping[str, int]] = (), {}
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
-        self._held, self._dispatcher.sides.preempt_background = (models, slots), None
+        self._held, names = (models, slots), {model.name for model in models}
+        # A removed model's steps must not be routed until both routers know the new servers.
+        for router in (self, self._background) if self._background else ():
+            for model in router.state.models:
+                for step in () if model.name in names else list(model.waiting):
+                    router._dispatcher.postpone(step, now)
         super().hold(now, models, slots)
         if self._background is not None:
             self._background.hold(now, models, slots)
-            self._dispatcher.sides.preempt_background = self._background.make_way
 
     def occupy(self, slots: Mapping[str, int]) -> None:
         super().occupy(slots)
