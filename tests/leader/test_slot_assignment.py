@@ -6,7 +6,13 @@ from hypothesis import strategies as st
 from support.scripted_partition import pool
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.sizing import Demand, default_partitions, default_workers, executors_wanted
+from keelhaul.leader.sizing import (
+    Demand,
+    default_partitions,
+    default_workers,
+    executors_wanted,
+    reweighed,
+)
 from keelhaul.leader.slots import assign, partition_slots
 
 QUILLMARK = pool((360, 24), (180, 32), (60, 32))
@@ -99,10 +105,21 @@ def test_there_are_as_few_routers_as_the_pool_the_load_and_the_runners_allow():
     assert executors_wanted(whole(pool((1, 1), (1, 1))), 5, 5) == 1
     small = whole(pool((60, 8), (6, 4)))
     assert [executors_wanted(small, 1, runners) for runners in (0, 3, 50)] == [1, 3, 6]
-    assert executors_wanted(whole(QUILLMARK), 1, 0) == 8
+    assert executors_wanted(whole(QUILLMARK), 1, 0) == 6
     demand, counts = Demand(0.0), {}
-    for second in range(200):
-        demand.steps += 900 * (0 < second < 20)
-        demand.observe(second, 1)
+    for second in range(100):
+        demand.observe(second, 2.0 if 0 < second < 20 else 0.1)
         counts[second] = demand.executors
-    assert [counts[second] for second in (0, 10, 100, 199)] == [1, 3, 3, 1]
+    assert [counts[second] for second in (0, 1, 45, 99)] == [1, 3, 3, 1]
+
+
+def test_slots_move_to_the_executors_that_have_cpu_to_spare():
+    speeds, weights, shares = [1, 1, 2, 4], [1.0] * 4, [{}] * 4
+    for _ in range(20):
+        before, shares = shares, assign(whole(QUILLMARK), shares, (), weights)
+        work = [sum(share.values()) / 2600 for share in shares]
+        utilizations = [each / speed for each, speed in zip(work, speeds, strict=True)]
+        weights = reweighed(weights, utilizations)
+    assert max(utilizations) < 1, "equal shares would need 1.57 cores of the slowest"
+    assert shares == before
+    assert reweighed([1.0, 0.5], [0.6, 0.1]) == [1.0, 0.5], "nothing moves while all have room"

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Sequence
 from random import Random
 from typing import cast
 
-from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.load import AIM_S, LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.background import SurplusJobs, window
@@ -47,6 +47,7 @@ _STANDBY_TICK_S = 1.0
 _ASKED_AFTER_REFUSAL_S = 10.0
 # By then its jobs have long been handed to others, if there is a leader at all.
 _LEADERLESS_S = 20.0
+_SMOOTHING = 0.06
 _RELEASED_A_TICK = 500
 # The pause keeps a fault that recurs from flooding the servers with restarted steps.
 _ROUTER_PAUSE_S = 0.5
@@ -82,6 +83,7 @@ class Executor:
         self._create_router = create_router
         self._random = random
         self._load = LoadSignal()
+        self._utilization = 0.0
         self._on_bug = on_bug
         self._requests: list[Request] = []
         self._status = Status()
@@ -117,8 +119,11 @@ class Executor:
         self._is_stopping = True
         self.assignment.pause(True)
 
-    def note_load(self, load: LoadSignal) -> None:
+    def note_load(self, load: LoadSignal, cpu_share: float = 0.0) -> None:
+        """Call each tick, with the share of a core that the process has used since the last."""
         self._load = load
+        # A process that waits for a core uses little of one, and its lateness shows that.
+        self._utilization += _SMOOTHING * (cpu_share + load.late_s / AIM_S / 2 - self._utilization)
         self.router.economize(load.is_high or self.assignment.hold.economize)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
@@ -441,6 +446,7 @@ class Executor:
             self._load.late_s,
             now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._load.is_high,
             learned,
+            self._utilization,
             0 if self._is_draining else window(self.router.background_room(now)),
         )
         return self._status

@@ -23,7 +23,7 @@ from keelhaul.leader.protocol import (
     Slots,
     Status,
 )
-from keelhaul.leader.sizing import Demand, executors_wanted
+from keelhaul.leader.sizing import Demand, executors_wanted, reweighed
 from keelhaul.leader.slots import assign, partition_slots
 
 # The connection of the executor in the leader's own process. All others are negative.
@@ -39,6 +39,8 @@ _MOST_SHED = 500
 # With this many others, an executor in the leader's own process would only hold them all up.
 _EXECUTORS_THAT_FILL_A_LEADER = 5
 _REVIEW_S = 0.25
+# Jobs take about this long to follow the slots, so utilization says little about a share till then.
+_REWEIGH_S = 8.0
 # How many routers' learning each one takes in.
 _TEACHERS = 12
 # The bounds on how far an executor's load changes its part of the new jobs.
@@ -58,6 +60,8 @@ class Attached:
     version: int = 0
     overstays: Slots = field(default_factory=dict)
     working_slots: int = 0
+    # Holders get slots in proportion to this.
+    weight: float = 1.0
     jobs: dict[bytes, LiveJob] = field(default_factory=dict)
     # These are no part of its load, since they give way.
     background_jobs: dict[bytes, LiveJob] = field(default_factory=dict)
@@ -92,7 +96,7 @@ class Executors:
         # By connection: the number of the last invitation.
         self._sessions: dict[int, int] = {}
         self._settling_until: float | None = None
-        self._review_at = 0.0
+        self._review_at = self._reweigh_at = 0.0
         self._lessons = 0
         self._is_stale = self._economizes = False
 
@@ -167,10 +171,7 @@ class Executors:
             # It will read this when it wakes.
             self._invite(executor.connection)
         if self.is_settled:
-            before = self.demand.executors
-            strained = any(executor.status.strained for executor in self.holders)
-            self.demand.observe(now, len(self.holders) + 1 if strained else 1)
-            self._is_stale |= self.demand.executors != before
+            self._resize(now)
             self._weigh_loads()
             self._shed()
 
@@ -188,7 +189,9 @@ class Executors:
         self._is_stale = False
         if self.is_settled:
             self._assign_slots()
-        self.holders = [executor for executor in self.attached.values() if executor.slots]
+        holders = [executor for executor in self.attached.values() if executor.slots]
+        if holders != self.holders:
+            self.holders, self._reweigh_at = holders, now + _REWEIGH_S
         for executor in self.holders:
             down = set(executor.status.down)
             executor.working_slots = sum(n for url, n in executor.slots.items() if url not in down)
@@ -247,10 +250,24 @@ class Executors:
             self._is_stale = True
             self._on_detached(executor)
 
+    def _resize(self, now: float) -> None:
+        before = self.demand.executors
+        utilizations = [executor.status.utilization for executor in self.holders]
+        self.demand.observe(now, sum(utilizations))
+        if self.demand.executors != before:
+            self._is_stale = True
+        elif now >= self._reweigh_at and len(self.holders) > 1:
+            self._reweigh_at = now + _REWEIGH_S
+            weights = reweighed([executor.weight for executor in self.holders], utilizations)
+            for executor, weight in zip(self.holders, weights, strict=True):
+                self._is_stale |= weight != executor.weight
+                executor.weight = weight
+
     def _assign_slots(self) -> None:
         chosen = self._choose_holders()
         down = {url for e in chosen for url in e.status.down if url in e.slots}
-        shares = dict(zip(chosen, assign(self._pool, [e.slots for e in chosen], down), strict=True))
+        held, weights = [e.slots for e in chosen], [e.weight for e in chosen]
+        shares = dict(zip(chosen, assign(self._pool, held, down, weights), strict=True))
         for executor in self.attached.values():
             if (slots := shares.get(executor, {})) != executor.slots:
                 lost = Counter(executor.slots) - Counter(slots)

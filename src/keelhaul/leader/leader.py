@@ -344,7 +344,6 @@ class Leader:
         elif (output := job.output) is not None:
             job.output, job.steps = None, job.steps + 1
             self._handout.tell_committed(job, record.attempt)
-            self.executors.demand.steps += 1
             if output.model:
                 add(counters.steps_committed, output.model)
                 add(counters.output_tokens, output.model, output.tokens)

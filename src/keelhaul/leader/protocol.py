@@ -112,6 +112,8 @@ class Status(_Message, frozen=True, tag=1):
     # It has refused no job lately, so it need not be asked while it has fewer jobs than slots.
     has_room: bool = False
     learned: bytes | None = None
+    # The share of a core that its process uses, and more than that if the process runs late.
+    utilization: float = 0.0
     # How many background jobs it would hold at once.
     background_window: int = 0
 

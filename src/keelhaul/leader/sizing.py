@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from statistics import fmean
 
 from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
@@ -10,16 +11,21 @@ from keelhaul.leader.protocol import Slots
 _POOLING_SLOTS = 16
 # A runner was started to be used, so it gets a share that is smaller than pooling would like.
 _LEAST_SLOTS_A_RUNNER = 4
-# Each is about half of what one process can run. Fewer and busier executors cost less CPU a step.
-_SLOTS_AN_EXECUTOR = 2048
-_STEPS_A_SECOND_AN_EXECUTOR = 400
+# About what one process can keep busy. A pool gets its executors before its load comes.
+_SLOTS_AN_EXECUTOR = 3000
+# Fewer and busier executors cost less CPU a step. One is added when their mean utilization passes
+# the first figure, and one goes if that would leave them under the second.
+_MOST_UTILIZATION, _SAFE_UTILIZATION = 0.85, 0.75
+# An executor's weight changes only if its utilization is further than the first factor from the
+# mean, and then by at most the second.
+_UNEVEN, _LARGEST_STEP = 1.15, 1.5
+_LEAST_WEIGHT = 0.1
 _SERVERS_A_WORKER = 50
 _MOST_DEFAULT_WORKERS = 8
 # These keep a leader about a third busy.
 _SERVERS_A_PARTITION = 750
-_AVERAGE_OVER_S = 2.0
 # The count of executors falls only after a lull this long.
-_KEPT_S = 120.0
+_KEPT_S = 30.0
 
 
 def default_partitions(models: Sequence[Model], workers: int | None, ports: int) -> int:
@@ -51,14 +57,34 @@ class Demand:
 
     def __init__(self, now: float, executors: int = 1) -> None:
         self.executors = executors
-        # Committed since the last measurement. The leader adds to it.
-        self.steps = 0
-        self._measured_at = self._needed_at = now
+        # The most that were needed since the time below, when all were.
+        self._lately = 1
+        self._needed_at = now
 
-    def observe(self, now: float, at_least: int) -> None:
-        if (elapsed_s := now - self._measured_at) < _AVERAGE_OVER_S:
+    def observe(self, now: float, utilization: float) -> None:
+        """`utilization` is the sum over the executors that hold slots."""
+        self._lately = max(self._lately, math.ceil(utilization / _SAFE_UTILIZATION))
+        if self._lately >= self.executors:
+            self.executors = max(self.executors, math.ceil(utilization / _MOST_UTILIZATION))
+        elif now - self._needed_at > _KEPT_S:
+            self.executors = self._lately
+        else:
             return
-        needed = max(at_least, math.ceil(self.steps / elapsed_s / _STEPS_A_SECOND_AN_EXECUTOR))
-        self.steps, self._measured_at = 0, now
-        if needed >= self.executors or now - self._needed_at > _KEPT_S:
-            self.executors, self._needed_at = needed, now
+        self._lately, self._needed_at = 1, now
+
+
+def reweighed(weights: Sequence[float], utilizations: Sequence[float]) -> list[float]:
+    """Executors' shares of the slots, evened out by their CPU once any is short of it.
+
+    Machines differ, and so does what else a process has to do. The weights average about 1.
+    """
+    if max(utilizations) <= _MOST_UTILIZATION:
+        return list(weights)
+    mean = fmean(utilizations)
+    ratios = [min(max(each / mean, 1 / _LARGEST_STEP), _LARGEST_STEP) for each in utilizations]
+    changed = [
+        weight if 1 / _UNEVEN <= ratio <= _UNEVEN else weight / ratio
+        for weight, ratio in zip(weights, ratios, strict=True)
+    ]
+    usual = fmean(changed)
+    return [max(weight / usual, _LEAST_WEIGHT) for weight in changed]

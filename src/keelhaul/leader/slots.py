@@ -13,7 +13,7 @@ from keelhaul.config.schema import Model
 from keelhaul.leader.protocol import Slots
 
 # A holder this close to its due is left alone, so that one dead server moves nothing.
-_FAIR_ENOUGH = 0.9
+_SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
 
@@ -48,20 +48,28 @@ def _pieces(slots: int, servers: int, partitions: int) -> list[int]:
     return [slots * (n + 1) // count - slots * n // count for n in range(count)]
 
 
-def assign(pool: Sequence[Slots], held: Sequence[Slots], down: Collection[str]) -> list[Slots]:
+def assign(
+    pool: Sequence[Slots],
+    held: Sequence[Slots],
+    down: Collection[str],
+    weights: Sequence[float] = (),
+) -> list[Slots]:
     """What each holder should have, given what it has. Earlier holders win a disputed slot.
 
-    Every holder gets an equal part of each model's working slots. A server that is down stays with
-    its holder, which notices when it is well again.
+    Holders share each model's working slots by `weights`, or else equally. A server that is down
+    stays with its holder, which notices when it is well again.
     """
     assigned: list[Slots] = [{} for _ in held]
     for capacity in pool if held else ():
-        for slots, share in zip(assigned, _assign_model(capacity, held, down), strict=True):
+        shares = _assign_model(capacity, held, down, weights or [1] * len(held))
+        for slots, share in zip(assigned, shares, strict=True):
             slots.update(share)
     return assigned
 
 
-def _assign_model(capacity: Slots, held: Sequence[Slots], down: Collection[str]) -> list[Slots]:
+def _assign_model(
+    capacity: Slots, held: Sequence[Slots], down: Collection[str], weights: Sequence[float]
+) -> list[Slots]:
     free = dict(capacity)
     shares: list[Slots] = [{} for _ in held]
     for slots, share in zip(held, shares, strict=True):
@@ -71,7 +79,7 @@ def _assign_model(capacity: Slots, held: Sequence[Slots], down: Collection[str])
         _move(url, free[url], free, min(shares, key=len))
     working = [url for url, count in capacity.items() if count and url not in down]
     if working:
-        _even_out(shares, free, working, down)
+        _even_out(shares, free, working, down, weights)
     for share in shares:
         # Every job must reach every model, even if a slot then has two holders.
         if working and all(url in down for url in share):
@@ -80,26 +88,40 @@ def _assign_model(capacity: Slots, held: Sequence[Slots], down: Collection[str])
     return shares
 
 
-def _even_out(shares: list[Slots], free: Slots, working: list[str], down: Collection[str]) -> None:
+def _dues(has: list[int], total: int, weights: Sequence[float]) -> list[int]:
+    """Each is due a slot and its part of the rest. What rounding leaves stays where it is."""
+    least = min(total // len(has), 1)
+    part = (total - least * len(has)) / sum(weights)
+    dues = [least + math.floor(part * weight) for weight in weights]
+    richest_first = sorted(range(len(has)), key=lambda holder: dues[holder] - has[holder])
+    for holder in richest_first[: total - sum(dues)]:
+        dues[holder] += 1
+    return dues
+
+
+def _even_out(
+    shares: list[Slots],
+    free: Slots,
+    working: list[str],
+    down: Collection[str],
+    weights: Sequence[float],
+) -> None:
     has = [sum(count for url, count in share.items() if url not in down) for share in shares]
     unheld = sum(free.values())
-    due, spare = divmod(sum(has) + unheld, len(shares))
-    if not unheld and min(has) >= math.ceil(_FAIR_ENOUGH * due):
+    dues = _dues(has, sum(has) + unheld, weights)
+    lacks = [due - count for due, count in zip(dues, has, strict=True)]
+    if not unheld and all(abs(lack) <= _SLACK * due for lack, due in zip(lacks, dues, strict=True)):
         return
-    richest_first = sorted(range(len(shares)), key=lambda holder: -has[holder])
-    lacks = {
-        holder: due + (rank < spare) - has[holder] for rank, holder in enumerate(richest_first)
-    }
-    most_a_server = math.ceil((due + bool(spare)) / min(_LEAST_SERVERS, len(working)))
-    for holder, lack in lacks.items():
+    most_a_server = [math.ceil(due / min(_LEAST_SERVERS, len(working))) for due in dues]
+    for share, lack, most in zip(shares, lacks, most_a_server, strict=True):
         if lack < 0:
-            _give_up(shares[holder], -lack, free, most_a_server, down)
-    for most in most_a_server, math.inf:
+            _give_up(share, -lack, free, most, down)
+    for limits in most_a_server, dues:
         for holder, share in enumerate(shares):
             for url in [url for url in share if url in free] + list(free):
                 if lacks[holder] <= 0:
                     break
-                count = int(min(lacks[holder], free.get(url, 0), most - share.get(url, 0)))
+                count = min(lacks[holder], free.get(url, 0), limits[holder] - share.get(url, 0))
                 lacks[holder] -= _move(url, count, free, share)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from random import Random
@@ -87,9 +88,10 @@ class ExecutorHost:
         try:
             async with self._tasks:
                 self._is_running = True
+                now, cpu_s = self._now(), time.process_time()
                 while True:
-                    now = self._now()
-                    self.core.note_load(self.load)
+                    then, now, cpu_before_s, cpu_s = now, self._now(), cpu_s, time.process_time()
+                    self.core.note_load(self.load, (cpu_s - cpu_before_s) / max(now - then, TICK_S))
                     self.core.tick(now)
                     self._pump()
                     self._log_changes()
