@@ -4,7 +4,8 @@ One call of the encoder holds the interpreter until it returns, and for a partit
 can outlast the peers' patience. The bytes are plain MessagePack either way.
 """
 
-from collections.abc import Iterator
+import io
+from collections.abc import Callable
 
 import msgspec
 
@@ -16,20 +17,24 @@ _ARRAY_32, _MAP_32 = b"\xdd", b"\xdf"
 
 
 def encode_in_pieces(value: Batch | Transfer) -> bytes:
-    return b"".join(_pieces(value))
+    # Pieces kept for one join at the end would double the memory, which the allocator then keeps.
+    out = io.BytesIO()
+    _write(value, out.write)
+    return out.getvalue()
 
 
-def _pieces(value: object) -> Iterator[bytes]:
+def _write(value: object, write: Callable[[bytes], object]) -> None:
     if isinstance(value, Batch | Transfer | LedgerImage):
         tag = value.__struct_config__.tag
         value = [*([] if tag is None else [tag]), *msgspec.structs.astuple(value)]
     if isinstance(value, list):
-        yield _ARRAY_32 + len(value).to_bytes(4)
+        write(_ARRAY_32 + len(value).to_bytes(4))
         for item in value:
-            yield from _pieces(item)
+            _write(item, write)
     elif isinstance(value, dict):
-        yield _MAP_32 + len(value).to_bytes(4)
+        write(_MAP_32 + len(value).to_bytes(4))
         for key, item in value.items():
-            yield _encode(key) + _encode(item)
+            write(_encode(key))
+            write(_encode(item))
     else:
-        yield _encode(value)
+        write(_encode(value))
