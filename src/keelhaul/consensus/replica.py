@@ -37,7 +37,7 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.witnesses import Witness
 from keelhaul.consensus.writes import SLOW_SYNC_S, Write, Writes
 from keelhaul.jobs.coverage import Coverage, Run
-from keelhaul.jobs.records import Accepted, Record, Summary
+from keelhaul.jobs.records import Record, Summary
 
 
 class Replica:
@@ -75,8 +75,6 @@ class Replica:
         # For the driver to read.
         self.has_majority = False
         self.congested = False
-        # Whether the next heartbeat carries an acceptance.
-        self.has_new_job = False
         self._writes = Writes(self.shards, detector, outbox, limits)
         self._fitness = Fitness(detector, limits)
         self._random = random
@@ -167,7 +165,6 @@ class Replica:
         if not self.serves(shard):
             raise RuntimeError(f"shard {shard} is not served here")
         self.elections.led[shard].propose(now, record, summary)
-        self.has_new_job |= isinstance(record, Accepted)
 
     def begin_read(self, shard: int) -> float:
         """Ask for a read index. Returns a stamp to pass to `is_current`."""
@@ -289,7 +286,7 @@ class Replica:
         )
         if outbox.tell_all:
             self._broadcast_at = now
-        self.has_new_job = outbox.wants_reply = outbox.wants_read_index = outbox.tell_all = False
+        outbox.wants_reply = outbox.wants_read_index = outbox.tell_all = False
         outbox.tell.clear()
         for leadership in led.values():
             if leadership.shard.membership.voters == {detector.me}:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,6 +13,7 @@ from keelhaul.admission.load import AIM_S
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.writes import Write
 from keelhaul.disk.thread import DiskThread
+from keelhaul.eventloop.ticks import CYCLE_S, until_tick_s
 from keelhaul.peers.mesh import Mesh
 from keelhaul.storage.log import WriteAheadLog
 from keelhaul.telemetry.counters import Counters
@@ -21,17 +21,15 @@ from keelhaul.telemetry.counters import Counters
 _log = logging.getLogger(__name__)
 _encode = msgspec.msgpack.Encoder().encode
 
-# A cycle costs a heartbeat to and from each peer, so larger clusters take longer ones.
-_CYCLE_S_A_NODE = 0.001
-_LONGEST_CYCLE_S = 0.011
-# A new job's cycle comes early, since its client is waiting. These are shares of a cycle: the least
-# gap, the least on average, and how far a burst of jobs may get ahead of that average.
-_EARLIEST, _LEAST_MEAN, _BURST = 0.25, 0.7, 3.0
+# A cycle costs every node a write and a heartbeat, so small clusters can afford shorter ones. These
+# are pairs of the most nodes and their cycle.
+_SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
 # For processes that are short of CPU. It is reached well before admission refuses jobs.
-_MOST_STRETCH, _LATE_AT_LONGEST_S = 3.5, AIM_S / 2
+_MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
-_SEGMENT_BYTES = 64 << 20
+# How far the log grows between checkpoints, unless the live jobs alone come near that.
+_LEAST_GROWTH_BYTES, _MOST_GROWTH_BYTES = 4 << 20, 256 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
 _SEGMENT_S = 120.0
 
@@ -56,8 +54,7 @@ class GroupCommit:
         self._disk = DiskThread("log")
         self._janitor = DiskThread("log-janitor")
         self._cycle_s = self._usual_cycle_s
-        self._cycled_at = self._paced_at = self._early_at = 0.0
-        self._timer_at = math.inf
+        self._next_cycle_at = 0.0
         self._overdue_at = 0.0
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
@@ -71,7 +68,8 @@ class GroupCommit:
 
     @property
     def _usual_cycle_s(self) -> float:
-        return min(_CYCLE_S_A_NODE * len(self._replica.detector.peers), _LONGEST_CYCLE_S)
+        nodes = len(self._replica.detector.peers)
+        return next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
 
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
@@ -83,7 +81,7 @@ class GroupCommit:
     def economize(self, late_s: float) -> None:
         """Every node pays for each of the leader's cycles, so they lengthen when any is late."""
         shortage = min(late_s / _LATE_AT_LONGEST_S, 1.0) ** 2
-        self._cycle_s = self._usual_cycle_s * (1 + shortage * (_MOST_STRETCH - 1))
+        self._cycle_s = self._usual_cycle_s * round(1 + shortage * (_MOST_STRETCH - 1))
 
     def schedule(self, now: float) -> None:
         """Call after whatever may have given the replica something to write or to say."""
@@ -92,20 +90,19 @@ class GroupCommit:
         can_write = self._writing_since is None and replica.wants_write
         if can_write and not replica.elections.led:
             # The leader's heartbeats set the pace, so a follower that waited would only add delay.
-            self._cycled_at, can_write = now, False
+            self._next_cycle_at, can_write = now + self._cycle_s, False
             self._begin_write(now)
-        due_at = self._early_at if replica.has_new_job else self._cycled_at + self._cycle_s
-        if due_at < self._timer_at and (can_write or replica.wants_heartbeat):
-            self._cancel_timer()
-            self._timer, self._timer_at = self._loop.call_at(due_at, self._cycle), due_at
+        if self._timer is None and (can_write or replica.wants_heartbeat):
+            self._timer = self._loop.call_at(self._next_cycle_at, self._cycle)
 
     def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown = self._wal.segment_bytes - self._compacted_bytes
-        # With few live jobs a checkpoint is cheap, and the log would be most of the disk in use.
-        usual = min(_SEGMENT_BYTES // 16 + 8 * self._compacted_bytes, _SEGMENT_BYTES)
-        least = _SEGMENT_BYTES // 64 if short_of_space else usual
+        # A checkpoint costs in proportion to the live jobs, and holds up this node's other work.
+        live = sum([shard.ledger.live_bytes for shard in self._replica.shards])
+        usual = min(_LEAST_GROWTH_BYTES + 8 * live, _MOST_GROWTH_BYTES)
+        least = _LEAST_GROWTH_BYTES // 4 if short_of_space else usual
         if not self._compacting and (
-            grown > self._stagger * max(least, 3 * self._compacted_bytes)
+            grown > self._stagger * max(least, 3 * live)
             or now - self._compacted_at > self._stagger * _SEGMENT_S
         ):
             self._compacting = True
@@ -121,11 +118,8 @@ class GroupCommit:
     def _cycle(self) -> None:
         if self._closed:
             return
-        now = self._cycled_at = self._loop.time()
-        self._timer, self._timer_at = None, math.inf
-        cycle_s = self._cycle_s
-        self._paced_at = max(self._paced_at, now) + _LEAST_MEAN * cycle_s
-        self._early_at = max(now + _EARLIEST * cycle_s, self._paced_at - _BURST * cycle_s)
+        now = self._loop.time()
+        self._timer, self._next_cycle_at = None, now + until_tick_s(self._cycle_s)
         self._send_heartbeat(now)
         if self._writing_since is None:
             self._begin_write(now)
@@ -134,7 +128,7 @@ class GroupCommit:
     def _cancel_timer(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
-            self._timer, self._timer_at = None, math.inf
+            self._timer = None
 
     def _send_heartbeat(self, now: float) -> None:
         if (taken := self._replica.take_heartbeat(now)) is not None:

@@ -8,12 +8,17 @@ wake-up, and its peers' heartbeats arrive in one burst. Clocks that differ or ju
 import asyncio
 import time
 
+# A busy leader sends its entries at multiples of this. Busy executors take in their outputs once in
+# each cycle too, just in time for the next, so that a step seldom waits for both.
+CYCLE_S = 0.0125
 # The loop rounds timers to milliseconds, so one may fire just before its multiple.
 _EARLY_S = 0.002
 
 
-def until_tick_s(period_s: float) -> float:
-    return period_s + _EARLY_S - (time.time() + _EARLY_S) % period_s
+def until_tick_s(period_s: float, ahead_s: float = 0.0) -> float:
+    """The time until `ahead_s` before a multiple of the period."""
+    early_s = min(_EARLY_S, period_s / 3)
+    return period_s + early_s - (time.time() + ahead_s + early_s) % period_s
 
 
 async def next_tick(period_s: float) -> None:

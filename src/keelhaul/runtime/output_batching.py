@@ -1,19 +1,26 @@
-"""Hands finished outputs to an executor in batches, which grow as its process runs short of CPU.
+"""Hands finished outputs to an executor in batches: one a commit cycle, or fewer if CPU is short.
 
 Between single outputs the processor's caches lose the router's code and data. A batch also shares
 one message to the leader and one commit, after which its next steps start together.
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 
 from keelhaul.admission.load import AIM_S, LoadSignal
+from keelhaul.eventloop.ticks import CYCLE_S, until_tick_s
 from keelhaul.routing.interface import Attempt, Completion
 
 # A waiting output keeps its slot idle, so only a process at its limit waits nearly this long.
 LONGEST_WAIT_S = 0.05
 # A larger batch saves little more, and would make a long turn of the loop.
 LARGEST_BATCH = 32
+# A batch that misses its cycle waits for the next, so it begins early by twice the time that
+# batches usually take, and by this for the way to the leader.
+_TRAVEL_S = 0.0015
+_SMOOTHING = 0.05
 
 
 class OutputBatching:
@@ -27,7 +34,9 @@ class OutputBatching:
         self._load = load
         self._deliver = deliver
         self._pump = pump
-        self._call_later = asyncio.get_running_loop().call_later
+        self._loop = asyncio.get_running_loop()
+        self._flushed_at = -math.inf
+        self._flush_s = 0.0
         self._outputs: dict[Attempt, Completion] = {}
         self._timer: asyncio.TimerHandle | None = None
 
@@ -35,7 +44,11 @@ class OutputBatching:
         self._outputs[attempt] = completion
         if self._timer is None:
             wait_s = LONGEST_WAIT_S * min(self._load.late_s / AIM_S, 1.0) ** 2
-            self._timer = self._call_later(wait_s, self._flush)
+            # Where outputs are rare, there would be none to share the wait with.
+            if self._loop.time() - self._flushed_at < 2 * CYCLE_S:
+                ahead_s = min(2 * self._flush_s + _TRAVEL_S, CYCLE_S / 2)
+                wait_s = until_tick_s(CYCLE_S, ahead_s) + wait_s // CYCLE_S * CYCLE_S
+            self._timer = self._loop.call_later(wait_s, self._flush)
         elif len(self._outputs) >= LARGEST_BATCH:
             self._timer.cancel()
             self._flush()
@@ -45,8 +58,10 @@ class OutputBatching:
         return self._outputs.pop(attempt, None) is not None
 
     def _flush(self) -> None:
-        self._timer = None
+        self._timer, self._flushed_at = None, self._loop.time()
+        began_at = time.monotonic()
         for attempt, completion in self._outputs.items():
             self._deliver(attempt, completion)
         self._pump()
         self._outputs.clear()
+        self._flush_s += _SMOOTHING * (time.monotonic() - began_at - self._flush_s)

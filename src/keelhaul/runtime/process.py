@@ -89,8 +89,9 @@ class Process(ABC):
         configure_logging(f"{name}/{number}" if number else name)
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        # A disk thread that has finished should not wait 5 ms for its turn to say so.
-        sys.setswitchinterval(0.001)
+        # While another thread runs Python, the loop waits this long before each of its callbacks.
+        # A disk thread that has finished waits as long to say so.
+        sys.setswitchinterval(0.0002)
         uvloop.run(self._run())
         if spans := tracing.spans():
             spans.close()
