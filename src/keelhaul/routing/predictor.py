@@ -73,6 +73,9 @@ class Predictor:
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
+        # The bulks and consequences of each list of steps that was seen in the last few ticks.
+        self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
+        self._table.on_eviction.append(self._shapes.clear)
 
     def position(self, model: str) -> int:
         return self._table.position(MODELS, model)
@@ -80,9 +83,12 @@ class Predictor:
     def forecast(self, task: Task) -> Forecast:
         features = self._reader.read(task.request)
         size, ease = self.lengths.size(features), self.quality.ease(features)
-        bulks = self.lengths.bulks(features)
-        topics = self.quality.regression.topics(features.words, [t.position for t in self._models])
-        return Forecast(features, size, ease, bulks, self._stakes.predict(features, bulks), topics)
+        shape = self._shapes.get(features.steps)
+        if shape is None:
+            bulks = self.lengths.bulks(features)
+            shape = self._shapes[features.steps] = bulks, self._stakes.predict(features, bulks)
+        topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
+        return Forecast(features, size, ease, self.quality.split_noise(ease), *shape, topics)
 
     def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
@@ -108,6 +114,7 @@ class Predictor:
             return
         forecast, models = self.forecast(task), {model.name: model for model in self._models}
         self._labels.learn(forecast, task.results, models, correct)
+        self._shapes.clear()
         self.quality.regression.conclude(forecast.features.words, forecast.ease, forecast.topics)
 
     def tick(self, now: float) -> None:
@@ -122,6 +129,7 @@ class Predictor:
         self._declines.tick(now)
         self.voting.tick()
         self._validity.review()
+        self._shapes.clear()
         while self._ended:
             self._conclude(self._ended.popleft())
 

@@ -13,13 +13,16 @@ from keelhaul.routing.queueing import preferences
 # The least that a further request must gain, to pay for the work that it causes in the scheduler.
 LEAST_GAIN = 0.004
 # Later steps can still switch to the fastest model, so only this part of their extra time counts.
-COMMITMENT = 0.6
+COMMITMENT = 0.7
 # Mistakes cluster in hard jobs, and most of the rest are mended or avoided when they come. So only
 # this share of the later steps' risk counts, and the earlier steps' only to this power.
-LATER_RISK = 0.6
-EARLIER_RISK = 0.5
+LATER_RISK = 0.65
+EARLIER_RISK = 0.6
+# For the same reason, the risk of each later step falls with their number, by this power.
+CLUSTERING = 0.25
 # Added to the variance of the logarithm of a job's length, for all else that changes its time.
-TIME_VARIANCE = 0.05
+TIME_VARIANCE = 0.13
+NO_TIME_S = 1e-6
 
 
 class ExpectedUtility:
@@ -35,7 +38,7 @@ class ExpectedUtility:
         self._for_punctuality = job.weight - self._if_late
         # A log-logistic curve stands in for the log-normal, whose median lies below its mean.
         self._steepness = 1.7 / math.sqrt(variance + TIME_VARIANCE)
-        self._slack_s = (job.due_at - now) * math.exp(variance / 2)
+        self._slack_s = max(job.due_at - now, NO_TIME_S) * math.exp(variance / 2)
         # The job's chance of ending right if this step is wrong, and how much higher if it is not.
         self.if_wrong, self.stake = job.forecast.stakes(
             step.index, job.forecast.sound**EARLIER_RISK
@@ -49,10 +52,7 @@ class ExpectedUtility:
 
     def if_right(self, seconds: float) -> float:
         """The worth of a right answer, if this step is predicted to take this many seconds."""
-        seconds += self.later_s
-        if seconds >= 100 * self._slack_s:
-            return self._if_late
-        odds_of_late: float = (seconds / self._slack_s) ** self._steepness
+        odds_of_late: float = ((seconds + self.later_s) / self._slack_s) ** self._steepness
         return self._if_late + self._for_punctuality / (1 + odds_of_late)
 
     def right(self, confidence: float) -> float:
@@ -60,30 +60,28 @@ class ExpectedUtility:
 
     def haste(self, confidence: float, seconds: float) -> float:
         """What a second's delay would cost the job."""
-        delay_s = 0.1 * (seconds + self.later_s) + 1e-6
-        lost = self.if_right(seconds) - self.if_right(seconds + delay_s)
-        return self.right(confidence) * lost / delay_s + self.time_cost
+        seconds += self.later_s + NO_TIME_S
+        on_time: float = 1 / (1 + (seconds / self._slack_s) ** self._steepness)
+        lost = self._for_punctuality * on_time * (1 - on_time) * self._steepness / seconds
+        return self.right(confidence) * lost + self.time_cost
 
 
 def _plan(step: Step, later: int, choices: Sequence[Choice]) -> Plan:
     last = step.job.last_server and step.job.last_server.model
-    usual, fastest = choices[len(choices) // 2], choices[0]
+    usual, fastest, least_s = choices[len(choices) // 2], choices[0], math.inf
     for choice in choices:
         if choice.model is last:
             usual = choice
-        if choice.seconds + choice.wait_s < fastest.seconds + fastest.wait_s:
-            fastest = choice
-    # Mistakes cluster in the hard jobs, so n later steps carry less than n times one step's risk.
-    wrong = (1 - usual.prospect.chance) * math.pow(later, -usual.prospect.persistent)
-    wrong *= LATER_RISK
-    plan = Plan(mended=0.0, kept=1.0)
+        if (seconds := choice.seconds + choice.wait_s) < least_s:
+            fastest, least_s = choice, seconds
+    wrong = LATER_RISK * (1 - usual.prospect.chance) * later**-CLUSTERING
+    mended, kept, right = 0.0, 1.0, 1 - wrong
     for harm, repair in step.job.forecast.consequences[step.index + 1 :]:
-        mending = repair * (1 - wrong)
-        keeping = 1 - harm * wrong - mending
-        plan.mended, plan.kept = mending + keeping * plan.mended, keeping * plan.kept
+        mended += repair * right * (1 - mended) - harm * wrong * mended
+        kept *= 1 - harm * wrong - repair * right
+    fixed_s = per_token_s = 0.0
     for choice, share in (usual, COMMITMENT), (fastest, 1 - COMMITMENT):
-        token_s = choice.model.speed.token_s
-        fixed_s = choice.seconds - choice.tokens * token_s + choice.model.wait_s()
-        plan.fixed_s += share * later * fixed_s
-        plan.token_s += share * choice.stretch * token_s
-    return plan
+        token_s, wait_s = choice.model.speed.token_s, choice.wait_s and choice.model.wait_s()
+        fixed_s += share * (choice.seconds - choice.tokens * token_s + wait_s)
+        per_token_s += share * choice.stretch * token_s
+    return Plan(mended, kept, later * fixed_s, per_token_s)

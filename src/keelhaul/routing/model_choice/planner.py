@@ -12,17 +12,15 @@ from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
 
 MAX_DRAFTS = 5
-LEAST_DOUBT = 0.04
+LEAST_DOUBT = 0.035
 # One more answer hardly ever overturns others that have made an output this likely to be right.
 SETTLED = 0.88
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
 # A second output also tells more about the first, which the arithmetic leaves out.
-SECOND_OPINION = 0.4
+SECOND_OPINION = 0.3
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
-MOST_MENDED = 0.45
-# And the arithmetic overrates it, by ignoring the noise that two scores share.
-REALISED = 0.75
+MOST_MENDED = 0.55
 # Second attempts are ranked as if about this part of the needless ones were made.
 FALSE_ALARMS = 0.3
 # The part of a job's spare time that one step may lose on a slow server.
@@ -44,11 +42,12 @@ class Planner(Pacing):
         hopes, opinions = [], None
         if comparison is not None and comparison.is_trusted and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
+        if_wrong, stake = utility.if_wrong, utility.stake
         for choice in choices:
             chance = choice.prospect.chance
             if_right = utility.if_right(choice.seconds + choice.wait_s)
-            worth = utility.right(chance) * if_right - choice.cost
-            hope = worth + MOST_MENDED * utility.stake * if_right * (1 - chance)
+            worth = (if_wrong + stake * chance) * if_right - choice.cost
+            hope = worth + MOST_MENDED * stake * if_right * (1 - chance)
             hopes.append((hope, choice.model.rank, worth, if_right, choice))
         best, most, partner = choices[0], -math.inf, None
         for hope, _, worth, if_right, choice in sorted(hopes, reverse=True):
@@ -76,9 +75,10 @@ class Planner(Pacing):
     def is_content(self, step: Step) -> bool:
         draft = self.best_draft(step)
         # An output that came out shorter than predicted is also cheaper to try again.
-        shortness = min(draft.completion.output_tokens / draft.run.choice.tokens, 1.0)
+        length = draft.completion.output_tokens / draft.run.choice.tokens
+        harmless_doubt = step.harmless_doubt * (length if length < 1 else math.sqrt(length))
         return (
-            1 - draft.confidence < max(step.harmless_doubt * shortness, LEAST_DOUBT)
+            1 - draft.confidence < max(harmless_doubt, LEAST_DOUBT)
             or len(step.drafts) >= MAX_DRAFTS
             or (step.is_polled and draft.confidence > SETTLED and not _has_score(draft))
             or not (step.is_polled or draft.evidence < TELLING_EVIDENCE or _has_score(draft))
@@ -91,8 +91,9 @@ class Planner(Pacing):
         by_votes = [0.0] * len(choices)
         if draft.vote is not None and step.is_compared:
             by_votes = self.state.predictor.voting.worths(step, choices)
+        at_risk = utility.stake * (1 - confidence) - LEAST_GAIN
         for choice, by_vote in zip(choices, by_votes, strict=True):
-            if choice.cost + LEAST_GAIN > utility.stake * (1 - confidence):
+            if choice.cost > at_risk:
                 continue
             if_wrong, if_right = probability.second_chances(
                 draft.prospect, choice.prospect, choice.model is model
@@ -114,16 +115,17 @@ class Planner(Pacing):
         for choice in choices:
             model = choice.model
             choice.price = self.prices.quote(model)
-            if model.waiting and step.priority is None:
-                step.priority = self.priority(now, step)
-            choice.wait_s = model.wait_s(step.priority or 0.0)
+            if model.waiting or not model.open:
+                if step.priority is None:
+                    step.priority = self.priority(now, step)
+                choice.wait_s = model.wait_s(step.priority)
         time_cost = self.time_cost(step.job)
         if step.comparison is not None:
             time_cost += self._opinions.time_cost(step, self._step_tokens)
         utility = ExpectedUtility(now, step, choices, self.state.predictor.lengths, time_cost)
         for choice in choices:
-            choice.cost = choice.price * (choice.seconds + choice.stall_s)
-            choice.cost += utility.time_cost * (choice.seconds + choice.wait_s)
+            price, seconds = choice.price, choice.seconds
+            choice.cost = price * (seconds + choice.stall_s) + time_cost * (seconds + choice.wait_s)
         return utility
 
 
@@ -140,20 +142,23 @@ def _second_chance(
     """
     prospect, stake = first.prospect, utility.stake * if_right
     noise, doubt = probability.adverse_noise(prospect.margin), 1 - prospect.chance
+    needless = FALSE_ALARMS * prospect.chance
     best, most, harmless_doubt = None, 0.0, 1.0
     for second in reversed(choices):
-        cost = second.cost + LEAST_GAIN
+        cost, other = second.cost + LEAST_GAIN, second.prospect
         if cost >= stake:
             continue
-        correlation = prospect.correlation(second.prospect, second is first)
-        gain = stake * probability.rescue(noise, second.prospect.margin, correlation)
+        correlation = prospect.lasting if second is first else prospect.shared * other.shared
+        gain = stake * probability.rescue(noise, other.margin, correlation)
         if cost < harmless_doubt * gain:
             harmless_doubt = cost / gain
-        if (gain - cost) * doubt > most:
-            seconds = first.seconds + first.wait_s + second.seconds + second.wait_s
-            cost += utility.right(prospect.chance) * (if_right - utility.if_right(seconds))
-            won, lost = (gain - cost) * doubt, cost * (1 - doubt)
-            if won > 0 and (promise := won * won / (won + FALSE_ALARMS * lost)) > most:
-                best, most = (won, lost), promise
-    looking = probability.worth_of_looking(*best, first.model.scale.separation) if best else 0.0
-    return REALISED * looking, harmless_doubt / 1.2
+        won = (gain - cost) * doubt
+        if won > 0 and (promise := won * won / (won + needless * cost)) > most:
+            best, most = (second, gain, cost), promise
+    if best is None:
+        return 0.0, harmless_doubt
+    second, gain, cost = best
+    seconds = first.seconds + first.wait_s + second.seconds + second.wait_s
+    cost += utility.right(prospect.chance) * (if_right - utility.if_right(seconds))
+    won, lost = (gain - cost) * doubt, cost * (1 - doubt)
+    return probability.worth_of_looking(won, lost, first.model.scale.separation), harmless_doubt

@@ -14,7 +14,7 @@ from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, Positions, Table
+from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Positions, Table
 
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02
@@ -56,12 +56,13 @@ class Lengths:
         self, forecast: Forecast, steps: Sequence[StepRequest], first: int
     ) -> list[float]:
         """The mean length, on a typical model, of each step from `first` on."""
-        weights, labels, tokens = self.regression.weights, forecast.features.steps, []
-        log_mean = GUESSED_LOG_TOKENS + forecast.size.mean + self.spread(forecast) ** 2 / 2
-        for index in range(first, len(steps)):
-            overall, kind, detail = labels[index]
-            mean = 1 + math.exp(log_mean + weights[overall] + weights[kind] + weights[detail])
-            limit = steps[index].max_tokens or DEFAULT_MAX_TOKENS
+        weights, size, tokens = self.regression.weights, forecast.size, []
+        variance = self.variances.step + size.variance + size.own_variance
+        log_mean = GUESSED_LOG_TOKENS + weights[OVERALL.start] + size.mean + variance / 2
+        labels = forecast.features.steps[first:]
+        for (_, kind, detail), step in zip(labels, steps[first:], strict=True):
+            mean = 1 + math.exp(log_mean + weights[kind] + weights[detail])
+            limit = step.max_tokens or DEFAULT_MAX_TOKENS
             tokens.append(mean if mean < limit else limit)
         return tokens
 

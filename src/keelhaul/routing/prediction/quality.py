@@ -7,16 +7,16 @@ has a variance of 1, split between the job, the step and the attempt, and betwee
 
 import math
 from collections.abc import Iterable
+from math import sqrt
 from typing import NamedTuple
 
 import msgspec
 
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, Limits, Slope
 from keelhaul.routing.statistics.features import FeatureReader, Features
 from keelhaul.routing.statistics.forecast import Forecast
-from keelhaul.routing.statistics.probability import Prospect
+from keelhaul.routing.statistics.probability import Prospect, chance
 from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.weight_table import MARGIN_PRIOR, Table
 
@@ -100,13 +100,14 @@ class Quality:
         return float(by_job + weights[kind] + weights[detail])
 
     def noise(self, forecast: Forecast) -> Effect:
-        """The prior for the part of a new step's noise that a second attempt would share."""
-        return Effect(0.0, *self._split_noise(forecast)[:2])
+        """Of a new step, as far as another attempt would share it."""
+        return Effect(0.0, *forecast.step_noise[:2])
 
-    def _split_noise(self, forecast: Forecast) -> tuple[float, float, float]:
+    def split_noise(self, ease: Effect) -> tuple[float, float, float]:
         """A step's variance: what all models share, what one repeats, and what is new each time."""
-        variance, lasting = forecast.step_variance, self.traits.lasting_noise.value
-        shared = SHARED_NOISE if lasting > SHARED_NOISE else lasting
+        variance = 1 - ease.prior_variance - ease.own_variance
+        lasting = self.traits.lasting_noise.value
+        shared = min(SHARED_NOISE, lasting)
         return variance * shared, variance * (lasting - shared), variance * (1 - lasting)
 
     def prospects(
@@ -114,30 +115,32 @@ class Quality:
     ) -> dict[ModelState, Prospect]:
         weights, workflow = self.regression.weights, forecast.features.workflow
         overall, kind, detail = forecast.features.steps[index]
-        base = weights[overall] + weights[kind] + weights[detail]
+        ease, noise, topics, prospects = forecast.ease, forecast.noise, forecast.topics, {}
+        base = weights[overall] + weights[kind] + weights[detail] + ease.prior_mean
         by_length = SIZE_SLOPE * forecast.size.mean + BULK_SLOPE * forecast.bulks[index]
-        ease, noise, step_mean = forecast.ease, forecast.noise, 0.0
-        step_shared, step_own, fresh = self._split_noise(forecast)
-        prospects = {}
+        step_mean = offset = by_length - ease.prior_mean
+        step_shared, step_own, fresh = forecast.step_noise
         for model in models:
             position = model.position
             by_kind, by_workflow = self._pairs(kind, workflow, position)
             learned = base + weights[position] + weights[by_kind] + weights[by_workflow]
-            learned += forecast.topics.get(position, 0.0)
+            learned += topics.get(position, 0.0)
             job_mean, job_shared, job_own = ease.on(position)
             if noise is not None:
                 step_mean, step_shared, step_own = noise.on(position)
-            total = job_shared + job_own + step_shared + step_own + fresh
-            deviation = math.sqrt(total)
-            margin = (model.margin + by_length + learned + job_mean + step_mean) / deviation
-            margin = probability.bounded(margin, MOST_MARGIN)
+                step_mean += offset
+            shared = job_shared + step_shared
+            total = shared + job_own + step_own + fresh
+            deviation = sqrt(total)
+            margin = (model.margin + learned + job_mean + step_mean) / deviation
+            if abs(margin) > MOST_MARGIN:
+                margin = math.copysign(MOST_MARGIN, margin)
             prospects[model] = Prospect(
                 margin,
-                probability.chance(margin),
-                (learned + ease.prior_mean) / deviation,
+                chance(margin),
+                learned / deviation,
                 deviation,
-                (job_shared + job_own) / total,
-                (job_shared + step_shared) / total,
+                sqrt(shared / total),
                 1 - fresh / total,
             )
         return prospects

@@ -155,7 +155,7 @@ class Judge:
             noise = probability.surprise(best.prospect, best.evidence) / best.prospect.deviation
             lasting_noise = self._quality.traits.lasting_noise
             lasting_noise.learn(
-                noise * forecast.step_variance, lesson, self._quality.bounds.lasting_noise
+                noise * sum(forecast.step_noise), lesson, self._quality.bounds.lasting_noise
             )
         if best is None:
             self._quality.learn_spreads(forecast.ease, model, lesson)

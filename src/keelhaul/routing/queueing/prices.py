@@ -11,6 +11,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from keelhaul.routing.pool.model import ModelState
+from keelhaul.routing.statistics.probability import bounded
 
 # These are prices of one typical step.
 LEAST_PRICE = 0.001
@@ -18,12 +19,21 @@ FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
 # A width is the backlog that multiplies a price by e. It is this share of the slots, plus a
 # multiple of their square root.
-WIDTH = 0.12
+WIDTH = 0.1
 ROOT_WIDTH = 1.0
-# The backlog to settle at, in widths.
-TARGET = 0.3
+# A model's load swings by about this many times the root of its slots, and the load to settle at is
+# at most this many swings from full. Nor does it leave more than this share of the slots idle.
+SWING = 0.6
+MOST_SWINGS = 1.0
+MOST_IDLE = 0.05
+# A step that waits also holds up others, so its delay counts this many times.
+WAITING_COST = 2.0
+# As the whole pool fills past this share, the load to settle at rises to this backlog a slot.
+# With no room elsewhere, higher prices would only give up quality that a short queue can save.
+NEARLY_FULL = 0.9
+FULL_BACKLOG = 0.1
 # Under a backlog of one width, a price grows by a factor of e in this many steps' time.
-SETTLING_STEPS = 2.0
+SETTLING_STEPS = 1.7
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4
 HASTE_RATE = 0.02
@@ -35,20 +45,39 @@ class _Market:
     step_s: float = 1.0
     # What a second's delay costs the steps that run there.
     haste: float = 0.0
+    # The load to settle at.
+    target: float = 0.0
+    width: float = 1.0
+    slots: int = 0
+
+    def aim(self, slots: int, fullness: float) -> None:
+        """The dearer an idle slot is beside a waiting step, the fuller the model is kept.
+
+        This is the newsvendor's rule, with a logistic curve for the swings of the load.
+        """
+        odds = self.level / (WAITING_COST * self.haste * self.step_s + 1e-9)
+        swings, root = bounded(math.log(odds) / 1.7, MOST_SWINGS), math.sqrt(slots)
+        self.slots, self.width = slots, WIDTH * slots + ROOT_WIDTH * root
+        backlog = max(SWING * root * swings, -MOST_IDLE * slots)
+        self.target = slots + backlog + fullness * max(FULL_BACKLOG * slots - backlog, 0.0)
 
 
 class Prices:
     def __init__(self) -> None:
         self._markets = defaultdict[str, _Market](_Market)
-        self._floor = 0.0
+        self._floor = self._fullness = 0.0
 
     def quote(self, model: ModelState) -> float:
         """The price of a model that has slots."""
-        market, pressure = self._markets[model.name], _pressure(model, model.load)
+        market = self._markets[model.name]
+        if market.slots != model.slots:
+            market.aim(model.slots, self._fullness)
+        pressure = (model.load - market.target) / market.width
         price = self._floor + market.level * math.exp(pressure if pressure < 8 else 8.0)
-        crowding = CROWDING * model.taken / model.slots
-        price = price if price < MOST_PRICE else MOST_PRICE
-        return price / market.step_s + market.haste * crowding / (1 - crowding)
+        crowding = model.taken / (market.slots / CROWDING - model.taken)
+        return (
+            price if price < MOST_PRICE else MOST_PRICE
+        ) / market.step_s + market.haste * crowding
 
     def note_haste(self, model: ModelState, haste: float, seconds: float) -> None:
         """A step that loses `haste` for each second's delay will run there for `seconds`."""
@@ -61,17 +90,14 @@ class Prices:
         `floor` is what a step costs on any model, for the waiting jobs that it holds back.
         """
         self._floor = floor
+        taken = sum([model.taken for model in step_s]) / max(sum([m.slots for m in step_s]), 1)
+        self._fullness = max(taken - NEARLY_FULL, 0.0) / (1 - NEARLY_FULL)
         for model, seconds in step_s.items():
             market = self._markets[model.name]
             market.step_s = max(seconds, 0.001)
+            market.aim(model.slots, self._fullness)
             rate = min(elapsed_s / (SETTLING_STEPS * market.step_s), 0.2)
             # Slots that are really taken correct any bias in the predicted tokens.
-            pressure = _pressure(model, model.taken + len(model.waiting))
-            market.level *= math.exp(rate * min(max(pressure, -1.5), 1.5))
+            pressure = (model.taken + len(model.waiting) - market.target) / market.width
+            market.level *= math.exp(rate * bounded(pressure, 1.5))
             market.level = min(max(market.level, LEAST_PRICE), MOST_PRICE)
-
-
-def _pressure(model: ModelState, steps: float) -> float:
-    """The model's backlog beyond its target, in widths."""
-    width = WIDTH * model.slots + ROOT_WIDTH * math.sqrt(model.slots)
-    return (steps + 0.25 - model.slots) / width - TARGET

@@ -1,6 +1,5 @@
 """Gaussian beliefs that are updated one observation at a time."""
 
-import copy
 from typing import NamedTuple
 
 import msgspec
@@ -24,8 +23,8 @@ class Effect:
         self.own: dict[int, tuple[float, float, float]] = {}
 
     def copy(self) -> "Effect":
-        other = copy.copy(self)
-        other.own = self.own.copy()
+        other = Effect(self.prior_mean, self.prior_variance, self.own_variance)
+        other.mean, other.variance, other.own = self.mean, self.variance, self.own.copy()
         return other
 
     def on(self, model: int) -> tuple[float, float, float]:

@@ -33,7 +33,7 @@ class Features:
     words: Positions
     workflow: int
     # For each step: the overall weight, its kind, and its place in this workflow.
-    steps: list[tuple[int, int, int]]
+    steps: tuple[tuple[int, int, int], ...]
 
 
 class FeatureReader:
@@ -52,15 +52,14 @@ class FeatureReader:
             text = f"{text[:HEAD_CHARS]} {text[-TAIL_CHARS:]}"
         # Not a set, whose order differs between processes, and with it the rounding of every sum.
         words = dict.fromkeys(text.encode(errors="replace").translate(_WORD_BYTES).split())
-        start, size = WORDS.start, WORDS.size
-        positions = [start + code % size for code in map(crc32, words)]
+        positions = np.fromiter(map(crc32, words), np.intp, len(words)) % WORDS.size + WORDS.start
         deadline_band = int((request.deadline_s or 0) ** 2).bit_length()
         groups = self._groups(request.workflow, request.tenant, size_band, deadline_band)
         steps = [
             self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
             for step in request.steps
         ]
-        return Features(np.array(positions + groups), groups[0], steps)
+        return Features(np.concatenate((positions, groups)), groups[0], tuple(steps))
 
     def _locate_groups(
         self, workflow: str | None, tenant: str | None, size: int, deadline: int

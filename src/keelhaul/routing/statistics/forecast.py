@@ -1,17 +1,20 @@
 """What is believed about one job."""
 
-from dataclasses import dataclass, field, replace
+import msgspec
+from msgspec.structs import replace
 
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.features import Features
 
 
-@dataclass(slots=True)
-class Forecast:
+class Forecast(msgspec.Struct):
     features: Features
     # How much longer its steps are than the usual (a logarithm), and how much easier (a margin).
     size: Effect
     ease: Effect
+    # The variance of the rest of an attempt's noise, which is its step's: what all models share,
+    # what one model would repeat, and what is new each time.
+    step_noise: tuple[float, float, float]
     # How much longer each step is than the job's others, again as a logarithm.
     bulks: list[float]
     # For each step: the chance that being wrong spoils a sound job, and that being right mends one.
@@ -19,7 +22,7 @@ class Forecast:
     # By model: how much better than usual it does on jobs with these words, as a margin.
     topics: dict[int, float]
     # How much wordier than usual each model has been on this job, also as a logarithm.
-    wordiness: dict[int, float] = field(default_factory=dict)
+    wordiness: dict[int, float] = {}
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
     favour: float = 0.0
     favour_variance: float = 0.09
@@ -34,11 +37,6 @@ class Forecast:
     def copy(self) -> "Forecast":
         size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
         return replace(self, size=size, ease=ease, wordiness=wordiness, noise=None)
-
-    @property
-    def step_variance(self) -> float:
-        """The part of an attempt's noise that does not belong to the job."""
-        return 1 - self.ease.prior_variance - self.ease.own_variance
 
     def stakes(self, index: int, sound: float) -> tuple[float, float]:
         """What `sound` becomes if this step is wrong, and how much higher if it is right."""

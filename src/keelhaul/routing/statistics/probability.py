@@ -19,15 +19,10 @@ class Prospect(msgspec.Struct, gc=False):
     learned: float
     # The standard deviation of all that is unknown about it, which is the margin's unit.
     deviation: float
-    # The parts of that variance that the job's later steps have too, that other models share at
-    # this step, and that the same model would repeat.
-    persistent: float
+    # Its loading on the noise that all models share at this step: two models' attempts correlate
+    # by the product of theirs. And its correlation with another attempt on the same model.
     shared: float
     lasting: float
-
-    def correlation(self, other: "Prospect", same_model: bool) -> float:
-        """The correlation of its noise with another attempt's."""
-        return self.lasting if same_model else sqrt(self.shared * other.shared)
 
 
 def chance(margin: float) -> float:
@@ -76,25 +71,20 @@ def lesson(prior: float, odds: float, separation: float) -> tuple[float, float]:
 
 def adverse_noise(margin: float) -> tuple[float, float]:
     """The mean noise of an attempt that was wrong, and the variance that knowing so removes."""
-    mean = density(margin) / chance(-margin)
+    mean = 2 * _PEAK * exp(-0.5 * margin * margin) / erfc(margin * _HALF_ROOT)
     return mean, mean * (mean - margin)
 
 
 def rescue(noise: tuple[float, float], margin: float, correlation: float) -> float:
-    """The chance that an attempt is right after another was wrong.
-
-    `noise` is the other's `adverse_noise`, with which this attempt's noise is correlated.
-    """
-    return chance(
-        (margin - correlation * noise[0]) / sqrt(1 - correlation * correlation * noise[1])
-    )
+    """The chance that an attempt is right, after a correlated one had `adverse_noise`."""
+    mean, variance = noise
+    return 0.5 * erfc((correlation * mean - margin) / sqrt(2 - 2 * correlation**2 * variance))
 
 
 def second_chances(first: Prospect, second: Prospect, same_model: bool) -> tuple[float, float]:
     """The chances that a second attempt is right if the first is wrong, and if it is right."""
-    if_wrong = rescue(
-        adverse_noise(first.margin), second.margin, first.correlation(second, same_model)
-    )
+    correlation = first.lasting if same_model else first.shared * second.shared
+    if_wrong = rescue(adverse_noise(first.margin), second.margin, correlation)
     if_right = (second.chance - (1 - first.chance) * if_wrong) / first.chance
     return if_wrong, 0.0 if if_right < 0 else 1.0 if if_right > 1 else if_right
 

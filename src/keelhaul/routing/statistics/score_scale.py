@@ -39,6 +39,8 @@ READING_STEP = 0.04
 # Scores miss some mistakes however high they are.
 MOST_ODDS = 40.0
 LEAST_ODDS = 0.004
+# No score is read as more than this many deviations below those of wrong outputs.
+LOWEST_NOISE = 2.8
 MAX_SHARED_SCORES = 64
 USUAL_SEPARATION = 2.0
 SEPARATION_SPREAD = 0.5
@@ -231,7 +233,8 @@ class Scale:
         edges = np.interp(np.concatenate(([0.0], shares)), mixture, _X)
         if_right = np.diff(_cdf(edges - separation / 2)) + 1e-12
         if_wrong = np.diff(_cdf(edges + separation / 2)) + 1e-12
-        self._odds = (if_right / if_wrong).clip(LEAST_ODDS, MOST_ODDS).tolist()
+        least = max(math.exp(-separation * (LOWEST_NOISE + separation / 2)), LEAST_ODDS)
+        self._odds = (if_right / if_wrong).clip(least, MOST_ODDS).tolist()
         middles = shares - (self.counts + 0.5 / BINS) / (2 * self.total + 1)
         self._ranks = np.interp(middles, _NORMAL_CDF, _X).tolist()
 
