@@ -8,6 +8,7 @@ MODEL = '[[models]]\nname = "small"\nservers = ["http://127.0.0.1:9000/v1/"]\n'
 MINIMAL = NODE + MODEL
 PUBLIC = MINIMAL.replace("127.0.0.1:7400", "0.0.0.0:7400")
 SECRET = '[cluster]\nsecret = "sixteen-or-more-characters"\n'
+TENANT = '[[tenants]]\nname = "acme"\nweight = 3\n'
 TRIAL = '[[trials]]\nname = "old"\nshare = 0.6\nsplit = { small = 3 }\n'
 WORKFLOW = '[[workflows]]\nname = "w"\n[[workflows.steps]]\n'
 
@@ -122,6 +123,10 @@ def test_accepted_addresses(load, content):
         (MINIMAL + TRIAL.replace("3", "-1"), "trials[0].split.small: must be 0 or more"),
         (MINIMAL + TRIAL.replace("0.6", "nan"), "trials[0].share: must be from 0 to 1"),
         (MINIMAL + TRIAL.replace("share", "shares"), 'the nearest known one is "share"'),
+        (MINIMAL + TENANT.replace("3", "0"), "tenants[0].weight: must be from 0.000001 to 1000000"),
+        (MINIMAL + TENANT.replace("3", "nan"), "tenants[0].weight: must be from"),
+        (MINIMAL + TENANT.replace("acme", " "), "tenants[0].name: must be 1 to"),
+        (MINIMAL + TENANT * 2, 'tenants[1].name: "acme" is already used'),
         (MINIMAL + TRIAL * 2, 'trials[1].name: "old" is already used'),
         (MINIMAL + TRIAL + TRIAL.replace("old", "new"), "trials: the shares total 1.2"),
     ],

@@ -15,6 +15,7 @@ from keelhaul.jobs.steps import first_objection
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
+MAX_WEIGHT = 1_000_000
 
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
@@ -43,6 +44,7 @@ def check_rules(config: Config) -> None:
     for index, workflow in enumerate(config.workflows):
         _check_workflow(workflow, f"workflows[{index}]", config.models)
     _require_distinct((f"workflows[{i}].name", w.name) for i, w in enumerate(config.workflows))
+    _check_tenants(config)
     _check_trials(config)
 
 
@@ -189,6 +191,14 @@ def _check_model(model: Model, key: str) -> None:
     else:
         _require(model.quality == "url", f"{key}.quality_url", 'needs quality = "url"')
         _check_url(model.quality_url, f"{key}.quality_url")
+
+
+def _check_tenants(config: Config) -> None:
+    for index, tenant in enumerate(config.tenants):
+        _require_label(tenant.name, f"tenants[{index}].name")
+        cause = f"must be from {1 / MAX_WEIGHT:f} to {MAX_WEIGHT}"
+        _require(1 / MAX_WEIGHT <= tenant.weight <= MAX_WEIGHT, f"tenants[{index}].weight", cause)
+    _require_distinct((f"tenants[{i}].name", t.name) for i, t in enumerate(config.tenants))
 
 
 def _check_trials(config: Config) -> None:

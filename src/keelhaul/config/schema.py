@@ -69,6 +69,12 @@ class Workflow(Section, frozen=True):
     live: bool = False
 
 
+class Tenant(Section, frozen=True):
+    name: str
+    # Its share of slot time when normal jobs compete. That of a tenant which is not listed is 1.
+    weight: float = 1.0
+
+
 class Tls(Section, frozen=True):
     certificate: str
     private_key: str
@@ -81,8 +87,13 @@ class Config(Section, frozen=True):
     cluster: Cluster = Cluster()
     keys: tuple[Key, ...] = ()
     workflows: tuple[Workflow, ...] = ()
+    tenants: tuple[Tenant, ...] = ()
     trials: tuple[Trial, ...] = ()
     tls: Tls | None = None
+
+    @property
+    def weights(self) -> dict[str, float]:
+        return {tenant.name: tenant.weight for tenant in self.tenants}
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -9,7 +9,7 @@ After each call, the driver performs `take_requests()` and sends `take_notices()
 import heapq
 import itertools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
 from typing import cast
 
@@ -91,6 +91,7 @@ class Executor:
         self._refused_at = -math.inf
         self._replace_router_at: float | None = None
         self._saved: bytes | None = None
+        self._weights: Mapping[str, float] = {}
         self._is_cold = True
         self._has_orders = self._is_draining = self._is_stopping = False
 
@@ -101,6 +102,10 @@ class Executor:
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         self.assignment.configure(now, models)
+
+    def weigh(self, weights: Mapping[str, float]) -> None:
+        self._weights = weights
+        self.router.weigh(weights)
 
     def restore(self, saved: bytes) -> bool:
         self._is_cold = not self.router.restore(saved)
@@ -476,6 +481,7 @@ class Executor:
                 self.ready.inherit(run)
         self._guard.router = self._create_router(self._random.getrandbits(32))
         self.configure(now, self.assignment.models)
+        self.weigh(self._weights)
         # Only once, in case these bytes are what breaks it.
         if saved := self._saved:
             self._saved = None

@@ -4,6 +4,7 @@ Times here are on the pause-aware clock, so that a stall of the leader condemns 
 """
 
 import math
+import statistics
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -107,8 +108,8 @@ class Executors:
 
     @property
     def late_s(self) -> float:
-        """The mean of the holders' load signals. A lone slow one just gets fewer of the jobs."""
-        return sum([holder.status.late_s for holder in self.holders]) / max(len(self.holders), 1)
+        """The median of the holders' load signals. A few slow ones just get fewer of the jobs."""
+        return statistics.median([holder.status.late_s for holder in self.holders] or [0.0])
 
     def configure(self, models: Sequence[Model]) -> None:
         self._pool = partition_slots(models, self._partition, self._partitions)
@@ -319,10 +320,13 @@ class Executors:
 
     def _weigh_loads(self) -> None:
         mean = self._mean_load()
+        least_late_s = min((executor.status.late_s for executor in self.holders), default=0.0)
         first = min((e.turn for e in self.holders if not e.is_suspect), default=0.0)
         for executor in self.holders:
             pull = min(max((mean / _load(executor)) ** 2, _LEAST_PULL), _MOST_PULL)
-            pull *= _LEAST_PULL if executor.status.strained else 1
+            if (status := executor.status).strained:
+                # When all are short of CPU, it is still the latest that must be relieved.
+                pull *= min(max(least_late_s / (status.late_s + 1e-9), _LEAST_PULL), 1.0)
             executor.stride = 1 / (pull * max(executor.working_slots, 0.01))
             # One that was passed over, or is new, must not get a run of jobs to make up for it.
             executor.turn = min(max(executor.turn - first, 0.0), executor.stride)

@@ -66,6 +66,7 @@ class ExecutorHost:
         # A model that was removed stays known, for requests that the router has already chosen.
         self._models |= {model.name: model for model in config.models}
         self.core.configure(self._now(), config.models)
+        self.core.weigh(config.weights)
 
     def restore(self, learned: bytes | None) -> None:
         if learned and not self.core.restore(learned):

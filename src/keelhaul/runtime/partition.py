@@ -121,6 +121,7 @@ class Partition:
 
     def configure(self) -> None:
         self.leader.executors.configure(self._config().models)
+        self.leader.account.weigh(self._config().weights)
 
     async def run(self) -> None:
         """Work until cancelled."""

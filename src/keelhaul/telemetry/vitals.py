@@ -66,6 +66,7 @@ def _digests(config: Config) -> dict[str, bytes]:
         "keys": sorted(config.keys, key=lambda key: key.token),
         "models": config.models,
         "workflows": sorted(config.workflows, key=lambda workflow: workflow.name),
+        "tenants": config.weights,
         "trials": sorted(config.trials, key=lambda trial: trial.name),
         "retention": float(config.cluster.retention_s),
     }
