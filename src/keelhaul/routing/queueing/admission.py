@@ -2,6 +2,7 @@
 
 import itertools
 
+from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
@@ -13,8 +14,6 @@ MAX_JOBS = 50_000
 MAX_JOBS_WITHOUT_SERVERS = 256
 # A tenant's jobs that may wait for a model with no working server, while other models work.
 MAX_STRANDED_JOBS = 1000
-# Past a limit on jobs, this part more is kept for tenants that hold under a quarter of that part.
-RESERVE = 0.25
 # While every server fails, a tenant's jobs are still taken for this long, and up to this many.
 OUTAGE_DOUBT_S = 1.0
 OUTAGE_JOBS = 32
@@ -36,8 +35,10 @@ def refusal(now: float, job: Job, state: RouterState, policy: Policy) -> Refusal
 
 
 def _is_full(backlog: Backlog, tenant: str, limit: int) -> bool:
-    is_light = backlog.tenants.jobs[tenant] < RESERVE * limit / 4
-    return len(backlog.jobs) >= (1 + RESERVE * is_light) * limit
+    """The limit is for one tenant alone. All together may have a quarter more."""
+    return not is_within_share(
+        backlog.tenants.jobs[tenant] + 1, 1.25 * limit - len(backlog.jobs) - 1
+    )
 
 
 def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
