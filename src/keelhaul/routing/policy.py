@@ -71,5 +71,12 @@ class Policy(ABC):
         """The model's present price, to be shown to the operator."""
         return 0.0
 
+    def price_levels(self) -> dict[str, tuple[float, float, float]]:
+        """What another router needs to start from this one's prices."""
+        return {}
+
+    def adopt_prices(self, levels: dict[str, tuple[float, float, float]]) -> None:  # noqa: B027
+        """Start from another router's `price_levels`."""
+
     def tick(self, now: float) -> None:  # noqa: B027
         """Called every `TICK_S`."""

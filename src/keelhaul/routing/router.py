@@ -28,9 +28,11 @@ from keelhaul.routing.interface import (
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
+from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.work import Job, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
+from keelhaul.routing.queueing.prices import Levels
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.server_health.model_ids import Ids, ModelIds
 from keelhaul.routing.state import RouterState
@@ -39,7 +41,7 @@ from keelhaul.routing.statistics.forecast import Forecast
 # Where no cache has been found, this share of steps still looks for one.
 FOLLOWED_WITHOUT_CACHES = 0.03
 
-_decode_shared = msgspec.msgpack.Decoder(tuple[bytes | None, Ids]).decode
+_decode_shared = msgspec.msgpack.Decoder(tuple[bytes | None, Ids, Levels, dict[str, Speed]]).decode
 
 
 class PolicyRouter:
@@ -53,6 +55,8 @@ class PolicyRouter:
         self._model_ids = ModelIds(state.models)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
+        # Until it first hears from a router that has slots.
+        self._is_new = True
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = self.state.models[:]
@@ -222,12 +226,22 @@ class PolicyRouter:
 
     def share(self, now: float) -> bytes | None:
         learned, ids = self.state.predictor.share(), self._model_ids.share(now)
-        return msgspec.msgpack.encode((learned, ids)) if learned or ids else None
+        if not (learned or ids):
+            return None
+        speeds = {model.name: model.speed for model in self.state.models if model.slots}
+        levels = self.policy.price_levels() if speeds else {}
+        return msgspec.msgpack.encode((learned, ids, levels, speeds))
 
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, ids = _decode_shared(shared)
+            learned, ids, levels, speeds = _decode_shared(shared)
+            if not self.state.servers or self._is_new:
+                # It has no measures of its own, and may be handed a full pool at any time.
+                self._is_new &= not speeds
+                self.policy.adopt_prices(levels)
+                for model in self.state.models:
+                    model.speed = speeds.get(model.name, model.speed)
             self._model_ids.absorb(ids)
             if learned is not None:
                 self.state.predictor.absorb(learned)

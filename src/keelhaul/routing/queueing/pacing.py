@@ -12,7 +12,7 @@ from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Job, Step
 from keelhaul.routing.queueing import preferences
-from keelhaul.routing.queueing.prices import Prices
+from keelhaul.routing.queueing.prices import Levels, Prices
 from keelhaul.routing.queueing.shedding import Shedding
 from keelhaul.routing.state import RouterState
 
@@ -107,6 +107,12 @@ class Pacing(Policy):
 
     def price(self, model: ModelState) -> float:
         return self.prices.quote(model) if model.slots else 0.0
+
+    def price_levels(self) -> Levels:
+        return self.prices.levels()
+
+    def adopt_prices(self, levels: Levels) -> None:
+        self.prices.adopt(levels)
 
     def tick(self, now: float) -> None:
         backlog, verbosity = self.state.backlog, self.state.predictor.lengths.verbosity

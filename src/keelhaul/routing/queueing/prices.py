@@ -38,6 +38,9 @@ SETTLING_STEPS = 1.7
 CROWDING = 0.4
 HASTE_RATE = 0.02
 
+# By model: the level, step time and haste of its market.
+Levels = dict[str, tuple[float, float, float]]
+
 
 @dataclass(slots=True)
 class _Market:
@@ -78,6 +81,15 @@ class Prices:
         return (
             price if price < MOST_PRICE else MOST_PRICE
         ) / market.step_s + market.haste * crowding
+
+    def levels(self) -> Levels:
+        return {name: (m.level, m.step_s, m.haste) for name, m in self._markets.items()}
+
+    def adopt(self, levels: Levels) -> None:
+        """Start from another router's prices, which took it many steps' time to find."""
+        for name, found in levels.items():
+            market = self._markets[name]
+            market.level, market.step_s, market.haste = found
 
     def note_haste(self, model: ModelState, haste: float, seconds: float) -> None:
         """A step that loses `haste` for each second's delay will run there for `seconds`."""
