@@ -35,7 +35,7 @@ BUGS = {
         "consensus.recovery", "return is_intact(node,", "return True or is_intact(node,"
     ),
     "a damaged log is trusted": Bug("consensus.replica", "if damaged:", "if False:", size=1),
-    "no crash vector": Bug("consensus.replica", "leadership.forget(node)", "pass", size=5),
+    "no crash vector": Bug("consensus.lifecycle", "leadership.forget(node)", "pass", size=5),
     "ack before fsync": Bug(
         "consensus.replica",
         "write = self._writes.take(self.recovery)",
@@ -111,9 +111,9 @@ BUGS = {
     ),
     "a witness attests any disk": Bug("consensus.witnesses", "said.stop.serial == serial", "True"),
     "a stopped node goes on writing": Bug(
-        "consensus.replica", "self._stop.last_write is None", "True"
+        "consensus.replica", "self._life.stop.last_write is None", "True"
     ),
-    "nobody is a witness": Bug("consensus.replica", "self._witness.stopped(node,", "(node,"),
+    "nobody is a witness": Bug("consensus.replica", "self._life.witness.stopped(node,", "(node,"),
     "no joint quorum": _change_bug(
         "membership", "return self.before, self.after", "return (self.after,)"
     ),

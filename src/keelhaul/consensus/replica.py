@@ -13,7 +13,7 @@ from keelhaul.consensus.changes import Changes
 from keelhaul.consensus.elections import Elections
 from keelhaul.consensus.failure_detector import FailureDetector
 from keelhaul.consensus.fitness import Fitness
-from keelhaul.consensus.incarnations import least_incarnation, next_incarnation
+from keelhaul.consensus.lifecycle import Lifecycle
 from keelhaul.consensus.limits import Limits, tail_bytes
 from keelhaul.consensus.membership import Membership, leader_of_term
 from keelhaul.consensus.messages import (
@@ -34,7 +34,6 @@ from keelhaul.consensus.placement import Placement
 from keelhaul.consensus.planned_stop import PlannedStop
 from keelhaul.consensus.recovery import Recovery
 from keelhaul.consensus.shard import Shard
-from keelhaul.consensus.witnesses import Witness
 from keelhaul.consensus.writes import SLOW_SYNC_S, Write, Writes
 from keelhaul.jobs.coverage import Coverage, Run
 from keelhaul.jobs.records import Record, Summary
@@ -66,7 +65,6 @@ class Replica:
             self.shards, detector, self._catch_up, outbox, limits, placement, random
         )
         self.changes = Changes(self.shards, detector, self.elections, limits, partition)
-        self.recovery: Recovery | None = None
         # What this start has made durable. Nothing is sent before there is one.
         self.saved: DurableState | None = None
         # The driver sets these. A node that is not `able` leads shards only if no other can.
@@ -77,9 +75,16 @@ class Replica:
         self.congested = False
         self._writes = Writes(self.shards, detector, outbox, limits)
         self._fitness = Fitness(detector, limits)
-        self._random = random
-        self._witness = Witness()
-        self._stop: PlannedStop | None = None
+        self._life = Lifecycle(
+            self.shards,
+            detector,
+            self.elections,
+            self._catch_up,
+            self._writes,
+            outbox,
+            limits,
+            random,
+        )
         self._terms = [0] * shards
         self._ticks = 0
         # On the waking clock: when every shard last had a leader that served.
@@ -95,7 +100,7 @@ class Replica:
         detector = self.detector
         if damaged:
             self._writes.serial = NO_SERIAL
-        self._reincarnate(detector.incarnations[detector.me], vouched=vouched)
+        self._life.reincarnate(detector.incarnations[detector.me], vouched=vouched)
 
     def stop(self) -> None:
         """Write nothing more after the next write, so that peers can witness the disk's last state.
@@ -103,8 +108,8 @@ class Replica:
         Call this after the hand-over, and end the process once it `has_stopped`.
         """
         self.leaving = True
-        if self.up and self._stop is None:
-            self._stop = PlannedStop(self.detector, self._outbox)
+        if self.up and self._life.stop is None:
+            self._life.stop = PlannedStop(self.detector, self._outbox)
 
     def learn(self, membership: Membership) -> None:
         """Take note of a membership that is known to be committed."""
@@ -122,8 +127,12 @@ class Replica:
         return self.detector.membership
 
     @property
+    def recovery(self) -> Recovery | None:
+        return self._life.recovery
+
+    @property
     def has_stopped(self) -> bool:
-        return self._stop is None or self._stop.is_done
+        return self._life.stop is None or self._life.stop.is_done
 
     @property
     def has_slow_disks(self) -> bool:
@@ -146,7 +155,7 @@ class Replica:
 
     @property
     def up(self) -> bool:
-        return self.recovery is None and self.saved is not None and not self.saved.recovering
+        return self._life.recovery is None and self.saved is not None and not self.saved.recovering
 
     @property
     def backfilling(self) -> bool:
@@ -193,7 +202,7 @@ class Replica:
         elif isinstance(message, Announce):
             self.learn(message.membership)
         elif isinstance(message, Stopped):
-            self._witness.stopped(node, message, self.detector.incarnations[node])
+            self._life.witness.stopped(node, message, self.detector.incarnations[node])
         else:
             self._receive_for_shard(now, node, message)
 
@@ -247,7 +256,9 @@ class Replica:
 
     @property
     def wants_write(self) -> bool:
-        return self._writes.wanted and (self._stop is None or self._stop.last_write is None)
+        return self._writes.wanted and (
+            self._life.stop is None or self._life.stop.last_write is None
+        )
 
     @property
     def wants_heartbeat(self) -> bool:
@@ -278,7 +289,7 @@ class Replica:
             [shard.archived.whole_through for shard in self.shards],
             self.backfilling,
             detector.membership.version,
-            self._witness.attestations,
+            self._life.witness.attestations,
             [leadership.next_append(now, detector.stamp, heard) for leadership in led.values()],
         )
         nodes = (
@@ -302,8 +313,8 @@ class Replica:
         if not self.wants_write:
             return None
         write = self._writes.take(self.recovery)
-        if self._stop is not None:
-            self._stop.last_write = write.durable.serial, [s.membership for s in self.shards]
+        if self._life.stop is not None:
+            self._life.stop.last_write = write.durable.serial, [s.membership for s in self.shards]
         return write
 
     def synced(self, now: float, write: Write) -> None:
@@ -328,56 +339,22 @@ class Replica:
         shard.archived = shard.archived.plus(run.after, run.through)
         self._catch_up.archived(shard)
 
-    def _reincarnate(self, above: int, *, vouched: bool) -> None:
-        self.detector.incarnations[self.detector.me] = next_incarnation(
-            above, self.shards, self._random
-        )
-        self._outbox.state_changed = True
-        self.recovery = Recovery(
-            self.shards, self.detector, self.limits, self._writes.serial, vouched=vouched
-        )
-        self._witness, self._stop = Witness(), None
-        self.elections.resign()
-
-    def _merge_incarnations(self, incarnations: dict[int, int]) -> None:
-        detector = self.detector
-        for node, incarnation in incarnations.items():
-            if incarnation <= detector.incarnations.get(node, 0):
-                continue
-            if node != detector.me and detector.membership.has_removed(node):
-                continue
-            if node == detector.me:
-                # An earlier start, lost with its disk, had chosen a higher number.
-                vouched = self.recovery is not None and self.recovery.vouched
-                self._reincarnate(incarnation, vouched=vouched)
-                continue
-            # What it said before it restarted may no longer be on its disk.
-            detector.incarnations[node] = incarnation
-            detector.forget(node)
-            self._witness.restarted(node, incarnation)
-            self._catch_up.disconnected(node)
-            for leadership in self.elections.led.values():
-                leadership.forget(node)
-            if self.recovery is not None:
-                self.recovery.forget(node)
-            self._outbox.state_changed = True
-
     def _receive_heartbeat(self, now: float, node: int, heartbeat: Heartbeat) -> None:
         detector, elections, durable = self.detector, self.elections, heartbeat.durable
         if durable.incarnations != detector.incarnations:
-            self._merge_incarnations(durable.incarnations)
+            self._life.merge_incarnations(durable.incarnations)
             if durable.incarnations[node] != detector.incarnations[node]:
                 return
         if durable.witnessed.get(detector.me, NO_SERIAL) > self._writes.serial and self.up:
             # This process was rolled back with its disk, as a resumed snapshot of a machine is.
-            self._reincarnate(detector.incarnations[detector.me], vouched=False)
+            self._life.reincarnate(detector.incarnations[detector.me], vouched=False)
         before = detector.peers[node].heartbeat
         detector.record(now, node, heartbeat)
         self._catch_up.page_size.heartbeat_arrived(node, now - heartbeat.stamp)
         if heartbeat.membership_version < detector.membership.version:
             self._outbox.events.append(SendTo(node, Announce(detector.membership)))
-        if node in self._witness.attestations and not durable.recovering:
-            self._witness.forget(node)
+        if node in self._life.witness.attestations and not durable.recovering:
+            self._life.witness.forget(node)
         if heartbeat.terms != self._terms:
             for shard, term in zip(self.shards, heartbeat.terms, strict=True):
                 elections.observe_term(shard, term)
@@ -389,7 +366,7 @@ class Replica:
             before is None
             or before.following != heartbeat.following
             or elections.unsettled
-            or self._stop
+            or self._life.stop
         ):
             self._review(now)
 
@@ -426,13 +403,7 @@ class Replica:
         self.elections.watch_leaders()
         if self.saved is None:
             return
-        incarnation = detector.incarnations[detector.me]
-        if self.recovery is not None and incarnation < least_incarnation(self.shards):
-            self._reincarnate(0, vouched=self.recovery.vouched)
-        if self.recovery is not None and self.recovery.finished(self._catch_up):
-            self.recovery = None
-            detector.peers[detector.me].up_since = detector.waking_s
-            self._outbox.state_changed = True
+        self._life.review_recovery()
         fitness, was_fit = self._fitness, self._fitness.fit
         disk_lags = self._writes.stuck or self.congested
         # A leader that is backfilling must ask a peer about every key.
@@ -446,8 +417,8 @@ class Replica:
         if self.up:
             self.elections.review(now, self.saved, fitness)
             self.changes.review(now)
-        if self._stop is not None:
-            self._stop.review(self.saved.serial)
+        if self._life.stop is not None:
+            self._life.stop.review(self.saved.serial)
 
     def _learn_from_logs(self) -> None:
         for shard in self.shards:
