@@ -7,26 +7,26 @@ After each call, the driver performs `take_requests()` and sends `take_notices()
 """
 
 import heapq
-import itertools
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
 from typing import cast
 
-from keelhaul.admission.load import AIM_S, LoadSignal
+from keelhaul.admission.load import LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
-from keelhaul.executor.background import SurplusJobs, window
-from keelhaul.executor.drafting import Drafting, Follow
+from keelhaul.executor.background import SurplusJobs
 from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.ready import Ready
+from keelhaul.executor.reporter import Reporter
+from keelhaul.executor.requests import Request, Requests
 from keelhaul.executor.run import Run
 from keelhaul.executor.slot_assignment import SlotAssignment
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent
 from keelhaul.jobs.steps import UnknownCallError, local_result
 from keelhaul.leader import protocol
-from keelhaul.leader.protocol import Notice, Order, Profile, Release, Setback, Status
+from keelhaul.leader.protocol import Notice, Order, Profile, Release, Setback
 from keelhaul.routing.interface import (
     Attempt,
     Close,
@@ -40,22 +40,16 @@ from keelhaul.routing.interface import (
     SpendRetry,
 )
 
-# Five ticks, even if the last comes a little early.
-_STATUS_S = 0.45
 # A router with no slots only digests what the others have learned.
 _STANDBY_TICK_S = 1.0
-_ASKED_AFTER_REFUSAL_S = 10.0
 # By then its jobs have long been handed to others, if there is a leader at all.
 _LEADERLESS_S = 20.0
-_SMOOTHING = 0.06
 _RELEASED_A_TICK = 500
 # The pause keeps a fault that recurs from flooding the servers with restarted steps.
 _ROUTER_PAUSE_S = 0.5
 # One error may be chance, so a job is failed only when it is at hand for a second one.
 _MOST_STRIKES = 2
 _BUG = "internal_error", "Running this job raised an error."
-
-Request = Send | Close | Probe | Follow
 
 
 class Executor:
@@ -75,25 +69,20 @@ class Executor:
         self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
         self.router = cast(Router, self._guard)
         self.assignment = SlotAssignment(now, self.router, random)
-        # The open requests to model servers, each with its step and its number among that step's.
-        self.attempts: dict[Attempt, tuple[int, int]] = {}
-        self._drafting = Drafting(random)
+        self._requests = Requests(self.assignment.running, random)
+        self.attempts = self._requests.attempts
+        self._reporter = Reporter(now, self.assignment, self.router)
         self._surplus = SurplusJobs()
         self._profile = profile
         self._create_router = create_router
         self._random = random
-        self._load = LoadSignal()
-        self._utilization = 0.0
         self._on_bug = on_bug
-        self._requests: list[Request] = []
-        self._status = Status()
-        self._status_at = self._led_at = self._standby_tick_at = now
-        self._refused_at = -math.inf
+        self._led_at = self._standby_tick_at = now
         self._replace_router_at: float | None = None
         self._saved: bytes | None = None
         self._weights: Mapping[str, float] = {}
         self._is_cold = True
-        self._has_orders = self._is_draining = self._is_stopping = False
+        self._has_orders = self._is_stopping = False
 
     @property
     def is_idle(self) -> bool:
@@ -117,7 +106,7 @@ class Executor:
 
     def drain(self, now: float) -> None:
         """Ask to be relieved. If no other executor can take over, the jobs go on here."""
-        self._is_draining = True
+        self._reporter.is_draining = True
         self._report(now)
 
     def stop_starting(self) -> None:
@@ -126,9 +115,7 @@ class Executor:
 
     def note_load(self, load: LoadSignal, cpu_share: float = 0.0) -> None:
         """Call each tick, with the share of a core that the process has used since the last."""
-        self._load = load
-        # A process that waits for a core uses little of one, and its lateness shows that.
-        self._utilization += _SMOOTHING * (cpu_share + load.late_s / AIM_S / 2 - self._utilization)
+        self._reporter.note_load(load, cpu_share)
         self.router.economize(load.is_high or self.assignment.hold.economize)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
@@ -154,16 +141,16 @@ class Executor:
         return bool(self.ready)
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> None:
-        if notice := self._drafting.notice(cast(Run, attempt.task), attempt, offset, text):
+        if notice := self._requests.drafted(attempt, offset, text):
             self.attachment.send(notice)
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
-        if (run := self._close(attempt)) is not None:
+        if (run := self._requests.close(attempt)) is not None:
             self.assignment.reached_at = run.drafted_at = now
             self.router.finished(now, attempt, completion)
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
-        if (run := self._close(attempt)) is not None:
+        if (run := self._requests.close(attempt)) is not None:
             run.has_failed = True
             self.router.failed(now, attempt, failure)
             if run.obstacle != run.told_obstacle:
@@ -172,7 +159,7 @@ class Executor:
     def raised(self, now: float, attempt: Attempt, error: Exception) -> None:
         """The driver could not even make the request."""
         self._on_bug(error)
-        if (run := self._close(attempt)) is not None:
+        if (run := self._requests.close(attempt)) is not None:
             self._fail(now, run, *_BUG)
 
     def probed(self, now: float, probe: Probe, alive: bool) -> None:
@@ -195,7 +182,7 @@ class Executor:
         if self.runs and self._has_orders and not self.assignment.hold.slots:
             self._release_waiting(now, _RELEASED_A_TICK)
         if (probes := self.assignment.survey(now)) is not None:
-            self._requests += probes
+            self._requests.waiting += probes
             self._report(now, self.router.share(now))
             for run in self._surplus.find(
                 now, self.router.background_room(now), self.runs.values()
@@ -204,11 +191,7 @@ class Executor:
             for run in self.runs.values():
                 if run.obstacle != run.told_obstacle:
                     self._tell_obstacle(run)
-        elif (
-            now - self._status_at >= _STATUS_S
-            or self._status.overstays
-            or self._status.reaches_servers != self.assignment.reaches_servers(now)
-        ):
+        elif self._reporter.is_due(now):
             self._report(now)
 
     def take_requests(self, now: float) -> list[Request]:
@@ -216,20 +199,18 @@ class Executor:
         while actions := self.router.take_actions():
             for action in actions:
                 if isinstance(action, Send):
-                    self._open(action)
+                    self._requests.open(action)
                 elif isinstance(action, Close):
-                    self._close(action.attempt)
-                    self._requests.append(action)
+                    self._requests.abort(action)
                 elif isinstance(action, Probe):
-                    self._requests.append(action)
+                    self._requests.waiting.append(action)
                 elif self.runs.get((run := cast(Run, action.task)).key_hash) is run:
                     try:
                         self._tell_leader(now, run, action)
                     except Exception as error:
                         self._on_bug(error)
                         self._fail(now, run, *_BUG)
-        requests, self._requests = self._requests, []
-        return requests
+        return self._requests.take()
 
     def take_notices(self) -> list[Notice]:
         """For `attachment.node`."""
@@ -246,7 +227,7 @@ class Executor:
             return
         self.assignment.hold = hold = protocol.Hold(0, self.assignment.hold.slots, {})
         claims = [run.claim() for run in self.runs.values()]
-        status, is_cold, self._is_cold = self._describe(now), self._is_cold, False
+        status, is_cold, self._is_cold = self._reporter.status(now), self._is_cold, False
         send = self.attachment.send
         send(protocol.Attach(invite.session, self._profile, status, hold.slots, claims, is_cold))
         for run in self.runs.values():
@@ -274,7 +255,7 @@ class Executor:
                     self._report(now)
             case protocol.Watch(key_hash, nonce, is_watched):
                 if (run := self.runs.get(key_hash)) is not None and run.nonce == nonce:
-                    self._watch(run, is_watched=is_watched)
+                    self._requests.watch(run, is_watched=is_watched)
             case protocol.Shed(jobs):
                 self._release_waiting(now, jobs)
             case protocol.Learned(state, whole=True):
@@ -319,8 +300,8 @@ class Executor:
         if not offer.is_binding:
             self.attachment.send(protocol.Verdict(record.key_hash, record.nonce, refusal))
         if refusal is not None:
-            self._refused_at = now
-            if self._status.has_room:
+            self._reporter.refused_at = now
+            if self._reporter.last.has_room:
                 self._report(now)
 
     def _inherit(self, now: float, history: list[Entry], accepted_at: float) -> None:
@@ -363,19 +344,6 @@ class Executor:
             self._fail(now, run, *_BUG)
         return True
 
-    def _watch(self, run: Run, *, is_watched: bool) -> None:
-        run.is_watched = is_watched
-        # A watcher usually comes just after the step has begun, so the search starts at the newest.
-        own = (attempt for attempt in reversed(self.attempts) if attempt.task is run)
-        for attempt in reversed(list(itertools.islice(own, run.requests))):
-            step, number = self.attempts[attempt]
-            if step == len(run.results):
-                self._follow_text(run, attempt, number)
-
-    def _follow_text(self, run: Run, attempt: Attempt, number: int) -> None:
-        if run.is_watched and (follow := self._drafting.follow(run, attempt, number)):
-            self._requests.append(follow)
-
     def _tell_leader(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
         step = len(run.results)
         if isinstance(action, Fail):
@@ -389,26 +357,6 @@ class Executor:
     def _tell_obstacle(self, run: Run) -> None:
         run.told_obstacle = run.obstacle
         self.attachment.send(protocol.Obstacle(run.key_hash, run.nonce, run.obstacle))
-
-    def _open(self, send: Send) -> None:
-        attempt, run = send.attempt, cast(Run, send.attempt.task)
-        run.sent += 1
-        self.attempts[attempt] = len(run.results), run.sent
-        self.assignment.running[attempt.server] += 1
-        run.requests += 1
-        self._requests.append(send)
-        if run.is_watched:
-            self._follow_text(run, attempt, run.sent)
-
-    def _close(self, attempt: Attempt) -> Run | None:
-        if attempt not in self.attempts:
-            return None
-        del self.attempts[attempt]
-        self.assignment.running[attempt.server] -= 1
-        run = cast(Run, attempt.task)
-        run.requests -= 1
-        self._drafting.note_end(run, attempt)
-        return run
 
     def _enter(self, now: float, run: Run) -> None:
         if (older := self.runs.get(run.key_hash)) is not None:
@@ -430,7 +378,7 @@ class Executor:
 
     def _release_waiting(self, now: float, most: int) -> None:
         # The router may have just decided on some of them.
-        self._requests = self.take_requests(now)
+        self._requests.waiting = self.take_requests(now)
         waiting = [run for run in self.runs.values() if run.may_move(now)]
         if self.assignment.hold.slots:
             waiting = [run for run in waiting if not run.is_background]
@@ -439,25 +387,8 @@ class Executor:
         for run in choose(most, waiting, key=lambda run: run.due_at):
             self._release(now, run)
 
-    def _describe(self, now: float, learned: bytes | None = None) -> Status:
-        assignment, self._status_at = self.assignment, now
-        self._status = Status(
-            assignment.hold.version,
-            assignment.down,
-            assignment.overstays(),
-            assignment.reaches_servers(now),
-            self._is_draining,
-            self._load.is_high,
-            self._load.late_s,
-            now - self._refused_at > _ASKED_AFTER_REFUSAL_S and not self._load.is_high,
-            learned,
-            self._utilization,
-            0 if self._is_draining else window(self.router.background_room(now)),
-        )
-        return self._status
-
     def _report(self, now: float, learned: bytes | None = None) -> None:
-        self.attachment.send(self._describe(now, learned))
+        self.attachment.send(self._reporter.status(now, learned))
 
     def _router_failed(self, error: Exception) -> None:
         self._on_bug(error)
@@ -468,8 +399,7 @@ class Executor:
         if self._replace_router_at is None:
             self._replace_router_at = now + _ROUTER_PAUSE_S
             for attempt in list(self.attempts):
-                self._close(attempt)
-                self._requests.append(Close(attempt))
+                self._requests.abort(Close(attempt))
         if now < self._replace_router_at:
             return
         self._replace_router_at, self.ready = None, Ready()

@@ -15,7 +15,8 @@ from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
-from keelhaul.executor.executor import Executor, Request
+from keelhaul.executor.executor import Executor
+from keelhaul.executor.requests import Request
 from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router

@@ -1,0 +1,56 @@
+"""What an executor tells its leader about itself, and when."""
+
+import math
+
+from keelhaul.admission.load import AIM_S, LoadSignal
+from keelhaul.executor.background import window
+from keelhaul.executor.slot_assignment import SlotAssignment
+from keelhaul.leader.protocol import Status
+from keelhaul.routing.interface import Router
+
+# Five ticks, even if the last comes a little early.
+_STATUS_S = 0.45
+_ASKED_AFTER_REFUSAL_S = 10.0
+# For each tick, so that utilization is an average over about two seconds.
+_SMOOTHING = 0.06
+
+
+class Reporter:
+    def __init__(self, now: float, assignment: SlotAssignment, router: Router) -> None:
+        self.last = Status()
+        self.is_draining = False
+        self.refused_at = -math.inf
+        self._assignment = assignment
+        self._router = router
+        self._load = LoadSignal()
+        self._utilization = 0.0
+        self._reported_at = now
+
+    def note_load(self, load: LoadSignal, cpu_share: float) -> None:
+        self._load = load
+        # A process that waits for a core uses little of one, and its lateness shows that.
+        self._utilization += _SMOOTHING * (cpu_share + load.late_s / AIM_S / 2 - self._utilization)
+
+    def is_due(self, now: float) -> bool:
+        return (
+            now - self._reported_at >= _STATUS_S
+            or bool(self.last.overstays)
+            or self.last.reaches_servers != self._assignment.reaches_servers(now)
+        )
+
+    def status(self, now: float, learned: bytes | None = None) -> Status:
+        assignment, self._reported_at = self._assignment, now
+        self.last = Status(
+            assignment.hold.version,
+            assignment.down,
+            assignment.overstays(),
+            assignment.reaches_servers(now),
+            self.is_draining,
+            self._load.is_high,
+            self._load.late_s,
+            now - self.refused_at > _ASKED_AFTER_REFUSAL_S and not self._load.is_high,
+            learned,
+            self._utilization,
+            0 if self.is_draining else window(self._router.background_room(now)),
+        )
+        return self.last

@@ -1,0 +1,68 @@
+"""An executor's open requests to model servers, and what its driver has yet to do about them."""
+
+import itertools
+from collections import Counter
+from random import Random
+from typing import cast
+
+from keelhaul.executor.drafting import Drafting, Follow
+from keelhaul.executor.run import Run
+from keelhaul.leader.protocol import Drafted
+from keelhaul.routing.interface import Attempt, Close, Probe, Send
+
+Request = Send | Close | Probe | Follow
+
+
+class Requests:
+    def __init__(self, running: Counter[str], random: Random) -> None:
+        """`running` is kept up to date with the count of open requests to each server."""
+        # Each open attempt, with its step and its number among that step's.
+        self.attempts: dict[Attempt, tuple[int, int]] = {}
+        # For the driver.
+        self.waiting: list[Request] = []
+        self._running = running
+        self._drafting = Drafting(random)
+
+    def take(self) -> list[Request]:
+        waiting, self.waiting = self.waiting, []
+        return waiting
+
+    def abort(self, close: Close) -> None:
+        self.close(close.attempt)
+        self.waiting.append(close)
+
+    def drafted(self, attempt: Attempt, offset: int, text: str) -> Drafted | None:
+        return self._drafting.notice(cast(Run, attempt.task), attempt, offset, text)
+
+    def open(self, send: Send) -> None:
+        attempt, run = send.attempt, cast(Run, send.attempt.task)
+        run.sent += 1
+        self.attempts[attempt] = len(run.results), run.sent
+        self._running[attempt.server] += 1
+        run.requests += 1
+        self.waiting.append(send)
+        if run.is_watched:
+            self._follow_text(run, attempt, run.sent)
+
+    def close(self, attempt: Attempt) -> Run | None:
+        if attempt not in self.attempts:
+            return None
+        del self.attempts[attempt]
+        self._running[attempt.server] -= 1
+        run = cast(Run, attempt.task)
+        run.requests -= 1
+        self._drafting.note_end(run, attempt)
+        return run
+
+    def watch(self, run: Run, *, is_watched: bool) -> None:
+        run.is_watched = is_watched
+        # A watcher usually comes just after the step has begun, so the search starts at the newest.
+        own = (attempt for attempt in reversed(self.attempts) if attempt.task is run)
+        for attempt in reversed(list(itertools.islice(own, run.requests))):
+            step, number = self.attempts[attempt]
+            if step == len(run.results):
+                self._follow_text(run, attempt, number)
+
+    def _follow_text(self, run: Run, attempt: Attempt, number: int) -> None:
+        if run.is_watched and (follow := self._drafting.follow(run, attempt, number)):
+            self.waiting.append(follow)
