@@ -1,7 +1,6 @@
 import asyncio
 
 from keelhaul.admission.load import AIM_S, LoadSignal
-from keelhaul.eventloop.ticks import CYCLE_S
 from keelhaul.runtime import output_batching
 from keelhaul.runtime.output_batching import LARGEST_BATCH, OutputBatching
 
@@ -29,11 +28,9 @@ class Driver:
                 await asyncio.sleep(0)
 
 
-async def test_a_rare_output_is_not_held_back():
+async def test_a_process_with_cpu_to_spare_holds_no_rare_output_back():
     driver = Driver(late_s=0.0)
-    await driver.add_in_separate_turns("a")
-    await asyncio.sleep(3 * CYCLE_S)
-    await driver.add_in_separate_turns("b")
+    await driver.add_in_separate_turns("a", "b")
     assert driver.events == ["a", "pump", "b", "pump"]
 
 
@@ -41,10 +38,10 @@ async def test_frequent_outputs_wait_for_the_next_cycle(monkeypatch):
     monkeypatch.setattr(output_batching, "CYCLE_S", 60.0)
     monkeypatch.setattr(output_batching, "until_tick_s", lambda *_: 0.3)
     driver = Driver(late_s=0.0)
-    await driver.add_in_separate_turns("a", "b", "c")
+    await driver.add_in_separate_turns(*range(LARGEST_BATCH - 1))
     driver.pumped.clear()
     await driver.pumped.wait()
-    assert driver.events == ["a", "pump", "b", "c", "pump"]
+    assert driver.events[-4:] == [*range(LARGEST_BATCH - 4, LARGEST_BATCH - 1), "pump"]
 
 
 async def test_a_late_process_delivers_outputs_together_and_in_order():

@@ -35,17 +35,20 @@ class OutputBatching:
         self._deliver = deliver
         self._pump = pump
         self._loop = asyncio.get_running_loop()
-        self._flushed_at = -math.inf
-        self._flush_s = 0.0
+        self._added_at = -math.inf
+        # Running means of the time between outputs, and of the time that a batch takes.
+        self._gap_s, self._flush_s = CYCLE_S, 0.0
         self._outputs: dict[Attempt, Completion] = {}
         self._timer: asyncio.TimerHandle | None = None
 
     def add(self, attempt: Attempt, completion: Completion) -> None:
         self._outputs[attempt] = completion
+        last_at, self._added_at = self._added_at, self._loop.time()
+        self._gap_s += _SMOOTHING * (min(self._added_at - last_at, 4 * CYCLE_S) - self._gap_s)
         if self._timer is None:
             wait_s = LONGEST_WAIT_S * min(self._load.late_s / AIM_S, 1.0) ** 2
-            # Where outputs are rare, there would be none to share the wait with.
-            if self._loop.time() - self._flushed_at < 2 * CYCLE_S:
+            # With fewer than two outputs a cycle, most would have none to share the wait with.
+            if self._gap_s < CYCLE_S / 2:
                 ahead_s = min(2 * self._flush_s + _TRAVEL_S, CYCLE_S / 2)
                 wait_s = until_tick_s(CYCLE_S, ahead_s) + wait_s // CYCLE_S * CYCLE_S
             self._timer = self._loop.call_later(wait_s, self._flush)
@@ -58,7 +61,7 @@ class OutputBatching:
         return self._outputs.pop(attempt, None) is not None
 
     def _flush(self) -> None:
-        self._timer, self._flushed_at = None, self._loop.time()
+        self._timer = None
         began_at = time.monotonic()
         for attempt, completion in self._outputs.items():
             self._deliver(attempt, completion)
