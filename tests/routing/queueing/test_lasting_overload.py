@@ -100,6 +100,24 @@ def test_a_tenant_within_its_part_keeps_even_its_long_jobs():
     assert all(task and pool.ended_at[task] - task.accepted_at < 60 for task in light[30:])
 
 
+def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_drained():
+    pool, light = warm_pool(), []
+
+    def submit_light():
+        light.append(pool.submit(steps=12, tenant=f"light {len(light) % 12}", deadline_s=60))
+
+    offer(pool, 240, each_second=submit_light, tenant="hog", deadline_s=60)
+    assert len(pool.router.state.backlog.jobs) < 80
+    assert all(light)
+
+
+def test_a_steep_flood_is_limited_to_short_jobs_sooner():
+    pool = warm_pool()
+    offer(pool, 15, load=10, deadline_s=60)
+    offered = offer(pool, 15, load=10, deadline_s=60)
+    assert admitted_share(offered, 1) > 0.5 > 0.1 > admitted_share(offered, 3, 8)
+
+
 def test_a_flood_of_short_jobs_does_not_shut_out_a_tenant_that_floods_with_long_ones():
     pool, long = warm_pool(), []
     for _ in range(200):

@@ -17,6 +17,7 @@ CONCENTRATION_POWER = 4.0
 # A tenant still counts as present for this long after its last job began.
 LATELY_S = 60.0
 LEAST_WORTH = 0.1
+REFUSED_S = 30.0
 REQUEST_RATE = 0.05
 
 
@@ -35,6 +36,8 @@ class Tenants(Account):
         # The slots that a tenant of weight 1 is sure of.
         self._level = math.inf
         self._worth: dict[str, float] = {}
+        # Jobs that would still be in flight if they had not been refused.
+        self._refused: dict[str, float] = {}
         self._last: str | None = None
         self._changed_at = -math.inf
 
@@ -45,23 +48,30 @@ class Tenants(Account):
         self._last = tenant
         self.add(tenant)
 
+    def note_refusal(self, tenant: str) -> None:
+        if tenant in self.jobs:
+            self._refused[tenant] = self._refused.get(tenant, 0.0) + 1
+
     def note_request(self, tenant: str, seconds: float) -> None:
         mean_s = self._request_s.get(tenant, self._usual_s)
         self._request_s[tenant] = mean_s + REQUEST_RATE * (seconds - mean_s)
 
-    def update(self, slots: int) -> None:
+    def update(self, elapsed_s: float, slots: int) -> None:
         """Work the shares out afresh."""
         self._slots = max(slots, 1)
         self._request_s = {t: mean_s for t, mean_s in self._request_s.items() if t in self.jobs}
         if self._request_s:
             self._usual_s = sum(self._request_s.values()) / len(self._request_s)
+        kept = math.exp(-elapsed_s / REFUSED_S)
+        self._refused = {t: kept * jobs for t, jobs in self._refused.items() if t in self.jobs}
         wanted = self.jobs - self.parked
         total = wanted.total()
         if self.weights or not total:
             self.by_share = 1.0
         else:
             # The Herfindahl index, which is 1 / n for n equal tenants.
-            concentration = sum([jobs * jobs for jobs in wanted.values()]) / total**2
+            offers = [jobs + self._refused.get(t, 0.0) for t, jobs in wanted.items()]
+            concentration = sum([jobs * jobs for jobs in offers]) / sum(offers) ** 2
             by_share = math.pow(2 * concentration, CONCENTRATION_POWER)
             self.by_share = min(max(by_share, LEAST_BY_SHARE), 1.0)
         self._level = self._fill(wanted, self.by_share * self._slots)

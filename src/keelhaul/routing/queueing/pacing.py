@@ -128,5 +128,5 @@ class Pacing(Policy):
         floor = self._shedding.price(self._step_tokens) * backlog.tenants.least_worth
         self.prices.update(elapsed_s, step_s, floor)
         if now - self._counted_at >= TENANTS_S:
+            backlog.tenants.update(now - self._counted_at, backlog.slots)
             self._counted_at = now
-            backlog.tenants.update(backlog.slots)

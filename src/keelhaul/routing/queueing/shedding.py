@@ -20,6 +20,8 @@ LEAST_EXCESS = 0.15
 EXCESS_MEMORY_S = 3.0
 # After an overload, its age falls by a factor of e in this time.
 FORGETTING_S = 5.0
+# An overload of over this many pools' worth fills the queue sooner, so it is limited sooner.
+USUAL_EXCESS = 2.2
 # An overload is as likely as not to outlast a job's wait once it is this old, plus this part of the
 # job's deadline. The odds go with the first power of the age, and a job's charge with the second.
 EVEN_AGE_S = 18.0
@@ -37,7 +39,9 @@ LEAST_DRAIN, MOST_DRAIN = 0.15, 0.45
 # The jobs for each slot that multiply the limit by e.
 WIDTH = 0.25
 # The bounds on the logarithm of the limit over the mean job, so that it can always turn quickly.
-LEAST_LOG_LIMIT, MOST_LOG_LIMIT = -3.0, 1.0
+LEAST_LOG_LIMIT, MOST_LOG_LIMIT = -4.0, 1.0
+# New jobs keep this part of the pool even if the queue proves longer than was predicted.
+LEAST_ADMITTED = 0.45
 # The limit is higher for a tenant that has fewer jobs than this for each slot that it is assured
 # of: its logarithm, by this many times the shortfall.
 JOBS_A_SLOT = 1.6
@@ -60,8 +64,11 @@ class Shedding:
         # The mean over the offers' tokens of 1 / deadline, times `mean_tokens`.
         self._urgency = 0.0
         self._age_s = 0.0
-        # Tokens: refused since the last update, and refused or added to the queue each second.
-        self._refused = self._excess = 0.0
+        # The age, or more if the overload is steep: that at which a usual one is as far along.
+        self._depth_s = 0.0
+        # Tokens: offered and refused since the last update, and refused or queued each second.
+        self._offered = self._refused = self._excess = 0.0
+        self._least_log_limit = MOST_LOG_LIMIT
         # The queue at which the limit is the mean job's tokens.
         self._aim = self._most_tokens = math.inf
         # From 0 to 1: how sure it is that more work now means a job refused.
@@ -71,8 +78,7 @@ class Shedding:
 
     def lasting(self, deadline_s: float) -> float:
         """The chance that the overload outlasts the wait that this deadline allows."""
-        odds = math.pow(self._maturity(deadline_s), AGE_POWER)
-        return odds / (1 + odds)
+        return _chance(self._age_s, deadline_s)
 
     def price(self, tokens: float) -> float:
         """What this much more work costs, in jobs that are refused."""
@@ -81,11 +87,13 @@ class Shedding:
     def note_offer(self, job: Job) -> None:
         self._offers += self._offers < MEAN_OF_JOBS
         tokens = job.remaining_tokens
+        self._offered += tokens
         self.mean_tokens += (tokens - self.mean_tokens) / self._offers
         self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
 
     def note_refusal(self, job: Job) -> None:
         self._refused += job.remaining_tokens
+        self._backlog.tenants.note_refusal(job.tenant)
 
     def lets_in(self, job: Job) -> bool:
         """Whether the job is short enough, or it is a long job's turn."""
@@ -93,7 +101,7 @@ class Shedding:
         room = JOBS_A_SLOT * tenants.assured_slots(job.tenant) / (tenants.jobs[job.tenant] + 1)
         limit = self._most_tokens * math.exp(FAVOUR * min(max(room - 1, 0.0), 2.0))
         # A job that may well outwait the overload is charged for only a part of its tokens.
-        charged = math.pow(min(self._maturity(job.deadline_s), 1.0), CHARGE_POWER)
+        charged = math.pow(min(self._depth_s / _even_age_s(job.deadline_s), 1.0), CHARGE_POWER)
         if charged * tokens <= limit:
             self._credit = min(self._credit + LONG_SHARE * tokens, tokens)
         elif job.task.request.deadline_s is None and self._age_s < PROMISED_S:
@@ -107,28 +115,41 @@ class Shedding:
 
     def update(self, now: float, elapsed_s: float) -> None:
         backlog, mean = self._backlog, self.mean_tokens
+        admitted, done = self._offered - self._refused, elapsed_s * backlog.tokens_per_s
         self._measure(now, elapsed_s)
         deadline_s = mean / self._urgency if self._urgency else HORIZON_S
-        lasting, slots = self.lasting(deadline_s), max(backlog.slots, 1)
-        self._scarcity = max(lasting, min(self.queued / (mean * slots), 1.0))
+        lasting, filling = self.lasting(deadline_s), _chance(self._depth_s, deadline_s)
+        slots = max(backlog.slots, 1)
+        self._scarcity = max(filling, min(self.queued / (mean * slots), 1.0))
         drain = min(max(DRAIN_S / deadline_s, LEAST_DRAIN), MOST_DRAIN)
-        growth = drain * ((1 - lasting) / (lasting + 1e-9) - 1)
+        growth = drain * ((1 - filling) / (filling + 1e-9) - lasting)
         # Chance moves a queue by about the root of the slots. A shorter one would leave some idle.
         shortest = mean * math.sqrt(slots)
-        aim = max(self._aim + elapsed_s * growth * backlog.tokens_per_s, shortest)
         width = max(WIDTH * mean * slots, 2 * shortest)
-        log_limit = min(max((aim - self.queued) / width, LEAST_LOG_LIMIT), MOST_LOG_LIMIT)
+        least = self._least_log_limit + (LEAST_ADMITTED * done - admitted) / width
+        self._least_log_limit = least = min(max(least, LEAST_LOG_LIMIT), MOST_LOG_LIMIT)
+        log_limit = (max(self._aim + growth * done, shortest) - self.queued) / width
+        log_limit = min(max(log_limit, least), MOST_LOG_LIMIT)
         self._aim, self._most_tokens = self.queued + log_limit * width, mean * math.exp(log_limit)
-
-    def _maturity(self, deadline_s: float) -> float:
-        return self._age_s / (EVEN_AGE_S + EVEN_DEADLINE * deadline_s)
 
     def _measure(self, now: float, elapsed_s: float) -> None:
         backlog, before = self._backlog, self.queued
         self.queued = backlog.queued_tokens(now + HORIZON_S + self._age_s)
-        excess, self._refused = self.queued - before + self._refused, 0.0
+        excess = self.queued - before + self._refused
+        self._offered = self._refused = 0.0
         self._excess += (excess - elapsed_s * self._excess) / EXCESS_MEMORY_S
-        if backlog.slots and self._excess > LEAST_EXCESS * backlog.tokens_per_s:
+        if backlog.tokens_per_s and (pools := self._excess / backlog.tokens_per_s) > LEAST_EXCESS:
             self._age_s += elapsed_s
+            self._depth_s += elapsed_s * max(pools / USUAL_EXCESS, 1.0)
         else:
-            self._age_s *= math.exp(-elapsed_s / FORGETTING_S)
+            kept = math.exp(-elapsed_s / FORGETTING_S)
+            self._age_s, self._depth_s = kept * self._age_s, kept * self._depth_s
+
+
+def _even_age_s(deadline_s: float) -> float:
+    return EVEN_AGE_S + EVEN_DEADLINE * deadline_s
+
+
+def _chance(age_s: float, deadline_s: float) -> float:
+    odds = math.pow(age_s / _even_age_s(deadline_s), AGE_POWER)
+    return odds / (1 + odds)
