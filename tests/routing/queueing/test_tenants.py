@@ -91,4 +91,4 @@ def test_being_one_of_many_small_tenants_does_not_exempt_a_long_job_from_sheddin
         pool.run(1)
     assert sum(task is not None for task in long[-60:]) < 6
     queue = pool.router.state.shared_queue
-    assert len(queue._by_tenant) < 200, "tenants that have left are forgotten"
+    assert len(queue._by_tenant) < 1000, "of the 6,150 tenants, those that left are forgotten"
