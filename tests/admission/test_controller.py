@@ -76,6 +76,18 @@ def test_a_rush_refuses_nothing_of_a_steady_load_but_is_no_excuse_for_a_flood(is
     assert max(counts) < 400
 
 
+def test_jobs_that_pile_up_while_a_lost_nodes_steps_start_again_get_none_refused():
+    worker = Worker()
+    worker.run(30, {"a": 2})
+    worker.controller.expect_a_rush()
+    for _ in range(12):
+        # No job ends for these three seconds.
+        worker.tick(0.2)
+        worker.hold("a", 8)
+        assert not worker.refuses("a")
+    assert worker.run(10, {"a": 2}, late_s=0.02)[0] == {"a": 0}
+
+
 def test_a_second_take_over_during_the_first_refuses_nothing():
     worker = Worker()
     worker.run(30, {"a": 2})

@@ -30,8 +30,8 @@ _BACKGROUND_BYTES = 1 << 30
 # `_MOST_DEBT_S`.
 _TOLERATED_S, _MOST_DEBT_S = 0.04, 0.4
 # The first limit is this many times the jobs in flight. That stops a flood at once, but does not
-# yet refuse a steady load.
-_HEADROOM = 1.15
+# yet refuse a steady load. In a rush it is the second, since jobs then pile up for a few seconds.
+_HEADROOM, _RUSH_HEADROOM = 1.15, 1.3
 # While processes are late, each job that ends makes room for (target lateness / lateness) to this
 # power of a new one.
 _REPLACED_POWER = 0.5
@@ -100,7 +100,7 @@ class Controller:
         return None
 
     def expect_a_rush(self, inherited_jobs: int = 0) -> None:
-        """Work is coming that says nothing about the load, such as a take-over or a catch-up."""
+        """Work is coming that says nothing about the load, such as a lost node's or a catch-up."""
         if not self.is_refusing:
             self._rush_s = _RUSH_S
             self._most_jobs += inherited_jobs
@@ -114,7 +114,8 @@ class Controller:
         self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
-                self._most_jobs = max(_HEADROOM * self._account.total_jobs, _FEW_JOBS)
+                headroom = _RUSH_HEADROOM if self._rush_s > 0 else _HEADROOM
+                self._most_jobs = max(headroom * self._account.total_jobs, _FEW_JOBS)
         elif self._rush_s <= 0:
             self._steer(elapsed_s, late_s)
         self._ended_jobs = self._account.ended_jobs

@@ -207,6 +207,7 @@ class Partition:
         self._pump()
 
     def _disconnected(self, node: int) -> None:
+        self._admission.expect_a_rush()
         self.replica.disconnected(self._now(), node)
         self._pump()
 
