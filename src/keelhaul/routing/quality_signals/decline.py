@@ -1,16 +1,13 @@
 """Notices a model whose outputs have become worse than they were, and marks it down.
 
-A measure is a number from 0 to 1 that falls when a model does: its scores, or how often it agrees
-with another. Each recent stretch of a measure is held against all before it, within strata of like
-steps (Cochran, Mantel and Haenszel). The falls are then explained in the best way: by one model, or
-by harder jobs, which lower every measure. Nothing here depends on what the router has learned.
+Each recent stretch of every measure is held against all before it. The falls are then explained in
+the best way: by one model, or by harder jobs, which lower all models at once.
 """
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import NamedTuple
 from zlib import crc32
 
 import numpy as np
@@ -18,37 +15,31 @@ import numpy as np
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft
 from keelhaul.routing.prediction.quality import ordered_margin
-from keelhaul.routing.quality_signals import server_decline
+from keelhaul.routing.quality_signals import measures, server_decline
+from keelhaul.routing.quality_signals.measures import AGREES, BACKS, MARGIN_A_FALL, SCORE, SIDES
 from keelhaul.routing.quality_signals.style import Styles
+from keelhaul.routing.statistics import contrasts
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.history import History, Key, Packed, Sums
 from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
 
-# The measures: a model's score; whether two models agree; and after two have disagreed, whether a
-# third agrees with either, and if so whether with the weaker.
-SCORE, AGREES, BACKS, SIDES = range(4)
-# How much each falls with harder jobs, and with each of the models that its key names.
-_LOADINGS = {SCORE: (1, 1), AGREES: (1, 1, 0.9), BACKS: (0.7, 1, 0, 0.2), SIDES: (0, 1, -1)}
-# When both of a pair are one model, its fall often leaves no right answer to back.
-_TWICE = {AGREES: (1, 1.2), BACKS: (0.7, 1, 0.7)}
 # Steps are alike if they are of one kind and their jobs seem as easy, to within this margin.
 # Comparisons are too few to be split as finely as scores.
 SCORE_BAND = 0.33
 ANSWER_BAND = 0.8
+# Longer jobs are harder, by this margin for each unit of log length.
 SIZE_HARDSHIP = 0.2
 STRATA = 128
 PERIOD_S = 2.0
 LEAST_IN_PERIOD = 8
-# Falls are in standard deviations of one observation. A measure wanders by about this much as
-# prices move steps between models, however many observations there are.
-WANDER = 0.1
-# A model is named if it has fallen by this much, and by this many standard errors more,
+# A model is named if it has fallen by this many deviations, and by this many standard errors more,
 LEAST_FALL = 0.15
 CONFIDENCE = 4.0
 # and if that explains the measures better than anything else does, by this much chi-squared.
 LEAST_LEAD = 4.0
-HANDICAP = 0.12
+# Once its fall is beyond doubt, harder jobs must explain it better by this share to excuse it.
+HANDICAP = 0.05
 # The standard errors that a change in its style counts for.
 CHANGE_CREDIT = 2.5
 # With this part of that evidence it is audited at every chance, and once named at this rate.
@@ -59,12 +50,10 @@ FOLLOWED_ERROR = 0.12
 # It has recovered once some stretch shows less than this fall, by this many standard errors.
 RECOVERED = 0.3
 RECOVERY_CONFIDENCE = 2.5
-MARGIN_A_FALL = 1.5
-# Nothing is learned of a model that gets no work, so old evidence fades until it gets some.
+# Nothing is learned of a model that gets no work, so old evidence fades until it gets some. If
+# there is still none, its case is closed.
 FADING_S = 600.0
 CLOSED_S = 3600.0
-_PRIOR_COUNT = 2.0
-
 
 Histories = tuple[Packed | None, Packed | None]
 
@@ -77,14 +66,6 @@ class _Case:
     former: Sums
     fall: float
     measured_at: float
-
-
-class _Fit(NamedTuple):
-    """For each stretch and each explanation."""
-
-    fall: Sums
-    error: Sums
-    explained: Sums
 
 
 class Declines:
@@ -120,9 +101,9 @@ class Declines:
         if len(runs) == 2:
             self._note((stratum, AGREES, *pair), matches[1] == 0)
         elif matches[1] == 1:
-            self._note((stratum, BACKS, runs[2].model, *pair), matches[2] in (0, 1))
-            if matches[2] in (0, 1) and len({run.model for run in runs}) == 3:
-                self._note((stratum, SIDES, *pair), matches[2] == is_reversed)
+            self._note((stratum, BACKS, *pair, runs[2].model), matches[2] in (0, 1))
+            if matches[2] in (0, 1) and pair[0] != pair[1]:
+                self._note((stratum, SIDES, *pair, runs[2].model), matches[2] == is_reversed)
 
     def _note(self, key: Key, value: bool) -> None:
         self._history.add(key, (1, value, value))
@@ -160,7 +141,7 @@ class Declines:
         # What a degraded model does to a measure is no news of the others.
         degraded = [model.rank for model in self._models if model.degradation.is_degraded]
         loadings *= ~loadings[degraded].any(axis=0)
-        fit = self._fit(recent, before, loadings)
+        fit = contrasts.fit(recent, before, self._columns, loadings)
         for model in self._models:
             certainties = _certainties(model, starts, fit)
             best = int(certainties.argmax())
@@ -179,7 +160,9 @@ class Declines:
         case = self._cases[model.name]
         stretches = max(sum(start >= case.since for start in starts), 1)
         former = np.pad(case.former, ((0, recent.shape[1] - len(case.former)), (0, 0)))
-        falls, errors, _ = self._fit(recent[:stretches], former[None], loadings[None])
+        falls, errors, _ = contrasts.fit(
+            recent[:stretches], former[None], self._columns, loadings[None]
+        )
         for latest in np.flatnonzero(errors < FOLLOWED_ERROR)[:1].tolist():
             case.fall, case.measured_at = float(falls[latest, 0]), starts[latest]
         age_s = now - case.measured_at
@@ -202,42 +185,17 @@ class Declines:
         loadings = np.zeros((len(ranks) + 1, len(self._measures)))
         for column, (measure, *names) in enumerate(self._measures):
             if all(name in ranks for name in names):
-                table = _LOADINGS
-                if len(names) > 1 and names[-1] == names[-2]:
-                    table, names = _TWICE, names[:-1]
-                loadings[-1, column], *shares = table[int(measure)]
-                # A model that is named twice counts by its first place.
-                for name, share in zip(names[::-1], shares[::-1], strict=True):
-                    loadings[ranks[name], column] = share
+                named = tuple([ranks[name] for name in names])
+                loadings[:, column] = measures.loadings(int(measure), named, len(ranks))
         return loadings
 
-    def _fit(self, recent: Sums, before: Sums, loadings: Sums) -> _Fit:
-        """Weighted least squares, for one explanation at a time."""
-        to_measures = np.eye(len(self._measures))[self._columns]
-        counts = recent[..., :1] + 1e-9, before[..., :1] + 1e-9
-        weights = (1 / (1 / counts[0] + 1 / counts[1]))[..., 0]
-        count = weights @ to_measures
-        new, new_squares, old, old_squares = (
-            (weights * sums[..., n] / total[..., 0]) @ to_measures / count
-            for sums, total in zip((recent, before), counts, strict=True)
-            for n in (1, 2)
-        )
-        variance = (new_squares + old_squares) / 2 - ((new + old) / 2) ** 2
-        # Shrinking the falls of small samples keeps their tails as light as a normal's.
-        falls = (old - new) / np.sqrt(np.maximum(variance, 1e-4)) * count / (count + _PRIOR_COUNT)
-        precisions = 1 / (1 / count + WANDER**2)
-        information = precisions @ (loadings**2).T + 1e-12
-        fall = (precisions * falls) @ loadings.T / information
-        error = np.sqrt((precisions**2 / count) @ (loadings**2).T + 1e-12) / information
-        return _Fit(fall, error, np.maximum(fall, 0) ** 2 * information)
 
-
-def _certainties(model: ModelState, starts: list[float], fit: _Fit) -> Sums:
+def _certainties(model: ModelState, starts: list[float], fit: contrasts.Fit) -> Sums:
     """For each stretch, the evidence that the model fell at its start, where 1 is enough."""
     own = model.rank
     surplus = (fit.fall[:, own] - LEAST_FALL) / fit.error[:, own]
     leads = fit.explained[:, own, None] - np.delete(fit.explained, own, axis=1)
-    # If it takes part in all that is measured, harder jobs explain as much, but are less likely.
+    # Where it takes part in all that is measured, harder jobs explain as much but are less likely.
     leads[:, -1] += (LEAST_LEAD + HANDICAP * fit.explained[:, -1]) * (surplus > 2 * CONFIDENCE)
     if (changed_at := model.degradation.changed_at) is not None:
         # Something is known to have befallen this model then, so less evidence will do.
