@@ -2,7 +2,8 @@
 
     python benchmarks/routing/real_models.py SMALL.gguf MEDIUM.gguf LARGE.gguf
 
-It needs `llama-server` on the PATH. `--keelhaul` runs another release's command on the same jobs.
+It needs `llama-server` on the PATH, compiled for the machine, and takes 22 minutes.
+`--keelhaul` runs another release's command on the same jobs.
 """
 
 import argparse
@@ -22,7 +23,7 @@ from pathlib import Path
 from statistics import fmean
 
 # Each model's slots and threads.
-MODELS = {"small": (2, 1), "medium": (3, 2), "large": (1, 2)}
+MODELS = {"small": (2, 1), "medium": (4, 2), "large": (2, 1)}
 DEADLINE_S = 20
 
 
@@ -96,8 +97,8 @@ def main():
     parser.add_argument("files", nargs=3)
     parser.add_argument("--keelhaul", default=Path(sys.executable).with_name("keelhaul"))
     parser.add_argument("--quality", default="none")
-    parser.add_argument("--jobs", type=int, default=600, help="the first third only warm up")
-    parser.add_argument("--rate", type=float, default=1.5, help="jobs a second")
+    parser.add_argument("--jobs", type=int, default=1400, help="the first third only warm up")
+    parser.add_argument("--rate", type=float, default=1.1, help="jobs a second")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(200) as clients:
         url, asked, gaps = start_pool(stack, options), [], random.Random(0)

@@ -141,7 +141,9 @@ class Declines:
         # What a degraded model does to a measure is no news of the others.
         degraded = [model.rank for model in self._models if model.degradation.is_degraded]
         loadings *= ~loadings[degraded].any(axis=0)
-        fit = contrasts.fit(recent, before, self._columns, loadings)
+        # One model's rise can look like another's fall, so rises are causes too.
+        causes = np.concatenate((loadings[:-1], -loadings[:-1], loadings[-1:]))
+        fit = contrasts.fit(recent, before, self._columns, causes)
         for model in self._models:
             certainties = _certainties(model, starts, fit)
             best = int(certainties.argmax())
