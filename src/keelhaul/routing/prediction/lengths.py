@@ -121,7 +121,7 @@ class Lengths:
     def compare(
         self, forecast: Forecast, model: ModelState, completion: Completion, earlier: Draft
     ) -> float:
-        """Learns from a further output. Returns the log of its length over the earlier one's."""
+        """Learns from a further output. Returns how far its log length overran the first's."""
         other, weights, size = earlier.run.choice.model, self.regression.weights, forecast.size
         residual = _log(completion.output_tokens) - _log(earlier.completion.output_tokens)
         if model is not other:

@@ -152,9 +152,7 @@ class Quality:
         self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
 
     def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
-        """Learns how much jobs differ, from how well their earlier steps predict their
-        later ones.
-        """
+        """Learns how much jobs differ, from how well their earlier steps predict later ones."""
         self.traits.job_spread.learn(ease.mean - ease.prior_mean, lesson, self.bounds.job_spread)
         self.traits.random_effect_spread.learn(
             ease.on(model.position)[0] - ease.mean, lesson, self.bounds.random_effect_spread
