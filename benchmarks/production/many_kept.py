@@ -17,7 +17,7 @@ from pathlib import Path
 
 from keelhaul.config.schema import Cluster
 from keelhaul.gateway.naming import new_job_id, random_key_hash
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Entry, Facts
 from keelhaul.jobs.row import Row
 from keelhaul.local.fetch import fetch
@@ -53,7 +53,7 @@ def fill(folder, jobs):
             )
             counts[facts.workflow] += 1
             tagged += [rows[-1].job_id] * (TAG in tags)
-        disk.archive.store([Run(0, rows, rows[-1].index)])
+        disk.archive.store([RowRange(0, rows, rows[-1].index)])
     ageing.skip_to(disk, [rows[-1].index], [Entry(log.last.term, rows[-1].ended_s)])
     (folder / "expected.json").write_text(json.dumps([counts, tagged[::-1][:1000]]))
 

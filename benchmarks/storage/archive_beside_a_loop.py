@@ -15,7 +15,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from keelhaul.disk.archiver import Archiver
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
 
@@ -53,7 +53,7 @@ class Replica:
         self.rows[key_hash[2] % SHARDS].append(row)
 
     def unarchived(self):
-        return [Run(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]
+        return [RowRange(shard, list(rows), self.ended) for shard, rows in enumerate(self.rows)]
 
     def archived(self, run):
         self.rows[run.shard] = [row for row in self.rows[run.shard] if row.index > run.through]

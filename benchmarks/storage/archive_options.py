@@ -20,7 +20,7 @@ from pathlib import Path
 
 from rival_stores import CheckedSqlite, Lmdb, PlainSqlite, Rocks, Unbuffered
 
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
 
@@ -44,7 +44,9 @@ def make_batches(after, count, records):
         return Row(index, key, ended_s, records, f"job_{key.hex()}", tenant, key[3] < 5, created_at)
 
     indexes = range(after + 1, after + count + 1)
-    return [Run(shard, [row(shard, n) for n in indexes], indexes[-1]) for shard in range(SHARDS)]
+    return [
+        RowRange(shard, [row(shard, n) for n in indexes], indexes[-1]) for shard in range(SHARDS)
+    ]
 
 
 def own_figure(file, name):

@@ -39,7 +39,7 @@ if IS_FORMAT_1 := files.FORMAT_VERSION == 1:
     packing = history
 else:
     from keelhaul.jobs import packing
-    from keelhaul.jobs.coverage import Run
+    from keelhaul.jobs.coverage import RowRange
 
 Jobs = list[tuple[JobRequest, list[StepResult]]]
 CPU_S = Counter()
@@ -108,7 +108,7 @@ def measure(path, answers=None):
         with timed("each replica"):
             for start in range(0, len(rows), 1000):
                 run = (0, batch := rows[start : start + 1000], batch[-1].index)
-                archive.store([run if IS_FORMAT_1 else Run(*run)])
+                archive.store([run if IS_FORMAT_1 else RowRange(*run)])
         paths = [*Path(folder).glob("rows/*"), Path(folder, "catalog.sqlite")]
         disk_bytes = sum(path.stat().st_size for path in paths)
     with timed("a read"):

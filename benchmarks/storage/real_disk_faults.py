@@ -18,7 +18,7 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, writer
@@ -65,7 +65,7 @@ class Node:
         self.logged += 1
         self.log.drop_older(self.log.segment_number)
         rows = [row(self.archived + n + 1) for n in range(ROWS_A_STEP)]
-        self.archive.store([Run(0, rows, rows[-1].index)])
+        self.archive.store([RowRange(0, rows, rows[-1].index)])
         self.archived += ROWS_A_STEP
         self.archive.expire(0, self.archived - KEPT_ROWS)
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import msgspec
 
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Facts
 from keelhaul.jobs.row import Row
 from keelhaul.local.fetch import fetch
@@ -69,7 +69,9 @@ def row(index):
 def report(folder):
     with closing(Archive(folder)) as archive:
         for after in range(0, JOBS, 5000):
-            archive.store([Run(0, [row(after + n + 1) for n in range(5000)], after + 5000, after)])
+            archive.store(
+                [RowRange(0, [row(after + n + 1) for n in range(5000)], after + 5000, after)]
+            )
         for name, read in (
             ("a day's report", lambda: archive.sums(0, 1, "workflow", None)),
             ("a tag's list", lambda: archive.summaries(None, None, None, 100, {}, "student 7")),

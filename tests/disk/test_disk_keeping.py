@@ -12,7 +12,7 @@ from support.scripted_api import until
 from keelhaul.consensus.messages import Page
 from keelhaul.disk import archiver, space
 from keelhaul.disk.thread import DiskThread
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.storage.archive import Archive, row_files, writer
 
 GB = 1 << 30
@@ -105,7 +105,7 @@ async def test_jobs_are_stored_in_batches_but_a_deletion_is_stored_at_once(monke
     monkeypatch.setattr(archiver, "_STORE_EVERY_S", 1000)
     rows, archive, replica = [job_row(0, 1)], Mock(renew_filter=bool, purge=bool), Mock(shards=[])
     replica.electing = False
-    replica.unarchived.side_effect = lambda: [Run(0, list(rows), len(rows))]
+    replica.unarchived.side_effect = lambda: [RowRange(0, list(rows), len(rows))]
     disk_monitor = archiver.Archiver(archive, replica, pump=list, ask_peers=None)
     running = asyncio.create_task(disk_monitor.run())
     await until(lambda: replica.unarchived.call_count > 5)
@@ -157,7 +157,7 @@ async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, mon
 
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive, rows = Archive(tmp_path), [job_row(0, 1), job_row(0, 2)]
-    archive.store([Run(0, rows, 2)])
+    archive.store([RowRange(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
     disk_monitor = archiver.Archiver(
         archive, Mock(electing=False), pump=None, ask_peers=AsyncMock(return_value=[])

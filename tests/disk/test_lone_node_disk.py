@@ -8,7 +8,7 @@ from support.archive_rows import job_row
 
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
 from keelhaul.disk.opening import open_worker_disk
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.membership.identity import DISK_FORMAT, CannotStart, Identity
@@ -32,7 +32,7 @@ def live_jobs(folder, *, vouched=False):
 def folder(tmp_path):
     """With one ended job that only the archive has, and one live job that only the log has."""
     disk = open_disk(tmp_path)
-    disk.archive.store([Run(0, [job_row(0, 4)], 4)])
+    disk.archive.store([RowRange(0, [job_row(0, 4)], 4)])
     checkpoint = Transfer(0, 5, 1, 0.0, [], LedgerImage(LIVE, [], 4, -1.0, 0.0))
     durable = DurableState(False, False, (1, 1), {0: 1}, {0: NO_SERIAL}, [1], [1], [5])
     disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], durable, [5], [0.0], "")))

@@ -4,7 +4,7 @@ import pytest
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.executor import run as run_module
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.leader.handout import Handout
 from keelhaul.leader.job import LiveJob, Stage
 from keelhaul.leader.leader import Leader
@@ -57,7 +57,7 @@ def test_an_error_in_running_a_job(monkeypatch, owner, name, is_poisoned):
     ("owner", "name", "is_poisoned"),
     [
         (LiveJob, "of", lambda record, *_: record.tenant == "poisoner"),
-        (Run, "from_history", lambda history, _: history[0].record.tenant == "poisoner"),
+        (RunningJob, "from_history", lambda history, _: history[0].record.tenant == "poisoner"),
     ],
 )
 def test_an_error_in_taking_a_job_over(monkeypatch, owner, name, is_poisoned):

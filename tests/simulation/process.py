@@ -5,7 +5,7 @@ from random import Random
 from keelhaul.consensus.messages import Page
 from keelhaul.consensus.outbox import ReadPage, SendTo, StorePage
 from keelhaul.consensus.replica import Replica
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 
 
 class Process:
@@ -115,7 +115,7 @@ class Process:
             page = event.page
             self.cluster.counters["archive pages"] += 1
             is_backfill = page.after < self.replica.shards[page.shard].missing_through
-            batches = [Run(page.shard, page.rows, page.through, page.after)]
+            batches = [RowRange(page.shard, page.rows, page.through, page.after)]
             self._timeline.after(self.cluster.backfill_s * is_backfill, self._store, batches, True)
         else:
             self.application.handle(event)

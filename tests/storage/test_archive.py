@@ -13,7 +13,7 @@ from support.archive_rows import (
     slot_of,
 )
 
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive, bloom_filter, index_buffer, row_files, writer
 from keelhaul.storage.archive.archive import MAX_PAGE_ROWS
 
@@ -61,7 +61,7 @@ def random_batches(rng, model):
             key = (shard, rng.randrange(300))
             is_deletion = rng.random() < 0.1
             rows.append(deletion_row(index, key) if is_deletion else job_row(shard, index, key=key))
-        batches.append(Run(shard, rows, index + rng.randint(0, 2), after))
+        batches.append(RowRange(shard, rows, index + rng.randint(0, 2), after))
     return batches
 
 
@@ -102,8 +102,10 @@ def test_it_behaves_like_a_list_of_rows(tmp_path, small_limits, small_filter, se
 
 
 def test_a_deletion_erases_the_text_and_is_kept_for_peers(archive, tmp_path):
-    archive.store([Run(0, [job_row(0, 1, key="a"), job_row(0, 2, key="b")], 2)])
-    archive.store([Run(0, [job_row(0, 3, key="c"), deletion_row(4, "a"), deletion_row(5, "c")], 5)])
+    archive.store([RowRange(0, [job_row(0, 1, key="a"), job_row(0, 2, key="b")], 2)])
+    archive.store(
+        [RowRange(0, [job_row(0, 3, key="c"), deletion_row(4, "a"), deletion_row(5, "c")], 5)]
+    )
     assert [row.index for row in all_rows(archive, 0)] == [2, 4, 5]
     assert archive.find(slot_of("a")) == deletion_row(4, "a")
     on_disk = everything_in(tmp_path)
@@ -112,7 +114,7 @@ def test_a_deletion_erases_the_text_and_is_kept_for_peers(archive, tmp_path):
 
 def test_a_page_is_complete_only_through_its_last_row_while_more_are_left(archive):
     count = MAX_PAGE_ROWS + 1
-    archive.store([Run(2, [job_row(2, n + 1) for n in range(count)], count + 9)])
+    archive.store([RowRange(2, [job_row(2, n + 1) for n in range(count)], count + 9)])
     assert archive.page(2, 0, 1) == ([job_row(2, 1)], 1)
     assert archive.page(2, 0, 1 << 30)[1] == MAX_PAGE_ROWS
     assert archive.page(2, count - 1, 1) == ([job_row(2, count)], count + 9)
@@ -123,14 +125,14 @@ def test_a_page_is_complete_only_through_its_last_row_while_more_are_left(archiv
 @pytest.mark.parametrize("rows", [[job_row(0, 2), job_row(0, 1)], [job_row(0, 9)]])
 def test_rows_out_of_place_are_refused_whole(archive, rows):
     with pytest.raises(ValueError, match="of shard 0"):
-        archive.store([Run(1, [job_row(1, 1)], 1), Run(0, rows, 5)])
+        archive.store([RowRange(1, [job_row(1, 1)], 1), RowRange(0, rows, 5)])
     assert archive.archived() == {}
 
 
 def store_many(archive, first, count):
     for start in range(first, first + count, 100):
         rows = [job_row(0, start + n + 1) for n in range(100)]
-        archive.store([Run(0, rows, start + 100, after=start)])
+        archive.store([RowRange(0, rows, start + 100, after=start)])
 
 
 def test_any_number_of_rows_go_with_their_files_at_once_and_leave_the_catalog_later(
@@ -165,14 +167,14 @@ def test_backfilled_rows_free_their_files_though_newer_ones_were_stored_among_th
 
 
 def test_a_job_that_was_deleted_during_a_backfill_is_never_written(archive, tmp_path):
-    archive.store([Run(0, [deletion_row(9, "a")], 9, after=5)])
-    archive.store([Run(0, [job_row(0, 1, key="a"), job_row(0, 2, key="b")], 5)])
+    archive.store([RowRange(0, [deletion_row(9, "a")], 9, after=5)])
+    archive.store([RowRange(0, [job_row(0, 1, key="a"), job_row(0, 2, key="b")], 5)])
     assert [row.index for row in all_rows(archive, 0)] == [2, 9]
     assert b"<text 0-1>" not in everything_in(tmp_path)
 
 
 def test_a_page_stops_at_a_gap(archive):
-    archive.store([Run(0, [job_row(0, 2)], 3), Run(0, [job_row(0, 8)], 9, after=6)])
+    archive.store([RowRange(0, [job_row(0, 2)], 3), RowRange(0, [job_row(0, 8)], 9, after=6)])
     pages = [archive.page(0, after, 1 << 20) for after in (0, 3, 5, 6)]
     assert pages == [([job_row(0, 2)], 3), ([], 3), ([], 5), ([job_row(0, 8)], 9)]
 
@@ -182,7 +184,7 @@ def test_a_listing_passes_over_expired_rows_in_bounded_calls(archive, small_limi
     store_many(archive, 0, 2000)
     last = job_row(0, 2001)
     last = replace(last, created_at=1.0) if has_long_job else last
-    archive.store([Run(0, [last], 2001)])
+    archive.store([RowRange(0, [last], 2001)])
     archive.expire(0, 200)
     archive.purge()
     calls = [archive.summaries(None, None, None, 10, {})]
@@ -197,14 +199,14 @@ def test_disk_use_is_flat_when_rows_expire_as_fast_as_they_come(archive, small_l
     sizes = []
     for second in range(120):
         rows = [job_row(0, second * 200 + n + 1, size=300) for n in range(200)]
-        archive.store([Run(0, rows, rows[-1].index)])
+        archive.store([RowRange(0, rows, rows[-1].index)])
         archive.expire(0, rows[-1].ended_s - 200)
         sizes.append(archive.used_bytes)
     assert max(sizes[80:]) < 1.1 * max(sizes[20:60])
 
 
 def test_expired_text_leaves_the_disk_without_further_stores(archive, tmp_path):
-    archive.store([Run(0, [job_row(0, 1)], 1)])
+    archive.store([RowRange(0, [job_row(0, 1)], 1)])
     archive.expire(0, 5)
     archive.purge()
     assert everything_in(tmp_path) == b""
@@ -231,7 +233,7 @@ def test_readers_see_a_job_or_its_deletion_while_stores_run(archive, small_limit
     try:
         for key in range(1, 200):
             rows = [deletion_row(2 * key - 1, key - 1), job_row(0, 2 * key, key=key)]
-            archive.store([Run(0, rows, 2 * key)])
+            archive.store([RowRange(0, rows, 2 * key)])
             stored[0] = key
     finally:
         stop.set()
@@ -241,7 +243,7 @@ def test_readers_see_a_job_or_its_deletion_while_stores_run(archive, small_limit
 
 
 def test_only_the_owner_can_read_its_files(archive, tmp_path):
-    archive.store([Run(0, [job_row(0, 1)], 1)])
+    archive.store([RowRange(0, [job_row(0, 1)], 1)])
     modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in tmp_path.rglob("*")}
     assert modes == {(True, 0o700), (False, 0o600)}
 
@@ -249,7 +251,7 @@ def test_only_the_owner_can_read_its_files(archive, tmp_path):
 def test_many_slots_are_found_at_once(archive, small_limits):
     rows = [job_row(0, index) for index in range(1, 601)]
     for start in range(0, 600, 50):
-        archive.store([Run(0, rows[start : start + 50], start + 50)])
+        archive.store([RowRange(0, rows[start : start + 50], start + 50)])
     stored = {row.key_hash: row for row in rows}
     assert archive.find_all([*stored, b"a" * 16, b"\0" * 16]) == stored
 
@@ -267,7 +269,7 @@ def test_the_filter_stays_sharp_and_misses_no_row_as_rows_come_and_go(archive, m
     monkeypatch.setattr("keelhaul.storage.archive.archive._FILTERED_A_READ", 32)
     rows = [job_row(0, index + 1) for index in range(20_000)]
     for start in range(0, len(rows), 250):
-        archive.store([Run(0, rows[start : start + 250], start + 250)])
+        archive.store([RowRange(0, rows[start : start + 250], start + 250)])
         archive.expire(0, (start - 3000) / 10)
         archive.renew_filter()
         assert all(
@@ -282,7 +284,7 @@ def test_rows_are_written_in_slices_but_never_many(archive, monkeypatch, count, 
     monkeypatch.setattr(writer, "_SLOW_SLICE_S", 1000)
     monkeypatch.setattr(row_files, "_write_all", write := Mock(wraps=row_files._write_all))
     rows = [job_row(0, index + 1, size=1000) for index in range(count)]
-    archive.store([Run(0, rows, count)])
+    archive.store([RowRange(0, rows, count)])
     assert (write.call_count, all_rows(archive, 0)) == (writes, rows)
 
 
@@ -291,5 +293,5 @@ def test_after_a_slow_sync_the_rest_is_written_at_once(archive, monkeypatch):
     monkeypatch.setattr(writer, "_SLOW_SLICE_S", -1)
     monkeypatch.setattr(row_files, "_write_all", write := Mock(wraps=row_files._write_all))
     rows = [job_row(0, index + 1, size=1000) for index in range(50)]
-    archive.store([Run(0, rows, 50)])
+    archive.store([RowRange(0, rows, 50)])
     assert (write.call_count, all_rows(archive, 0)) == (2, rows)

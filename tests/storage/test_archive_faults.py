@@ -13,7 +13,7 @@ import pytest
 from support.archive_rows import all_rows, deletion_row, job_row, slot_of
 from support.disk_faults import files_limited_to, flip_bit
 
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, database, index_buffer, writer
 from keelhaul.storage.archive.row_files import RowFiles
@@ -26,7 +26,7 @@ def fill(folder, rows=ROWS):
     archive = Archive(folder)
     for start in range(0, len(rows), 100):
         batch = rows[start : start + 100]
-        archive.store([Run(0, batch, batch[-1].index)])
+        archive.store([RowRange(0, batch, batch[-1].index)])
     return archive
 
 
@@ -90,8 +90,8 @@ def test_a_commit_that_only_a_damaged_sqlite_log_held_is_missed(tmp_path, commit
     archive = fill(tmp_path, ROWS[: 300 - 100 * commits_in_log])
     reader = database.connect(tmp_path / "catalog.sqlite", apsw.SQLITE_OPEN_READONLY)
     reader.execute("BEGIN; SELECT count(*) FROM rows").fetchall()
-    archive.store([Run(0, ROWS[:200], 200)])
-    archive.store([Run(0, ROWS, 300)])
+    archive.store([RowRange(0, ROWS[:200], 200)])
+    archive.store([RowRange(0, ROWS, 300)])
     reader.close()
     archive.close()
     intact = shutil.copytree(tmp_path, tmp_path / "intact")
@@ -140,13 +140,13 @@ def test_a_store_that_ran_out_of_room_can_be_repeated(tmp_path, monkeypatch, roo
     archive = fill(tmp_path, ROWS[:30])
     with files_limited_to(room):
         with pytest.raises(OSError):
-            archive.store([Run(0, ROWS, 300)])
+            archive.store([RowRange(0, ROWS, 300)])
         assert answers_are_right(archive, ROWS[: archive.archived()[0].through])
     if restart:
         archive.close()
         archive = Archive(tmp_path)
-    archive.store([Run(0, ROWS, 300)])
-    archive.store([Run(0, [deletion_row(301, "0-200")], 301)])
+    archive.store([RowRange(0, ROWS, 300)])
+    archive.store([RowRange(0, [deletion_row(301, "0-200")], 301)])
     assert all_rows(archive, 0)[:-1] == ROWS[:199] + ROWS[200:]
     assert not any(b"<text 0-200>" in path.read_bytes() for path in tmp_path.glob("rows/*"))
     archive.close()
@@ -166,7 +166,7 @@ def test_an_erasure_that_was_interrupted_is_finished_at_the_next_start(tmp_path,
     archive = fill(tmp_path)
     monkeypatch.setattr(RowFiles, "remove", fail)
     with pytest.raises(OSError, match="planted"):
-        archive.store([Run(0, [deletion_row(301, "0-7")], 301)])
+        archive.store([RowRange(0, [deletion_row(301, "0-7")], 301)])
     archive.close()
     monkeypatch.undo()
     Archive(tmp_path).close()
@@ -176,14 +176,14 @@ def test_an_erasure_that_was_interrupted_is_finished_at_the_next_start(tmp_path,
 STORE_FOREVER = """
 import pathlib, sys
 from support.archive_rows import job_row
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive, writer
 writer.FILE_BYTES = 20_000
 archive = Archive(pathlib.Path(sys.argv[1]))
 while True:
     after = archive.archived().get(0, Coverage()).through
     indexes = range(after + 1, after + 31)
-    archive.store([Run(s, [job_row(s, n) for n in indexes], after + 30) for s in (0, 1)])
+    archive.store([RowRange(s, [job_row(s, n) for n in indexes], after + 30) for s in (0, 1)])
     print(after + 30, flush=True)
     archive.expire(0, after / 10 - 30)
 """

@@ -9,7 +9,7 @@ from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.cli import main
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
@@ -56,7 +56,7 @@ def data(tmp_path):
             list(log.replay())
             log.append(worker.name.encode() * 10)
         with closing(Archive(worker / "archive")) as archive:
-            archive.store([Run(0, ROWS, 50)])
+            archive.store([RowRange(0, ROWS, 50)])
         files.write_atomically(worker / "learned", b"weights")
     IDENTITY.save(data)
     return data
@@ -149,7 +149,7 @@ def test_text_that_is_deleted_during_a_backup_is_erased_after_it(data):
     rows_file = folder / "rows" / "000000000001.rows"
     with closing(Archive(folder)) as archive:
         with removal_paused(folder / "rows"):
-            archive.store([Run(0, [deletion_row(51, "0-7")], 51)])
+            archive.store([RowRange(0, [deletion_row(51, "0-7")], 51)])
             assert b"<text 0-7>" in rows_file.read_bytes()
         archive.purge()
         assert b"<text 0-7>" not in rows_file.read_bytes()
@@ -159,7 +159,7 @@ def test_text_that_is_deleted_during_a_backup_is_erased_after_it(data):
 BUSY_NODE = """
 import itertools, pathlib, sys
 from support.archive_rows import deletion_row, job_row
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive, writer
 from keelhaul.storage.log import WriteAheadLog
 writer.FILE_BYTES = 1000
@@ -171,7 +171,7 @@ for n in itertools.count(51):
         log.roll()
     log.append(b"%d" % n)
     log.drop_older(log.segment_number)
-    archive.store([Run(0, [job_row(0, n) if n % 3 else deletion_row(n, f"0-{n - 2}")], n)])
+    archive.store([RowRange(0, [job_row(0, n) if n % 3 else deletion_row(n, f"0-{n - 2}")], n)])
     archive.expire(0, (n - 30) / 10)
     if n == 60:
         print(flush=True)

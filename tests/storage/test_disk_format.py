@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from support.archive_rows import all_rows
 
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive, index_buffer
@@ -48,9 +48,9 @@ def write_folders(parent):
         log.roll()
         log.append(RECORDS[2])
     with closing(Archive(worker / "archive")) as archive:
-        archive.store([Run(3, ROWS, 600)])
+        archive.store([RowRange(3, ROWS, 600)])
         archive.expire(3, 2)
-        archive.store([Run(3, [DELETION], 610)])
+        archive.store([RowRange(3, [DELETION], 610)])
     files.write_atomically(parent / "node" / "identity", b"identity")
     back_up(parent / "node", parent / "backup")
 
@@ -73,7 +73,7 @@ def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
         assert (list(log.replay()), log.damaged) == (RECORDS, False)
         log.append(b"fourth")
     with closing(Archive(node / "worker-0" / "archive")) as archive:
-        archive.store([Run(3, [], 611)])
+        archive.store([RowRange(3, [], 611)])
         assert all_rows(archive, 3) == KEPT
         assert [archive.find(row.key_hash) for row in KEPT] == KEPT
         listed = archive.summaries("é", True, (7, ""), 10, {}).jobs

@@ -6,7 +6,7 @@ from support.archive_rows import deletion_row, job_row
 
 from keelhaul.cli.report import interval
 from keelhaul.jobs import aggregates
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Facts
 from keelhaul.storage.archive import Archive
 
@@ -31,7 +31,7 @@ def rows_over_an_hour():
 def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archive, tenant):
     rows = rows_over_an_hour()
     for after, through in (600, 1200), (0, 300), (200, 700):
-        archive.store([Run(0, rows[after:through], through, after)])
+        archive.store([RowRange(0, rows[after:through], through, after)])
     archive.expire(0, 1500)
     archive.purge()
     for tick in 150, 191, 192, 193, 300:
@@ -50,15 +50,17 @@ def test_sums_match_the_rows_from_any_tick_though_some_came_twice_or_late(archiv
 
 def test_sums_over_days_are_exact_from_any_tick(archive):
     rows = [replace(row, ended_s=100 * row.ended_s) for row in rows_over_an_hour()]
-    archive.store([Run(0, rows, 1200)])
+    archive.store([RowRange(0, rows, 1200)])
     for tick in 0, 4095, 4096, 4097, *Random(0).sample(range(36_000), 50):
         counts = archive.sums(0, tick, "trial", None).by_name[""]
         assert counts["ended"] == sum(row.ended_s >= 10 * tick for row in rows)
 
 
 def test_tags_and_sums_leave_with_their_jobs(archive):
-    archive.store([Run(0, rows_over_an_hour(), 1200)])
-    archive.store([Run(0, [replace(deletion_row(1201, "0-1200"), ended_s=50_000)], 1201, 1200)])
+    archive.store([RowRange(0, rows_over_an_hour(), 1200)])
+    archive.store(
+        [RowRange(0, [replace(deletion_row(1201, "0-1200"), ended_s=50_000)], 1201, 1200)]
+    )
     assert archive.summaries(None, None, None, 1, {}, "t").jobs[0].id == "job_0-1199"
     archive.expire(0, 50_000)
     assert archive.summaries(None, None, None, 5, {}, "t").jobs == []
@@ -71,7 +73,7 @@ def test_a_rare_tenants_jobs_are_found_in_bounded_calls(archive, monkeypatch):
     monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
     rows = [job_row(0, 2 * n) for n in range(1, 501)]
     rows = [replace(row, tenant="rare") if row.index % 142 == 0 else row for row in rows]
-    archive.store([Run(0, rows, 1005)])
+    archive.store([RowRange(0, rows, 1005)])
     for limit in 1, 3, 1000:
         found, after, calls = [], 0, 0
         while after < 1005:

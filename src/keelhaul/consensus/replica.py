@@ -35,7 +35,7 @@ from keelhaul.consensus.planned_stop import PlannedStop
 from keelhaul.consensus.recovery import Recovery
 from keelhaul.consensus.shard import Shard
 from keelhaul.consensus.writes import SLOW_SYNC_S, Write, Writes
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Record, Summary
 
 
@@ -326,15 +326,15 @@ class Replica:
         if self.elections.unsettled or not was_up:
             self._review(now)
 
-    def unarchived(self) -> list[Run]:
+    def unarchived(self) -> list[RowRange]:
         """The rows to archive, for each shard that has moved on. Call `archived` for each."""
         return [
-            Run(s.number, s.ledger.rows_since(s.head), max(s.head, s.commit), after=s.head)
+            RowRange(s.number, s.ledger.rows_since(s.head), max(s.head, s.commit), after=s.head)
             for s in self.shards
             if s.archived.through < max(s.head, s.commit)
         ]
 
-    def archived(self, run: Run) -> None:
+    def archived(self, run: RowRange) -> None:
         shard = self.shards[run.shard]
         shard.archived = shard.archived.plus(run.after, run.through)
         self._catch_up.archived(shard)

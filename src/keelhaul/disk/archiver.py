@@ -16,7 +16,7 @@ from keelhaul.consensus.messages import Page
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.backfill_progress import BackfillProgress
 from keelhaul.disk.thread import DiskThread
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.peers.requests import ArchivePage, ArchiveRows, ArchiveScan, ArchiveSums, CopyRow
@@ -60,7 +60,7 @@ class Archiver:
         self._wanted: deque[_Wanted] = deque()
         self._will_find = False
         # At most two for each shard.
-        self._pages: list[Run] = []
+        self._pages: list[RowRange] = []
         self.progress = BackfillProgress()
         self._paged = asyncio.Event()
         self._is_untidy = False
@@ -140,7 +140,7 @@ class Archiver:
         return [row for row in rows if row.index == wanted.index]
 
     def store_page(self, page: Page) -> None:
-        self._pages.append(Run(page.shard, page.rows, page.through, page.after))
+        self._pages.append(RowRange(page.shard, page.rows, page.through, page.after))
         self._paged.set()
 
     async def close(self) -> None:
@@ -192,7 +192,7 @@ class Archiver:
                     return True
         return False
 
-    def _is_urgent(self, runs: list[Run]) -> bool:
+    def _is_urgent(self, runs: list[RowRange]) -> bool:
         """A deletion has no records, and erases text. A new gap must be known to backups."""
         sizes = [
             len(row.records) for run in runs for row in run.rows if row.records or not row.facts
@@ -200,7 +200,7 @@ class Archiver:
         has_new_gap = any(shard.has_skipped for shard in self._replica.shards)
         return has_new_gap or not all(sizes) or sum(sizes) > _STORE_BYTES
 
-    async def _store(self, kind: str, runs: list[Run]) -> bool:
+    async def _store(self, kind: str, runs: list[RowRange]) -> bool:
         is_stored = await self._write(kind, partial(self._archive.store, runs))
         if is_stored and runs:
             for run in runs:

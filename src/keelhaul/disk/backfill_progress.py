@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 
 from keelhaul.consensus.shard import Shard
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 
 
 class BackfillProgress:
@@ -12,7 +12,7 @@ class BackfillProgress:
         self.jobs_copied = 0
         self._indexes_copied = 0
 
-    def count(self, pages: Iterable[Run]) -> None:
+    def count(self, pages: Iterable[RowRange]) -> None:
         for page in pages:
             if page.rows:
                 self.jobs_copied += len(page.rows)

@@ -11,7 +11,7 @@ from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.membership.identity import CannotStart, Identity
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.errors import Damaged
@@ -100,7 +100,7 @@ def _cover_lone_log(folder: Path, identity: Identity, archive: Archive, *, vouch
         replay(log.replay(), shards, outbox, Limits())
     archived = archive.archived()
     if lacking := [
-        Run(shard.number, [], shard.ledger.rows_after)
+        RowRange(shard.number, [], shard.ledger.rows_after)
         for shard in shards
         if shard.ledger.rows_after > archived.get(shard.number, Coverage()).through
     ]:

@@ -4,7 +4,7 @@ import heapq
 import math
 from collections.abc import Collection
 
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.routing.interface import BackgroundRoom
 
 # Some jobs are between steps, and others must be at hand when a slot comes free.
@@ -28,7 +28,9 @@ class SurplusJobs:
     def __init__(self) -> None:
         self._flowing_at = -math.inf
 
-    def find(self, now: float, room: BackgroundRoom, runs: Collection[Run]) -> list[Run]:
+    def find(
+        self, now: float, room: BackgroundRoom, runs: Collection[RunningJob]
+    ) -> list[RunningJob]:
         """Call about once a second."""
         held = [run for run in runs if run.is_background]
         if room.free <= room.running / 4 or len(held) < window(room) - _SPARE_JOBS / 2:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from random import Random
 
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt
@@ -16,15 +16,15 @@ class Follow:
     attempt: Attempt
 
 
-class Drafting:
+class DraftSender:
     """One attempt at a time is followed for a job, so side requests and hedges are left out."""
 
     def __init__(self, random: Random) -> None:
         self._random = random
         # Each followed attempt, and an empty draft that names it.
-        self._followed: dict[Run, tuple[Attempt, Draft]] = {}
+        self._followed: dict[RunningJob, tuple[Attempt, Draft]] = {}
 
-    def follow(self, run: Run, attempt: Attempt, number: int) -> Follow | None:
+    def follow(self, run: RunningJob, attempt: Attempt, number: int) -> Follow | None:
         """`attempt` is for the job's next step. Following it again repeats its text."""
         followed, draft = self._followed.get(run, (None, None))
         if draft is None or draft.step != len(run.results):
@@ -34,11 +34,11 @@ class Drafting:
             return None
         return Follow(attempt)
 
-    def note_end(self, run: Run, attempt: Attempt) -> None:
+    def note_end(self, run: RunningJob, attempt: Attempt) -> None:
         if self._followed and self._followed.get(run, (None,))[0] is attempt:
             del self._followed[run]
 
-    def notice(self, run: Run, attempt: Attempt, offset: int, text: str) -> Drafted | None:
+    def notice(self, run: RunningJob, attempt: Attempt, offset: int, text: str) -> Drafted | None:
         followed, draft = self._followed.get(run, (None, None))
         if draft is None or followed is not attempt or not run.is_watched:
             return None

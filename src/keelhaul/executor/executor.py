@@ -20,7 +20,7 @@ from keelhaul.executor.guard import RouterGuard, suspects
 from keelhaul.executor.ready import Ready
 from keelhaul.executor.reporter import Reporter
 from keelhaul.executor.requests import Request, Requests
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.executor.slot_assignment import SlotAssignment
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent
@@ -63,7 +63,7 @@ class Executor:
         on_bug: Callable[[Exception], None],
     ) -> None:
         """Call `configure` next."""
-        self.runs: dict[bytes, Run] = {}
+        self.runs: dict[bytes, RunningJob] = {}
         self.ready = Ready()
         self.attachment = Attachment()
         self._guard = RouterGuard(create_router(random.getrandbits(32)), self._router_failed)
@@ -204,7 +204,7 @@ class Executor:
                     self._requests.abort(action)
                 elif isinstance(action, Probe):
                     self._requests.waiting.append(action)
-                elif self.runs.get((run := cast(Run, action.task)).key_hash) is run:
+                elif self.runs.get((run := cast(RunningJob, action.task)).key_hash) is run:
                     try:
                         self._tell_leader(now, run, action)
                     except Exception as error:
@@ -263,7 +263,7 @@ class Executor:
             case protocol.Learned(state):
                 self.router.absorb(now, state)
             case protocol.Label(history, correct):
-                self.router.feedback(now, Run.from_history(history, now), correct)
+                self.router.feedback(now, RunningJob.from_history(history, now), correct)
 
     def _blame(self, now: float, order: Order, error: Exception) -> None:
         """An error fails the job that the order was about, which must not take it elsewhere."""
@@ -284,13 +284,13 @@ class Executor:
         if (run := self.runs.get(named.key_hash)) is not None:
             self._forget(now, run)
         if isinstance(order, protocol.Offer) and not order.is_binding:
-            self.attachment.send(protocol.Verdict(named.key_hash, named.nonce, raised=True))
+            self.attachment.send(protocol.OfferReply(named.key_hash, named.nonce, raised=True))
         else:
             self.attachment.send(Setback(Failed(named.key_hash, *_BUG, named.nonce)))
 
     def _judge(self, now: float, offer: protocol.Offer) -> None:
         record = offer.record
-        self._enter(now, run := Run.from_history([Entry(0, 0.0, record)], now))
+        self._enter(now, run := RunningJob.from_history([Entry(0, 0.0, record)], now))
         refusal = self.router.admit(now, run)
         if offer.is_binding:
             run.accepted = True
@@ -298,14 +298,14 @@ class Executor:
         elif refusal is not None:
             self._forget(now, run)
         if not offer.is_binding:
-            self.attachment.send(protocol.Verdict(record.key_hash, record.nonce, refusal))
+            self.attachment.send(protocol.OfferReply(record.key_hash, record.nonce, refusal))
         if refusal is not None:
             self._reporter.refused_at = now
             if self._reporter.last.has_room:
                 self._report(now)
 
     def _inherit(self, now: float, history: list[Entry], accepted_at: float) -> None:
-        run = Run.from_history(history, accepted_at)
+        run = RunningJob.from_history(history, accepted_at)
         run.accepted = True
         self._enter(now, run)
         self.ready.inherit(run)
@@ -331,7 +331,7 @@ class Executor:
             else:
                 self._release(now, run)
 
-    def _do_locally(self, now: float, run: Run) -> bool:
+    def _do_locally(self, now: float, run: RunningJob) -> bool:
         """Settle the next step if it needs no server."""
         try:
             if (result := local_result(run.request, run.results)) is None:
@@ -344,7 +344,7 @@ class Executor:
             self._fail(now, run, *_BUG)
         return True
 
-    def _tell_leader(self, now: float, run: Run, action: Commit | SpendRetry | Fail) -> None:
+    def _tell_leader(self, now: float, run: RunningJob, action: Commit | SpendRetry | Fail) -> None:
         step = len(run.results)
         if isinstance(action, Fail):
             self._fail(now, run, action.code, action.message)
@@ -354,25 +354,25 @@ class Executor:
         elif run.pending is None:
             self.attachment.send(run.output(action.result, self._random.getrandbits(63) or 1))
 
-    def _tell_obstacle(self, run: Run) -> None:
+    def _tell_obstacle(self, run: RunningJob) -> None:
         run.told_obstacle = run.obstacle
         self.attachment.send(protocol.Obstacle(run.key_hash, run.nonce, run.obstacle))
 
-    def _enter(self, now: float, run: Run) -> None:
+    def _enter(self, now: float, run: RunningJob) -> None:
         if (older := self.runs.get(run.key_hash)) is not None:
             self._forget(now, older)
         self.runs[run.key_hash] = run
 
-    def _forget(self, now: float, run: Run) -> None:
+    def _forget(self, now: float, run: RunningJob) -> None:
         del self.runs[run.key_hash]
         self.router.drop(now, run)
 
-    def _fail(self, now: float, run: Run, code: str, message: str) -> None:
+    def _fail(self, now: float, run: RunningJob, code: str, message: str) -> None:
         if self.runs.get(run.key_hash) is run:
             self._forget(now, run)
             self.attachment.send(Setback(Failed(run.key_hash, code, message, run.nonce)))
 
-    def _release(self, now: float, run: Run) -> None:
+    def _release(self, now: float, run: RunningJob) -> None:
         self._forget(now, run)
         self.attachment.send(Release(run.key_hash, run.nonce))
 
@@ -393,7 +393,7 @@ class Executor:
     def _router_failed(self, error: Exception) -> None:
         self._on_bug(error)
         for task in suspects(error):
-            cast(Run, task).strikes += 1
+            cast(RunningJob, task).strikes += 1
 
     def _replace_router(self, now: float) -> None:
         if self._replace_router_at is None:

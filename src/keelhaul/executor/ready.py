@@ -4,7 +4,7 @@ import heapq
 import itertools
 from collections import deque
 
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 
 # Shorter deadlines count as this long, so that one tenant's impossible deadlines do not make the
@@ -16,20 +16,20 @@ class Ready:
     """Jobs from a fail-over queue apart, since their number says nothing about the load."""
 
     def __init__(self) -> None:
-        self._flowing: deque[tuple[float, Run]] = deque()
-        self._inherited: list[tuple[float, int, Run]] = []
+        self._flowing: deque[tuple[float, RunningJob]] = deque()
+        self._inherited: list[tuple[float, int, RunningJob]] = []
         self._order = itertools.count()
 
     def __bool__(self) -> bool:
         return bool(self._flowing or self._inherited)
 
-    def add(self, now: float, run: Run) -> None:
+    def add(self, now: float, run: RunningJob) -> None:
         self._flowing.append((now, run))
 
-    def inherit(self, run: Run) -> None:
+    def inherit(self, run: RunningJob) -> None:
         heapq.heappush(self._inherited, (run.due_at, next(self._order), run))
 
-    def pop(self) -> Run:
+    def pop(self) -> RunningJob:
         flowing, inherited = self._flowing, self._inherited
         if inherited and (not flowing or inherited[0][0] < flowing[0][1].due_at):
             return heapq.heappop(inherited)[2]

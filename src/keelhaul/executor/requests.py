@@ -5,8 +5,8 @@ from collections import Counter
 from random import Random
 from typing import cast
 
-from keelhaul.executor.drafting import Drafting, Follow
-from keelhaul.executor.run import Run
+from keelhaul.executor.drafting import DraftSender, Follow
+from keelhaul.executor.run import RunningJob
 from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt, Close, Probe, Send
 
@@ -21,7 +21,7 @@ class Requests:
         # For the driver.
         self.waiting: list[Request] = []
         self._running = running
-        self._drafting = Drafting(random)
+        self._drafting = DraftSender(random)
 
     def take(self) -> list[Request]:
         waiting, self.waiting = self.waiting, []
@@ -32,10 +32,10 @@ class Requests:
         self.waiting.append(close)
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> Drafted | None:
-        return self._drafting.notice(cast(Run, attempt.task), attempt, offset, text)
+        return self._drafting.notice(cast(RunningJob, attempt.task), attempt, offset, text)
 
     def open(self, send: Send) -> None:
-        attempt, run = send.attempt, cast(Run, send.attempt.task)
+        attempt, run = send.attempt, cast(RunningJob, send.attempt.task)
         run.sent += 1
         self.attempts[attempt] = len(run.results), run.sent
         self._running[attempt.server] += 1
@@ -44,17 +44,17 @@ class Requests:
         if run.is_watched:
             self._follow_text(run, attempt, run.sent)
 
-    def close(self, attempt: Attempt) -> Run | None:
+    def close(self, attempt: Attempt) -> RunningJob | None:
         if attempt not in self.attempts:
             return None
         del self.attempts[attempt]
         self._running[attempt.server] -= 1
-        run = cast(Run, attempt.task)
+        run = cast(RunningJob, attempt.task)
         run.requests -= 1
         self._drafting.note_end(run, attempt)
         return run
 
-    def watch(self, run: Run, *, is_watched: bool) -> None:
+    def watch(self, run: RunningJob, *, is_watched: bool) -> None:
         run.is_watched = is_watched
         # A watcher usually comes just after the step has begun, so the search starts at the newest.
         own = (attempt for attempt in reversed(self.attempts) if attempt.task is run)
@@ -63,6 +63,6 @@ class Requests:
             if step == len(run.results):
                 self._follow_text(run, attempt, number)
 
-    def _follow_text(self, run: Run, attempt: Attempt, number: int) -> None:
+    def _follow_text(self, run: RunningJob, attempt: Attempt, number: int) -> None:
         if run.is_watched and (follow := self._drafting.follow(run, attempt, number)):
             self.waiting.append(follow)

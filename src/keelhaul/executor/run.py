@@ -19,7 +19,7 @@ _DRAFT_KEPT_S = 2.0
 
 
 @dataclass(slots=True, eq=False)
-class Run(Task):
+class RunningJob(Task):
     key_hash: bytes = b""
     nonce: str = ""
     tenant: str = ""
@@ -43,7 +43,7 @@ class Run(Task):
     is_watched: bool = False
 
     @classmethod
-    def from_history(cls, history: list[Entry], accepted_at: float) -> "Run":
+    def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
         job = JobState.from_history(history)
         record, request = job.accepted, job.request
         if job.appended_after_s:

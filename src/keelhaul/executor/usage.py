@@ -2,7 +2,7 @@
 
 from typing import cast
 
-from keelhaul.executor.run import Run
+from keelhaul.executor.run import RunningJob
 from keelhaul.routing.interface import Attempt, Completion
 from keelhaul.telemetry.counters import Counters, add, usage_key
 
@@ -16,7 +16,7 @@ def count_usage(counters: Counters, attempt: Attempt, completion: Completion | N
     """What the server did not count is estimated. A request with no token counts for nothing."""
     if completion is None and not attempt.streamed_chars:
         return
-    run = cast(Run, attempt.task)
+    run = cast(RunningJob, attempt.task)
     key = usage_key(attempt.model, run.tenant)
     if key not in counters.output_tokens_used and len(counters.output_tokens_used) >= _MOST_PAIRS:
         key = usage_key(attempt.model, _OTHER_TENANTS)

@@ -8,7 +8,7 @@ import msgspec
 from keelhaul.jobs.row import Row
 
 
-class Run(NamedTuple):
+class RowRange(NamedTuple):
     """Every row of a shard whose index is in (after, through], in order."""
 
     shard: int

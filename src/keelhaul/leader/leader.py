@@ -29,12 +29,12 @@ from keelhaul.leader.protocol import (
     Learned,
     Notice,
     Obstacle,
+    OfferReply,
     Order,
     Output,
     Release,
     Setback,
     Status,
-    Verdict,
     Watch,
 )
 from keelhaul.leader.timekeeping import Timekeeping
@@ -245,7 +245,7 @@ class Leader:
         self,
         now: float,
         executor: Attached,
-        notice: Verdict | Output | Setback | Obstacle | Release | Drafted,
+        notice: OfferReply | Output | Setback | Obstacle | Release | Drafted,
     ) -> None:
         named = notice.record if isinstance(notice, Output | Setback) else notice
         job = self._find(named.key_hash, named.nonce)
@@ -261,7 +261,7 @@ class Leader:
                 job.obstacle = notice.text
             elif isinstance(notice, Drafted):
                 self._take_draft(now, executor, job, notice)
-            elif isinstance(notice, Verdict):
+            elif isinstance(notice, OfferReply):
                 self._take_verdict(now, job, notice)
             elif job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
                 self._propose(now, job, notice)
@@ -277,7 +277,7 @@ class Leader:
             job.drafting.add(notice.draft)
             self.drafted.append(notice.key_hash)
 
-    def _take_verdict(self, now: float, job: LiveJob, verdict: Verdict) -> None:
+    def _take_verdict(self, now: float, job: LiveJob, verdict: OfferReply) -> None:
         if job.stage is not Stage.OFFERED:
             return
         if verdict.raised or verdict.refusal is not None:

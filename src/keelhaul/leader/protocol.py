@@ -39,7 +39,7 @@ class Hold(_Message, frozen=True, tag=3):
 
 
 class Offer(_Message, frozen=True, tag=4):
-    """Asks for a `Verdict` on a new job. If it is admitted, `Committed` or `Drop` follows."""
+    """Asks for a `OfferReply` on a new job. If it is admitted, `Committed` or `Drop` follows."""
 
     record: Accepted
     # The executor had said that it has room, so the job is committed already and needs no verdict.
@@ -146,7 +146,7 @@ class Attach(_Message, frozen=True, tag=2):
     is_cold: bool
 
 
-class Verdict(_Message, frozen=True, tag=3):
+class OfferReply(_Message, frozen=True, tag=3):
     key_hash: bytes
     nonce: str
     refusal: Refusal | None = None
@@ -188,7 +188,7 @@ class Drafted(_Message, frozen=True, tag=20):
     draft: Draft
 
 
-Notice = Status | Attach | Verdict | Output | Setback | Obstacle | Release | Drafted
+Notice = Status | Attach | OfferReply | Output | Setback | Obstacle | Release | Drafted
 
 
 class Orders(msgspec.Struct, array_like=True, tag=31):

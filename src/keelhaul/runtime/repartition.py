@@ -20,7 +20,7 @@ from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
 from keelhaul.gateway.naming import partition_of
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.records import Entry
 from keelhaul.membership.identity import DISK_FORMAT, Identity, read_identity, worker_folder
 from keelhaul.storage import files
@@ -112,7 +112,7 @@ def _split_archive(source: Archive, targets: dict[int, Path], partitions: int) -
                     rows, through = source.page(shard, after, _PAGE_BYTES)
                     for number, archive in archives.items():
                         own = [r for r in rows if partition_of(r.key_hash, partitions) == number]
-                        archive.store([Run(shard, own, through, after)])
+                        archive.store([RowRange(shard, own, through, after)])
                     if (after := through) >= end:
                         break
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from keelhaul.consensus.messages import Transfer
 from keelhaul.disk.opening import WorkerDisk, open_worker_disk
 from keelhaul.gateway.naming import new_job_id, partition_of, random_key_hash, shard_of
-from keelhaul.jobs.coverage import Run
+from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
@@ -55,7 +55,7 @@ def add_ended_jobs(nodes: Sequence[Path], job: Sequence[JobRecord], count: int) 
                 shard = shard_of(key_hash, len(logs))
                 indexes[shard] += 1
                 rows[shard].append(_copy(job, key_hash, indexes[shard], logs[shard].last))
-            first.archive.store(list(map(Run, range(len(logs)), rows, indexes)))
+            first.archive.store(list(map(RowRange, range(len(logs)), rows, indexes)))
             ids.append(rows[shard][0].job_id)
         for disk in disks:
             skip_to(disk, indexes, [log.last for log in logs])

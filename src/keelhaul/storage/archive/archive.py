@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from keelhaul.jobs.aggregates import Dimension
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import JobSummary
 from keelhaul.storage import files
@@ -89,7 +89,7 @@ class Archive:
         """For each shard, the rows that are durable."""
         return dict(self._writer.archived)
 
-    def store(self, runs: Sequence[Run]) -> None:
+    def store(self, runs: Sequence[RowRange]) -> None:
         """Adds all of them or none. Those that fill gaps should come in calls of their own."""
         with self._write_lock:
             key_hashes = b"".join([row.key_hash for run in runs for row in run.rows])
@@ -294,7 +294,7 @@ class Archive:
     def _coverage(self, shard: int) -> Coverage:
         return self._writer.archived.get(shard, Coverage())
 
-    def _commit(self, runs: Sequence[Run]) -> None:
+    def _commit(self, runs: Sequence[RowRange]) -> None:
         self._writer.commit(runs, self._expired)
         self._sizes = self._database.sizes()
 

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.jobs.coverage import Coverage, Run
+from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog, extras
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent, State
@@ -128,7 +128,7 @@ class Writer:
     def used_bytes(self) -> int:
         return self._files.used_bytes
 
-    def commit(self, runs: Sequence[Run], expired: Mapping[int, int]) -> None:
+    def commit(self, runs: Sequence[RowRange], expired: Mapping[int, int]) -> None:
         """Stores the runs, and gives up each shard's rows through its index in `expired`."""
         batch = _Batch(self._state, self.archived, *self._new_rows(runs))
         has_expiry = expired != self.expired
@@ -153,7 +153,7 @@ class Writer:
         if self._files.remove(self._state.to_erase):
             self._state = replace(self._state, to_erase=())
 
-    def _new_rows(self, runs: Sequence[Run]) -> tuple[dict[int, Coverage], _Rows]:
+    def _new_rows(self, runs: Sequence[RowRange]) -> tuple[dict[int, Coverage], _Rows]:
         """The coverage with these runs, and those of their rows that must be written."""
         archived = dict(self.archived)
         rows: _Rows = {}
