@@ -1,7 +1,13 @@
 """Five of twelve nodes lose power, the leader among them, and five of the rest have slow disks."""
 
+from contextlib import closing
+from random import Random
+
 import pytest
+from simulation.agents import AgentWorkload
+from simulation.cluster import Cluster
 from simulation.script import Script
+from simulation.tuning import Setup
 
 FSYNC_S = 1.4
 
@@ -44,3 +50,19 @@ def test_uneven_delays_cost_no_second_election(shards, slow_first_s, seed):
     cluster, _ = fail_over(shards, slow_first_s, seed, is_steady=False)
     cluster.wait(20)
     assert cluster.moves == 2
+
+
+def test_appends_are_answered_although_other_records_keep_slow_disks_busy():
+    setup = Setup(3, 1, 1, requests_per_s=5)
+    cluster = Cluster(setup, Random(0), AgentWorkload)
+    with closing(workload := cluster.workload):
+        workload._kinds = {workload._submit: 1}
+        cluster.timeline.run(5)
+        for node in cluster.nodes:
+            node.process.disk_delay_s = lambda: 2.0
+        worker = cluster.nodes[0].process.application
+        for _ in range(8):
+            worker.loop.create_task(workload._timed(workload._append, worker))
+            cluster.timeline.run(7)
+    assert cluster.counters["append: done"] > 0
+    assert cluster.counters["append: outcome_unknown"] == 0

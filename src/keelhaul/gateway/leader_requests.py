@@ -48,6 +48,7 @@ _MOVED = "The shard has moved."
 _LABELS_REMEMBERED = 16_384
 # A job with all that was appended to it is read, sent and stored as one piece.
 MAX_JOB_BYTES = 32 << 20
+_CLIENTS_CHANGES = Appended, Labelled, Deleted
 
 
 class LeaderRequests:
@@ -148,9 +149,10 @@ class LeaderRequests:
 
     async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
         shard, key_hash = request.shard, request.key_hash
+        own = key_hash, verdict_key_hash(key_hash, request.job_id)
         if isinstance(request, AddSteps | Label):
             # An earlier try of this request may still be on its way through the log.
-            await self._settle(shard, term, NOT_LEADER)
+            await self._settle(shard, term, NOT_LEADER, own, _CLIENTS_CHANGES)
         history = await self._find(shard, term, key_hash, on_disk=True)
         if history is None or acceptance(history).job_id != request.job_id:
             await self._confirm(shard, term)
@@ -163,7 +165,7 @@ class LeaderRequests:
         elif isinstance(request, AddSteps):
             if (problem := self._append(request.record, history)) is not None:
                 # The job's end may be only proposed so far, and could yet be lost.
-                await self._settle(shard, term, NOT_LEADER)
+                await self._settle(shard, term, NOT_LEADER, own)
                 # A deposed leader may have missed this very append, made through its successor.
                 await self._confirm(shard, term)
                 raise problem
@@ -171,7 +173,7 @@ class LeaderRequests:
             self._replica.propose(now, shard, Deleted(key_hash))
         elif (job := self._leader.find(key_hash)) is not None:
             self._leader.fail(now, job, "cancelled", "The job was cancelled.")
-        await self._settle(shard, term, DEPOSED)
+        await self._settle(shard, term, DEPOSED, own)
 
     def _append(self, record: Appended, history: list[Entry]) -> Problem | None:
         """Propose the record, unless it repeats an earlier one or is refused."""
@@ -225,7 +227,7 @@ class LeaderRequests:
     ) -> list[Entry] | None:
         if (job := self._leader.jobs.get(key_hash)) is not None and job.stage is Stage.PROPOSED:
             # An earlier request proposed this job, and gave up waiting for it.
-            await self._settle(shard, term, NOT_LEADER)
+            await self._settle(shard, term, NOT_LEADER, (key_hash,))
         history = await self._jobs.find(shard, key_hash, on_disk=on_disk)
         self._check(shard, term, NOT_LEADER)
         return history
@@ -243,10 +245,25 @@ class LeaderRequests:
         all_bytes = sum([by_tenant.total() for by_tenant in held])
         return self._admission.background_refusal(storage, own_bytes, all_bytes)
 
-    async def _settle(self, number: int, term: int, code: str) -> None:
-        """Wait until all that was proposed so far is committed."""
+    async def _settle(
+        self,
+        number: int,
+        term: int,
+        code: str,
+        key_hashes: tuple[bytes, ...],
+        kinds: type | tuple[type, ...] = object,
+    ) -> None:
+        """Wait until the records proposed so far, of these kinds and key hashes, are committed.
+
+        Under load some other record is always on its way, and on slow disks a request has no time
+        to wait for that as well as for its own.
+        """
         shard = self._replica.shards[number]
-        index = shard.log.last_index
+        index = shard.commit
+        for place, entry in enumerate(shard.log.after(shard.commit), shard.commit + 1):
+            record = entry.record
+            if getattr(record, "key_hash", None) in key_hashes and isinstance(record, kinds):
+                index = place
         self._pump()
         while shard.commit < index:
             self._check(number, term, code)
