@@ -30,6 +30,11 @@ FORMAT = 9
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
+# Lengths are seen clearly, so fewer jobs will do for them.
+CONCLUDED_LENGTHS = 4
+# The chance that a job ends wrong: at first, and at the least and most that time is valued by.
+LEAST_RISK, FIRST_RISK, MOST_RISK = 0.06, 0.16, 0.21
+RISK_RATE = 0.005
 
 
 class _Shared(msgspec.Struct, array_like=True):
@@ -73,6 +78,8 @@ class Predictor:
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
+        # The mean chance, as judged at its end, that a job was wrong.
+        self._risk = FIRST_RISK
         # The bulks and consequences of each list of steps that was seen in the last few ticks.
         self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
         self._table.on_eviction.append(self._shapes.clear)
@@ -88,7 +95,8 @@ class Predictor:
             bulks = self.lengths.bulks(features)
             shape = self._shapes[features.steps] = bulks, self._stakes.predict(features, bulks)
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
-        return Forecast(features, size, ease, self.quality.split_noise(ease), *shape, topics)
+        risk = min(max(self._risk, LEAST_RISK), MOST_RISK)
+        return Forecast(features, size, ease, self.quality.split_noise(ease), *shape, topics, risk)
 
     def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
@@ -108,6 +116,7 @@ class Predictor:
 
     def note_end(self, forecast: Forecast) -> None:
         self._ended.append(forecast)
+        self._risk += RISK_RATE * (1 - forecast.sound - self._risk)
 
     def feedback(self, task: Task, correct: bool) -> None:
         if not self._labels.is_telling(task.request.tenant, correct):
@@ -131,12 +140,11 @@ class Predictor:
         self._validity.review()
         self._shapes.clear()
         while self._ended:
-            self._conclude(self._ended.popleft())
-
-    def _conclude(self, forecast: Forecast) -> None:
-        words = forecast.features.words
-        self.lengths.conclude(words, forecast.size)
-        self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+            forecast = self._ended.popleft()
+            words = forecast.features.words
+            self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+            if len(self._ended) < CONCLUDED_LENGTHS:
+                self.lengths.conclude(words, forecast.size)
 
     def _calibrate(self) -> None:
         score_scale.calibrate([model.scale for model in self._models])

@@ -52,10 +52,7 @@ class Judge:
         rank = model.scale.rank(score) if best is None else None
         forecast, tokens = step.job.forecast, draft.completion.output_tokens
         if rank is not None:
-            predicted = self._quality.predicted_ease(forecast, step.index, model)
-            self._validity.note(forecast, model, rank, tokens, predicted)
-            if weight:
-                self._calibration.anchor(model, draft.prospect.learned, weight)
+            self._note_rank(draft, rank, weight)
         if score is None or not model.scale.separation:
             length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
@@ -86,6 +83,17 @@ class Judge:
             if model.scale.is_telling:
                 slope.learn(length, lesson, limits)
             self._learn(step, model, in_margin(lesson, prior, draft.prospect))
+
+    def _note_rank(self, draft: Draft, rank: float, weight: int) -> None:
+        step, model = draft.run.step, draft.run.choice.model
+        forecast = step.job.forecast
+        if weight or not self._validity.is_settled:
+            predicted = self._quality.predicted_ease(forecast, step.index, model)
+            self._validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
+        if weight:
+            self._calibration.anchor(model, draft.prospect.learned, weight)
+        forecast.rank_sum += rank
+        forecast.ranked += 1
 
     def keep(self, step: Step, draft: Draft) -> None:
         """Add an output to the step's. Of two, the loser lives on only as news of the step."""

@@ -27,6 +27,7 @@ CHANCE_TRACE = 1.4
 PRESUMED_TRACE = 0.18
 LEARNING = 10_000
 LEARNING_PER_SLOT = 4
+SETTLED_AGE = 4.5
 # In scores: how many are remembered, and how many with no trace the sums start from.
 MEMORY = 30_000
 PRIOR_COUNT = 1000
@@ -78,15 +79,19 @@ class Validity:
         self._variance = 0.01
         # What a score gains for each unit of log length, in deviations of its noise.
         self._length_bias = 0.0
+        # Whether a sample of the scores will do from now on.
+        self.is_settled = False
 
     @property
     def trace(self) -> float:
-        slots = sum([model.config.slots * len(model.config.servers) for model in self._models])
-        age, recent = self.evidence.scores, self.evidence.recent
-        presumed = PRESUMED_TRACE * math.exp(-age / max(LEARNING, LEARNING_PER_SLOT * slots))
+        recent, presumed = self.evidence.recent, PRESUMED_TRACE * math.exp(-self._age())
         found = max(recent.in_mean, 0) + VARIANCE_WEIGHT * max(recent.in_variance, 0)
         count = recent.count + PRIOR_COUNT
         return max(presumed + found / count - CHANCE_TRACE / math.sqrt(count), 0.0)
+
+    def _age(self) -> float:
+        slots = sum([model.config.slots * len(model.config.servers) for model in self._models])
+        return self.evidence.scores / max(LEARNING, LEARNING_PER_SLOT * slots)
 
     def bias(self, model: ModelState, tokens: int) -> float:
         """What the score of an output gains by its length alone."""
@@ -120,13 +125,11 @@ class Validity:
         predicted /= math.sqrt(self._variance)
         fresh.in_mean += rank * predicted
         fresh.in_variance -= (rank * rank - 1) * (predicted + earlier)
-        forecast.rank_sum += rank
-        forecast.ranked += 1
 
     def review(self) -> None:
         self.absorb(self._fresh)
         self._fresh, self._unshared = Traces(), self._unshared.plus(self._fresh)
-        recent = self.evidence.recent
+        recent, self.is_settled = self.evidence.recent, self._age() > SETTLED_AGE
         slope = recent.rank_by_length / (recent.squared_length + PRIOR_COUNT)
         self._length_bias = max(slope / RANK_A_DEVIATION + HIDDEN_LENGTH_BIAS, 0.0)
 

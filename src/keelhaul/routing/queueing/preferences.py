@@ -8,6 +8,9 @@ from keelhaul.routing.pool.work import Job
 BALANCED_COST = 0.025
 SPEED_COST = 0.68
 QUALITY_COST = 0.003
+# Where few jobs end wrong, one more is a larger share of them. So the first and the last of those
+# costs hold at this risk, and are in proportion to the pool's.
+USUAL_RISK = 0.16
 # Where jobs are quicker than this, the time that a weaker model saves is too little to notice.
 NOTICED_S = 20.0
 # Nor does a job notice less than this part of its deadline.
@@ -27,6 +30,7 @@ def time_cost(job: Job, token_s: float, mean_tokens: float) -> float:
     if prefer == "speed":
         return SPEED_COST / (token_s * min(mean_tokens, OWN_RUNS * job.most_remaining_tokens))
     cost = QUALITY_COST if prefer == "quality" else BALANCED_COST
+    cost *= job.forecast.usual_risk / USUAL_RISK
     cost *= math.pow(job.most_remaining_tokens / mean_tokens, LENGTH_POWER)
     return cost / max(token_s * mean_tokens, NOTICED_S, NOTICED_SHARE * job.deadline_s)
 

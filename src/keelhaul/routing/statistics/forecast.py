@@ -21,6 +21,8 @@ class Forecast(msgspec.Struct):
     consequences: list[tuple[float, float]]
     # By model: how much better than usual it does on jobs with these words, as a margin.
     topics: dict[int, float]
+    # The chance that one of the pool's jobs ends wrong.
+    usual_risk: float
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = {}
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.

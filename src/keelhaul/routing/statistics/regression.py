@@ -60,9 +60,9 @@ class Regression:
         return float(self._sparse_means.take(positions).sum())
 
     def topics(self, positions: Positions, models: Sequence[int]) -> Topics:
-        if not self._knows_topics:
+        if not (models and self._knows_topics):
             return dict.fromkeys(models, 0.0)
-        sums = self._sparse_means[self._table.topics(positions, models)].sum(axis=1)
+        sums = self._sparse_means.take(self._table.topics(positions, models)).sum(axis=1)
         return dict(zip(models, sums.tolist(), strict=True))
 
     def observe(self, positions: Sequence[int], residual: float, noise: float) -> float:

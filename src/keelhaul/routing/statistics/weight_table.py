@@ -81,8 +81,8 @@ class Table:
 
     def topics(self, words: Positions, models: Sequence[int]) -> Positions:
         """A row for each model: where its own weights for these words are."""
-        offsets = (self.keys[list(models)] % TOPICS.size).astype(np.intp)
-        return TOPICS.start + (offsets[:, None] + words) % TOPICS.size
+        offsets = np.array([[self.keys.item(model) % TOPICS.size] for model in models], np.intp)
+        return TOPICS.start + (offsets + words) % TOPICS.size
 
     def locate(self, keys: Keys) -> Positions:
         """Raises ValueError for a key that no table gives out."""
