@@ -49,6 +49,10 @@ SCENARIOS = {
     "workers-1": _limit("the most that one node with 1 worker carries", 1, 1, 0.02),
     "workers-8": _limit("the most that one node with 8 workers carries", 1, 8, 0.13),
     "limit": _limit("the most that 12 nodes of 1 worker carry on this machine", 12, 1, 0.11),
+    "flood": Scenario(
+        "2,000 jobs a second on 12 nodes of 1 worker, which is more than their cores carry",
+        Setup(workers=1, speed=10, servers_per_process=60, load=0.28, drain_s=1),
+    ),
     "retained": Scenario(
         "memory, a restart and old reads on 3 nodes that keep many one-step jobs",
         Setup(
