@@ -2,7 +2,7 @@ import pytest
 from support.scripted_api import SERVERS, report
 
 from keelhaul.config.schema import Config, Key, Model
-from keelhaul.routing.interface import ServerLoad
+from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters, Histogram
 from keelhaul.telemetry.vitals import SettingsVersion, Vitals, VitalsRecorder
@@ -86,3 +86,13 @@ async def test_servers_are_named_with_their_cause_and_a_changed_model_id(api):
     warnings = " ".join((await api.ask("GET", "/v1/status")).data["warnings"])
     assert f"1 of 2 servers failing: {SERVERS[0]}. At 1 of them: HTTP 402." in warnings
     assert f"large answered as 'v1' and now answer as 'v2': {SERVERS[2]}" in warnings
+
+
+@pytest.mark.parametrize(
+    ("flags", "kind"),
+    [({"changed": True}, "model_changed"), ({"changed": True, "degraded": True}, "model_degraded")],
+)
+async def test_a_model_that_is_not_what_it_was_is_named_once(api, flags, kind):
+    load = ModelLoad("small", 8, 1, 0, 10, 0.0, 50.0, True, **flags)
+    found = await alerts(api, models=[load])
+    assert {name: found[name] for name in found if name.startswith("model_")} == {kind: ["small"]}

@@ -2,8 +2,8 @@
 
 # Each other request earns this much of one for routine use, and this much for the reserve. That
 # keeps them under 2% of all.
-EARNED = 0.016
-RESERVED = 0.003
+EARNED = 0.014
+RESERVED = 0.005
 MOST_EARNED = 3.0
 # The reserve starts full. It pays for measuring a model that is new, or that may have got worse.
 FULL_RESERVE = 200.0

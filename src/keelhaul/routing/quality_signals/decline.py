@@ -43,7 +43,7 @@ HANDICAP = 0.05
 # The standard errors that a change in its style counts for.
 CHANGE_CREDIT = 2.5
 # With this part of that evidence it is audited at every chance, and once named at this rate.
-SUSPECTED = 0.6
+SUSPECTED = 0.7
 RECOVERY_AUDITS = 0.02
 # Its fall is then followed over the shortest stretch that has this standard error.
 FOLLOWED_ERROR = 0.12
