@@ -60,7 +60,7 @@ async def start_keelhaul(source, port):
                 raise busy("Full.", 1)
             return canned, True
 
-        async def read(self, *arguments):
+        async def read(self, *arguments, **options):
             return canned
 
     service = CannedService()
