@@ -18,8 +18,6 @@ from keelhaul.jobs.view import Draft
 from keelhaul.leader.drafts import MOST_CHARS_A_PIECE
 from keelhaul.peers.requests import ForLeader, NextDrafts, Read, Subscribe, WantedDrafts
 
-# Polls begin at least this far apart, which bounds what they cost the leader.
-_POLL_GAP_S = 0.006
 _RENEW_S = 3.0
 # Renewals that fall due within this time go together.
 _RENEWAL_GRAIN_S = 0.05
@@ -140,7 +138,6 @@ class DraftFeed:
     async def _poll(self, feed_id: int) -> None:
         answers = 0
         while True:
-            next_at = self._loop.time() + _POLL_GAP_S
             try:
                 pieces = await self._ask(ForLeader(NextDrafts(feed_id, answers)))
             except Problem:
@@ -153,7 +150,6 @@ class DraftFeed:
                 for number, step, attempt, offset, text, source in pieces:
                     if (watcher := self._watchers.get(number)) is not None:
                         watcher.receive(step, attempt, offset, text, source)
-            await asyncio.sleep(next_at - self._loop.time())
 
     def _take_due(self) -> list[Watcher]:
         now, renewals, due = self._loop.time(), self._renewals, list[Watcher]()

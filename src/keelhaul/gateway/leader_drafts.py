@@ -11,6 +11,8 @@ from keelhaul.leader.leader import Leader
 from keelhaul.peers.requests import NextDrafts, Subscribe
 
 _POLL_S = 1.0
+# Answers are this far apart, which bounds what polls cost, unless an attempt's first text has come.
+_GATHER_S = 0.01
 
 
 class LeaderDrafts:
@@ -21,6 +23,7 @@ class LeaderDrafts:
         # By term and id, the longest unused first. A term's jobs know nothing of earlier feeds.
         self._feeds = OrderedDict[tuple[int, int], Feed]()
         self._changed = Waiters()
+        self._urgent = Waiters()
 
     def subscribe(self, request: Subscribe, term: int) -> None:
         now, feed = self._now(), self._feed(term, request.feed)
@@ -34,8 +37,7 @@ class LeaderDrafts:
             ):
                 drafting = self._leader.watch(now, job)
                 drafting.subscribe(now, feed, wanted.number, wanted.source, wanted.offset)
-        if feed.changed:
-            self._changed.wake(feed)
+        self._wake(feed)
         self._pump()
 
     async def poll(self, request: NextDrafts, term: int) -> list[Piece] | None:
@@ -45,15 +47,21 @@ class LeaderDrafts:
             return None
         if not feed.changed:
             await self._changed.wait(feed, _POLL_S)
-        feed.answers += 1
-        return feed.take()
+        if not feed.is_urgent and (left_s := feed.answered_at + _GATHER_S - self._now()) > 0:
+            await self._urgent.wait(feed, left_s)
+        return feed.answer(self._now())
 
     def review(self) -> None:
         if self._leader.drafted:
             self._leader.drafted.clear()
             for feed in self._feeds.values():
-                if feed.changed:
-                    self._changed.wake(feed)
+                self._wake(feed)
+
+    def _wake(self, feed: Feed) -> None:
+        if feed.changed:
+            self._changed.wake(feed)
+        if feed.is_urgent:
+            self._urgent.wake(feed)
 
     def _feed(self, term: int, feed_id: int) -> Feed:
         now, feeds = self._now(), self._feeds

@@ -5,6 +5,7 @@ A subscription lapses unless it is renewed, and a renewal says how much its watc
 is lost on the way, or with a leader, is sent again.
 """
 
+import math
 from dataclasses import dataclass, field
 
 from keelhaul.jobs.view import Draft
@@ -32,11 +33,16 @@ class Feed:
     used_at: float
     # How many polls were answered, by which a process learns that it missed an answer.
     answers: int = 0
+    answered_at: float = -math.inf
+    # Whether some of the changes start an attempt's text.
+    is_urgent: bool = False
     # By number: the subscriptions that may have text to send.
     changed: dict[int, tuple[Subscription, "Drafting"]] = field(default_factory=dict)
 
-    def take(self) -> list[Piece]:
-        pieces: list[Piece] = []
+    def answer(self, now: float) -> list[Piece]:
+        """The pieces that start an attempt come first."""
+        self.answers, self.answered_at, self.is_urgent = self.answers + 1, now, False
+        firsts, others = list[Piece](), list[Piece]()
         chars, changed, self.changed = 0, self.changed, {}
         for number, (subscription, drafting) in changed.items():
             if chars > _MOST_CHARS_A_POLL:
@@ -44,10 +50,11 @@ class Feed:
             elif (held := drafting.text) is not None:
                 start = subscription.offset if held.source == subscription.source else 0
                 if text := held.text[start : start + MOST_CHARS_A_PIECE]:
-                    pieces.append((number, held.step, held.attempt, start, text, held.source))
+                    piece = number, held.step, held.attempt, start, text, held.source
+                    (others if start else firsts).append(piece)
                     subscription.source, subscription.offset = held.source, start + len(text)
                     chars += len(text)
-        return pieces
+        return firsts + others
 
 
 @dataclass(slots=True, eq=False)
@@ -67,6 +74,7 @@ class Drafting:
             del subscriptions[oldest]
         if self.text is not None:
             feed.changed[number] = subscription, self
+            feed.is_urgent |= self.text.source != source
 
     def add(self, draft: Draft) -> None:
         held = self.text
@@ -76,3 +84,5 @@ class Drafting:
             held.text += draft.text
         for (feed, number), subscription in self.subscriptions.items():
             feed.changed[number] = subscription, self
+            if not draft.offset:
+                feed.is_urgent = True
