@@ -366,6 +366,8 @@ class Executor:
     def _forget(self, now: float, run: RunningJob) -> None:
         del self.runs[run.key_hash]
         self.router.drop(now, run)
+        # The attempt refers back to its job, and that cycle would keep the job's text.
+        run.streaming = None
 
     def _fail(self, now: float, run: RunningJob, code: str, message: str) -> None:
         if self.runs.get(run.key_hash) is run:
