@@ -6,11 +6,11 @@ first text takes no turn, and stays quick because the others keep the loop's tur
 
 from keelhaul.admission.load import LoadSignal
 
-_MOST_PER_S = 8_000
-_FEWEST_PER_S = 500
+_MOST_PER_S = 4_000
+_FEWEST_PER_S = 1_200
 # The rate is halved when timers are this late.
-_HALVED_AT_S = 0.004
-_BURST_S = 0.02
+_HALVED_AT_S = 0.002
+_BURST_S = 0.01
 
 
 class Turns:
