@@ -13,7 +13,7 @@ from keelhaul.routing.pool.model import ModelState
 
 # How much slower normal requests may become on average, and on any one model. A full model gets no
 # background requests, which leaves more of the first to the others.
-MEAN_SLOWDOWN, MOST_SLOWDOWN = 0.02, 0.05
+MEAN_SLOWDOWN, MOST_SLOWDOWN = 0.015, 0.04
 # Normal requests are averaged over this long, and forgotten after a pause of the second length.
 AVERAGE_OVER_S = 3.0
 IDLE_S = 5.0
