@@ -31,7 +31,7 @@ TAG = "student 7"
 
 
 def running(folder):
-    spec = PoolSpec.sized(24, servers_per_process=24, speed=5)
+    spec = PoolSpec.sized(24, servers_per_process=24, speed=2)
     return staged(folder, spec, 1, cluster=Cluster(retention_s=30 * DAY_S))
 
 
@@ -65,7 +65,7 @@ def keep_asking(url, is_right, times, stop):
         times.append(time.perf_counter() - began)
         if status != 200 or not is_right(json.loads(body)):
             print(f"WRONG: {status} {body[:200]}")
-        time.sleep(0.2)
+        time.sleep(1)
 
 
 def measure(folder):

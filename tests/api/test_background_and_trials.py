@@ -12,6 +12,7 @@ from keelhaul.client import Client, InvalidRequest, Step
 from keelhaul.config.load import load_config
 from keelhaul.jobs.trials import Trial
 from keelhaul.local.layout import write_config
+from keelhaul.sim.load.run import LoadPlan, run_load
 
 STEP = Step("Think.", max_tokens=10)
 
@@ -60,3 +61,19 @@ def test_a_trials_jobs_follow_its_split_and_are_reported_apart(tmp_path):
         cluster.reload()
         eventually(lambda: submit(time.monotonic()).trial == "new")
         assert [submit(n).trial for n in range(60)] == [job.trial for job in jobs]
+
+
+def test_the_load_generator_follows_the_feed_and_its_labels_match_the_report(tmp_path):
+    settings = {"trials": (Trial("old", 0.3, {"small": 1}),)}
+    with running_cluster(tmp_path, nodes=1, speed=50, settings=settings) as (cluster, _):
+        plan = LoadPlan(urls=cluster.urls, jobs_per_s=20, duration_s=2, speed=50, stretch=0.1)
+        plan = replace(plan, follow="feed", labelled=0.5)
+        normal, background = run_load(plan), run_load(replace(plan, background=True))
+        with Client(cluster.urls) as client:
+            rows = client.report(by="trial").rows
+    assert normal.kept_promises and background.kept_promises
+    assert background.total.completed == background.total.offered > 20
+    assert {row.name or "": (row.ended, row.labelled, row.correct) for row in rows} == {
+        trial: (counts["ended"], counts.get("labelled", 0), counts.get("correct", 0))
+        for trial, counts in normal.trials.items()
+    }

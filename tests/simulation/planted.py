@@ -151,6 +151,15 @@ BUGS = {
         "next_expiry(type(ledger.last_expiry)(0.0),",
     ),
     "a new leader forgets committed steps": _job_bug("executor.run", "job.results,", "[],"),
+    "a new leader forgets background jobs": Bug(
+        "leader.leader", "background.append(key_hash)", "pass", workload="production"
+    ),
+    "a full page of the feed leaves its cursor behind": Bug(
+        "gateway.results", "] = row.index", "] = row.index - 1", workload="production"
+    ),
+    "later feedback replaces the first": Bug(
+        "gateway.leader_requests", "if is_first:", "if True:", workload="production"
+    ),
     "a new leader misreads the clock": _job_bug(
         "leader.leader", "history[0].time_s - shard.clock_offset_s", "history[0].time_s"
     ),
