@@ -100,6 +100,15 @@ def test_jobs_that_wait_for_a_busy_model_do_not_keep_others_from_an_idle_one(par
     assert sorted(attempt.model for attempt in executor.attempts) == ["m0", "m0", "m1", "m1"]
 
 
+def test_a_late_process_slows_a_batch_down_before_it_refuses_it():
+    controller, seen = Controller(Account()), []
+    for late_s in 0.002, 0.02, 0.05:
+        controller.observe(0.05, late_s)
+        refusal = controller.background_refusal(Storage("", False, 0), 0, 0)
+        seen.append((controller.background_delay_s > 0, refusal is not None))
+    assert seen == [(False, False), (True, False), (True, True)]
+
+
 def test_one_tenant_may_have_200_000_and_leaves_room_for_another(partition):
     submit(partition, 3)
     ledger = Ledger(partition.replica.shards[0].ledger.image(0))

@@ -54,6 +54,16 @@ def test_background_jobs_go_on_beside_normal_ones_that_never_let_up():
     assert set(jobs) <= set(pool.completed)
 
 
+def test_they_leave_scarce_cpu_to_normal_jobs_and_use_it_when_there_are_none():
+    pool = ScriptedPool(models(10, 8, ONE))
+    fill(pool, 2000)
+    pool.router.note_spare_cpu(False)
+    pool.run(20, jobs_per_s=5)
+    assert sum(background_streams(pool)) <= 1
+    pool.run(8)
+    assert sum(background_streams(pool)) > 70
+
+
 def test_under_overload_no_background_request_runs():
     pool = ScriptedPool()
     fill(pool, 300)

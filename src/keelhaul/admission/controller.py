@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from keelhaul.admission.account import Account
 from keelhaul.admission.fair_share import is_within_share
-from keelhaul.admission.load import AIM_S, MOST_LATE_S
+from keelhaul.admission.load import AIM_S, MOST_LATE_S, SPARE_BELOW_S
 from keelhaul.admission.refusal import Refusal
 from keelhaul.clock import PauseAwareClock
 
@@ -25,6 +25,7 @@ _PACKED_BYTES = 1280 << 20
 _UNPACKED_BYTES = 1280 << 20
 # Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
 _BACKGROUND_BYTES = 1 << 30
+_MOST_BACKGROUND_DELAY_S = 0.5
 
 # Lateness above `_TOLERATED_S` is summed over ticks, and the limit applies once that sum reaches
 # `_MOST_DEBT_S`.
@@ -82,6 +83,12 @@ class Controller:
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
         return self._memory_refusal(tenant, storage) or self._cpu_refusal(tenant)
+
+    @property
+    def background_delay_s(self) -> float:
+        """How long a new background job should wait, which slows a batch without refusing it."""
+        shortage = (self._late_s - SPARE_BELOW_S) / (AIM_S - SPARE_BELOW_S)
+        return _MOST_BACKGROUND_DELAY_S * min(max(shortage, 0.0), 1.0)
 
     def background_refusal(
         self, storage: Storage, own_bytes: int, all_bytes: int

@@ -8,6 +8,8 @@ It measures how late the process's timers run, and how long ready steps wait to 
 # never late cannot batch its work.
 AIM_S = 0.03
 MOST_LATE_S = 0.2
+# Background jobs slow down from here on, well before normal ones lose their second drafts.
+SPARE_BELOW_S = AIM_S / 2
 # Jobs are refused once they spend `_AIMED_LAG` of their time waiting for this process. A refusal is
 # a certain miss, so second drafts are given up much earlier, at `_FELT_LAG`.
 _AIMED_LAG = 0.1

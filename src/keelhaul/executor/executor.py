@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
 from typing import cast
 
-from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.load import SPARE_BELOW_S, LoadSignal
 from keelhaul.config.schema import Model
 from keelhaul.executor.attachment import Attachment
 from keelhaul.executor.background import SurplusJobs
@@ -117,6 +117,7 @@ class Executor:
         """Call each tick, with the share of a core that the process has used since the last."""
         self._reporter.note_load(load, cpu_share)
         self.router.economize(load.is_high or self.assignment.hold.economize)
+        self.router.note_spare_cpu(load.late_s < SPARE_BELOW_S)
 
     def receive(self, now: float, node: str, orders: Iterable[Order]) -> None:
         for order in orders:

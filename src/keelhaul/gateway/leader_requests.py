@@ -89,6 +89,8 @@ class LeaderRequests:
             async with self._turn(request.key_hash):
                 await self._change(request, term)
             return None
+        if request.record.is_background and (delay_s := self._admission.background_delay_s):
+            await asyncio.sleep(delay_s)
         async with self._turn(request.record.key_hash):
             began = self._replica.detector.stamp
             outcome = await self._accept(request, term)

@@ -257,6 +257,9 @@ class Router(Protocol):
 
     def take_actions(self) -> list[Action]: ...
 
+    def note_spare_cpu(self, has_spare: bool) -> None:
+        """Without any, fewer background requests run beside normal ones."""
+
     def background_room(self, now: float) -> BackgroundRoom: ...
 
     def server_loads(self, now: float) -> list[ServerLoad]:

@@ -186,6 +186,9 @@ class PolicyRouter:
         actions, self.state.actions = self.state.actions, []
         return actions
 
+    def note_spare_cpu(self, has_spare: bool) -> None:
+        pass
+
     def background_room(self, now: float) -> BackgroundRoom:
         return BackgroundRoom()
 

@@ -50,6 +50,7 @@ class BackgroundRouter(PolicyRouter):
     def __init__(self, seed: int, normal: RouterState) -> None:
         super().__init__(seed, BackgroundPolicy)
         self.used_at = self._ticked_at = -math.inf
+        self.has_spare_cpu = True
         self._normal = normal
         # These queue again at the next tick, so that the normal router's call only frees slots.
         self._preempted: list[Step] = []
@@ -133,7 +134,8 @@ class BackgroundRouter(PolicyRouter):
                 self._within_quota_at[model.name] = now
             elif now - self._within_quota_at.setdefault(model.name, now) > EXCESS_S:
                 self._preempt_some(now, model, math.ceil(EXCESS_A_TICK * excess))
-            if self._dispatcher.economizes:
+            is_in_the_way = self._normal.backlog.jobs and not self.has_spare_cpu
+            if is_in_the_way or self._dispatcher.economizes:
                 # This process is short of CPU, and normal jobs come first for that too.
                 quota.requests = min(quota.requests, max(model.running - 1, 1))
 
@@ -243,6 +245,10 @@ class PriorityRouter(PolicyRouter):
         super().economize(on)
         if self._background is not None:
             self._background.economize(on)
+
+    def note_spare_cpu(self, has_spare: bool) -> None:
+        if self._background is not None:
+            self._background.has_spare_cpu = has_spare
 
     def take_actions(self) -> list[Action]:
         if self._background is None:

@@ -5,6 +5,7 @@ import itertools
 import random
 import time
 import uuid
+from contextlib import nullcontext
 from functools import partial
 
 import aiohttp
@@ -24,6 +25,7 @@ _POLL_TIMEOUT = aiohttp.ClientTimeout(total=72)
 _POLL_QUERY = "?wait=60"
 _EVENTS_TIMEOUT = aiohttp.ClientTimeout(connect=12, sock_read=72)
 _SUBMIT_PATIENCE_S = 60.0
+_BATCH_AT_ONCE = 64
 
 
 class _Problem(msgspec.Struct):
@@ -53,6 +55,8 @@ class Customer:
         feed: Feed | None = None,
     ) -> None:
         self._feed, self._labelled, self._is_patient = feed, plan.labelled, plan.background
+        # A batch is submitted a few jobs at a time, however far that falls behind its rate.
+        self._submitting = asyncio.Semaphore(_BATCH_AT_ONCE) if plan.background else nullcontext()
         self._world, self._waiters, self._sticky = plan.world(), plan.waiters, plan.sticky
         self._nodes, self._ledger, self._started_at = nodes, ledger, started_at
         self._model_ids = dict(plan.model_ids)
@@ -66,7 +70,8 @@ class Customer:
         if self._feed is not None:
             request = msgspec.structs.replace(request, tags=(self._feed.tag,))
         try:
-            event, job, node = await self._submit(request)
+            async with self._submitting:
+                event, job, node = await self._submit(request)
         finally:
             self._ledger.add(event, due_s, self._since(due_s), deadline_s=request.deadline_s)
         if job is None:
@@ -128,7 +133,7 @@ class Customer:
         headers = {"Content-Type": "application/json", "Idempotency-Key": uuid.uuid4().hex}
         give_up_at = time.monotonic() + _SUBMIT_PATIENCE_S
         tries = 0
-        while time.monotonic() < give_up_at:
+        while self._is_patient or time.monotonic() < give_up_at:
             node = self._nodes.next()
             try:
                 async with node.request(
