@@ -20,9 +20,11 @@ from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.score_scale import Estimate
 from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
 
-# The separation is the root of the trace times this, and more the wider the histogram's bells are.
-BY_TRACE = 4.4
-BY_WIDTH = 3.0
+# The separation is a power of the trace times a factor, which is greater the wider the histogram's
+# bells are. The power is low because reading a score as too weak costs more than the reverse.
+TRACE_POWER = 0.3
+BY_TRACE = 3.0
+BY_WIDTH = 2.0
 # Scores that grade smoothly show no bells and yet tell much, so a trace alone can give this.
 SMOOTH_SEPARATION = 2.0
 # A histogram understates the separation by about this factor.
@@ -76,8 +78,8 @@ class Calibration:
             separation = min(separation, LOGPROBS_SEPARATION)
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         self._separations[model.position] = separation
-        margin = estimate.expected_margin + self._sum(positions.margin)
-        margin += _trust(separation) * (estimate.margin - estimate.expected_margin)
+        margin = model.scale.expected_margin + self._sum(positions.margin)
+        margin += _trust(separation) * (estimate.margin - model.scale.expected_margin)
         model.scale.read_as(margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION))
 
     def anchor(self, model: ModelState, learned: float, weight: int) -> None:
@@ -86,7 +88,7 @@ class Calibration:
         if scale.estimate is not None and (distrust := 1 - _trust(scale.separation)):
             level = self._levels.get(position, learned)
             self._levels[position] = level = level + LEVEL_RATE * (learned - level)
-            residual = scale.margin - scale.estimate.expected_margin - level
+            residual = scale.margin - scale.expected_margin - level
             self._regression.observe((position,), residual, 1 / (ANCHORING * distrust * weight))
 
     def learn(
@@ -125,7 +127,9 @@ class Calibration:
 
 def _unaided_separation(estimate: Estimate, trace: float) -> float:
     by_shape = UNDERSTATEMENT * estimate.separation
-    by_trace = math.sqrt(trace) * (BY_TRACE + BY_WIDTH * max(estimate.separation - 1, 0))
+    by_trace = math.pow(trace, TRACE_POWER) * (
+        BY_TRACE + BY_WIDTH * max(estimate.separation - 1, 0)
+    )
     belief = (estimate.clarity - LEAST_CLARITY) / (1 - LEAST_CLARITY)
     return max(min(by_trace, max(by_shape, SMOOTH_SEPARATION)), belief * by_shape)
 

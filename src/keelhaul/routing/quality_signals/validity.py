@@ -16,12 +16,16 @@ from msgspec.structs import astuple
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.statistics.forecast import Forecast
+from keelhaul.routing.statistics.probability import density
 
 # The weight of the second trace beside the first. Their sum is about 0.05 for a score with an AUC
 # of 0.7, and 0.15 for one of 0.92.
 VARIANCE_WEIGHT = 0.5
 # This much of it, over the root of the number of scores, is put down to chance.
-CHANCE_TRACE = 1.4
+CHANCE_TRACE = 1.7
+# A model that is seldom wrong leaves less trace. So a score is weighted by the normal density at
+# its model's margin, over this.
+USUAL_DENSITY = 0.2
 # Predictions take time to learn, so at first this much trace is presumed. It fades over this many
 # scores, or more in a large pool, whose first scores all come before any job has ended.
 PRESUMED_TRACE = 0.18
@@ -47,6 +51,7 @@ class Traces(msgspec.Struct, array_like=True):
     """Sums over steps' first scores."""
 
     count: float = 0.0
+    squared_weight: float = 0.0
     in_mean: float = 0.0
     in_variance: float = 0.0
     # For the regression of ranks on log lengths.
@@ -86,7 +91,7 @@ class Validity:
     def trace(self) -> float:
         recent, presumed = self.evidence.recent, PRESUMED_TRACE * math.exp(-self._age())
         found = max(recent.in_mean, 0) + VARIANCE_WEIGHT * max(recent.in_variance, 0)
-        count = recent.count + PRIOR_COUNT
+        count = recent.squared_weight + PRIOR_COUNT
         return max(presumed + found / count - CHANCE_TRACE / math.sqrt(count), 0.0)
 
     def _age(self) -> float:
@@ -123,8 +128,10 @@ class Validity:
         rank -= RANK_A_DEVIATION * self._length_bias * length
         self._variance += SLOW_RATE * (predicted * predicted + 1e-9 - self._variance)
         predicted /= math.sqrt(self._variance)
-        fresh.in_mean += rank * predicted
-        fresh.in_variance -= (rank * rank - 1) * (predicted + earlier)
+        weight = density(model.scale.expected_margin) / USUAL_DENSITY
+        fresh.squared_weight += weight * weight
+        fresh.in_mean += weight * rank * predicted
+        fresh.in_variance -= weight * (rank * rank - 1) * (predicted + earlier)
 
     def review(self) -> None:
         self.absorb(self._fresh)

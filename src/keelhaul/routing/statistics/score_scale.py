@@ -115,8 +115,6 @@ class Estimate(NamedTuple):
     separation: float
     # The chance that it has two modes, one of right outputs and one of wrong.
     clarity: float
-    # The margin that the model's place in the order suggested for the same outputs.
-    expected_margin: float
 
 
 class Scale:
@@ -127,6 +125,8 @@ class Scale:
         self.total = 0.0
         # Summed over those scores: the chances that the model's place in the order suggested.
         self.expected_right = 0.0
+        # The same as a margin, as of the last estimate.
+        self.expected_margin = 0.0
         self.estimate: Estimate | None = None
         # As it is now read. The separation is 0 while the scores are few, or all alike.
         self.margin = self.separation = 0.0
@@ -259,20 +259,18 @@ def calibrate(scales: Sequence[Scale]) -> None:
     for scale in scales:
         mean = float(scale.counts @ _CENTRES) / scale.total
         best_mean = max(best_mean, mean)
-        ordered = probit(scale.expected_right / scale.total)
-        expected = ordered - 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
+        scale.expected_margin = probit(scale.expected_right / scale.total)
+        expected = scale.expected_margin - 10 * max(best_mean - mean - SCALE_TOLERANCE, 0.0)
         near_margin = _bell(_LEVELS[:, None] + max(expected, -1.4) - _MARGINS, OWN_MARGIN_SPREAD)
         near_margin += MISPLACED
         near_margin /= near_margin.sum(axis=1, keepdims=True)
         support = near_margin @ scale._fit @ near_separation
         common = common * support
         common /= common.max()
-        parts.append((near_margin, support, ordered))
-    for scale, (near_margin, support, ordered) in zip(scales, parts, strict=True):
+        parts.append((near_margin, support))
+    for scale, (near_margin, support) in zip(scales, parts, strict=True):
         belief = (scale._fit * (near_margin.T @ (common / support) @ near_separation.T)).sum(axis=0)
         belief /= belief.sum()
         margin, by_separation = float(belief.sum(axis=1) @ _MARGINS), belief.sum(axis=0)
         clarity = float(by_separation[_SEPARATIONS > CLEAR_SEPARATION].sum())
-        scale.estimate = Estimate(
-            margin, math.exp(by_separation @ log_separations), clarity, ordered
-        )
+        scale.estimate = Estimate(margin, math.exp(by_separation @ log_separations), clarity)
