@@ -137,3 +137,60 @@ def test_a_tenant_that_reports_only_failures_does_not_condemn_the_models():
     pool.run(5)
     assert task.results[0].model == "large"
     assert task.results[0].routing[0].options[-1].confidence > 0.8
+
+
+def test_a_weak_score_is_read_as_weak_and_a_strong_one_as_strong(monkeypatch):
+    monkeypatch.setattr(validity, "LEARNING", 1000)
+    weak, strong = scored_pool(0.7), scored_pool(2.5)
+    for pool in weak, strong:
+        pool.work(120)
+    assert 0.45 < separations(weak)[-1] < 1.8 < separations(strong)[-1]
+
+
+def test_a_score_that_starts_to_mean_something_is_found_out(monkeypatch):
+    monkeypatch.setattr(validity, "LEARNING", 1000)
+    useless, useful = scored_pool(0.0), scored_pool(1.5)
+    useless.work(100)
+    assert separations(useless)[-1] < 0.3
+    useful.router.restore(useless.router.save())
+    useful.work(80)
+    assert useful.router.state.models[-1].scale.is_telling
+
+
+def short_to_long_retries(liking):
+    pool, rng = ScriptedPool(models(4, 16)), random.Random(1)
+
+    def tokens(attempt):
+        return random.Random(attempt.task.id).choice((10, 60))
+
+    def score(attempt):
+        evidence = 2.5 * (rng.random() < 0.85) + liking * (tokens(attempt) > 10) + rng.gauss(0, 1)
+        return 0.3 + 0.1 * evidence
+
+    pool.length, pool.score = tokens, score
+    pool.run(100, 40)
+    repeated = {10: [], 60: []}
+    for task in pool.completed[-2000:]:
+        repeated[task.results[0].output_tokens].append(task.results[0].attempts > 1)
+    short, long = (sum(each) / len(each) for each in repeated.values())
+    return short / long
+
+
+def test_a_graders_liking_for_long_outputs_does_not_condemn_the_short_ones(monkeypatch):
+    fair, allowed_for = short_to_long_retries(0.0), short_to_long_retries(1.0)
+    monkeypatch.setattr(validity.Validity, "bias", lambda *_: 0.0)
+    assert allowed_for - fair < 0.5 * (short_to_long_retries(1.0) - fair)
+
+
+def test_time_is_worth_less_where_few_jobs_end_wrong():
+    costs = []
+    for sound in 0.95, 0.8:
+        router = ScriptedPool().router
+        forecast = router.state.predictor.forecast(job())
+        forecast.sound = sound
+        for _ in range(1000):
+            router.state.predictor.note_end(forecast)
+        task = job()
+        router.admit(0.0, task)
+        costs.append(router.policy.time_cost(router.state.backlog.jobs[task]))
+    assert costs[0] < 0.5 * costs[1]
