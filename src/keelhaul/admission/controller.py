@@ -71,7 +71,7 @@ class Controller:
     @property
     def offers_wanted(self) -> float:
         """Fewer when CPU runs short, as the routers' choice among jobs is given up first."""
-        shortage = min(self._late_s / (AIM_S / 2), 1.0) ** 2
+        shortage = 1.0 if self.is_refusing else min(self._late_s / AIM_S, 1.0) ** 2
         return _OFFERS_WANTED - shortage * (_OFFERS_WANTED - FEWEST_OFFERS_WANTED)
 
     @property

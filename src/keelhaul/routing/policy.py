@@ -8,6 +8,7 @@ from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
+from keelhaul.routing.queueing.shedding import Overload
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
@@ -70,6 +71,13 @@ class Policy(ABC):
     def price(self, model: ModelState) -> float:
         """The model's present price, to be shown to the operator."""
         return 0.0
+
+    def overload(self) -> Overload:
+        """For the other routers, which pass it to `adopt_overload`."""
+        return Overload()
+
+    def adopt_overload(self, overload: Overload) -> None:  # noqa: B027
+        """Told how long another router has been overloaded."""
 
     def price_levels(self) -> dict[str, tuple[float, float, float]]:
         """What another router needs to start from this one's prices."""

@@ -33,6 +33,7 @@ from keelhaul.routing.pool.work import Job, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
+from keelhaul.routing.queueing.shedding import Overload
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.server_health.model_ids import Ids, ModelIds
 from keelhaul.routing.state import RouterState
@@ -41,7 +42,9 @@ from keelhaul.routing.statistics.forecast import Forecast
 # Where no cache has been found, this share of steps still looks for one.
 FOLLOWED_WITHOUT_CACHES = 0.03
 
-_decode_shared = msgspec.msgpack.Decoder(tuple[bytes | None, Ids, Levels, dict[str, Speed]]).decode
+_decode_shared = msgspec.msgpack.Decoder(
+    tuple[bytes | None, Ids, Levels, dict[str, Speed], Overload]
+).decode
 
 
 class PolicyRouter:
@@ -233,12 +236,13 @@ class PolicyRouter:
             return None
         speeds = {model.name: model.speed for model in self.state.models if model.slots}
         levels = self.policy.price_levels() if speeds else {}
-        return msgspec.msgpack.encode((learned, ids, levels, speeds))
+        return msgspec.msgpack.encode((learned, ids, levels, speeds, self.policy.overload()))
 
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, ids, levels, speeds = _decode_shared(shared)
+            learned, ids, levels, speeds, overload = _decode_shared(shared)
+            self.policy.adopt_overload(overload)
             if not self.state.servers or self._is_new:
                 # It has no measures of its own, and may be handed a full pool at any time.
                 self._is_new &= not speeds

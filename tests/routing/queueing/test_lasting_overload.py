@@ -111,6 +111,25 @@ def test_many_light_tenants_keep_their_long_jobs_after_a_floods_queue_has_draine
     assert all(light)
 
 
+def test_a_router_that_joins_an_overload_takes_short_jobs_first_and_all_forget_it_together():
+    first, second = warm_pool(), warm_pool()
+
+    def exchange():
+        for teller, hearer in (first, second), (second, first):
+            if shared := teller.router.share(teller.now):
+                hearer.router.absorb(hearer.now, shared)
+
+    offer(first, 100, deadline_s=60)
+    offered = []
+    for load, seconds in (3.0, 20), (0.5, 60), (3.0, 8):
+        for _ in range(seconds):
+            exchange()
+            offer(first, 1, load, deadline_s=60)
+            offered.append(offer(second, 1, load, deadline_s=60))
+    assert admitted_share([job for jobs in offered[10:20] for job in jobs], 8) < 0.15
+    assert admitted_share([job for jobs in offered[-8:] for job in jobs], 8) == 1
+
+
 def test_a_steep_flood_is_limited_to_short_jobs_sooner():
     pool = warm_pool()
     offer(pool, 15, load=10, deadline_s=60)

@@ -13,7 +13,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Job, Step
 from keelhaul.routing.queueing import preferences
 from keelhaul.routing.queueing.prices import Levels, Prices
-from keelhaul.routing.queueing.shedding import Shedding
+from keelhaul.routing.queueing.shedding import Overload, Shedding
 from keelhaul.routing.state import RouterState
 
 # A job is admitted if its queueing and its run time fit its deadline with two margins: a part of
@@ -107,6 +107,12 @@ class Pacing(Policy):
 
     def price(self, model: ModelState) -> float:
         return self.prices.quote(model) if model.slots else 0.0
+
+    def overload(self) -> Overload:
+        return self._shedding.overload()
+
+    def adopt_overload(self, overload: Overload) -> None:
+        self._shedding.adopt(overload)
 
     def price_levels(self) -> Levels:
         return self.prices.levels()

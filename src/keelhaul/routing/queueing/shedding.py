@@ -10,6 +10,7 @@ All is reckoned in tokens, since the pool's measured speed varies too much to st
 """
 
 import math
+from typing import NamedTuple
 
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.pool.work import Job
@@ -54,6 +55,11 @@ MOST_STEP_PRICE = 0.25
 MEAN_OF_JOBS = 300
 
 
+class Overload(NamedTuple):
+    age_s: float = 0.0
+    depth_s: float = 0.0
+
+
 class Shedding:
     def __init__(self, backlog: Backlog) -> None:
         # The tokens of the mean job that is offered, and of the jobs that wait.
@@ -83,6 +89,17 @@ class Shedding:
     def price(self, tokens: float) -> float:
         """What this much more work costs, in jobs that are refused."""
         return min(self._scarcity * REFUSED_WORTH * tokens / self._most_tokens, MOST_STEP_PRICE)
+
+    def overload(self) -> Overload:
+        """Only while it goes on here, so that routers cannot keep an old one alive between them."""
+        return Overload(self._age_s, self._depth_s) if self._is_overloaded() else Overload()
+
+    def adopt(self, other: Overload) -> None:
+        """Routers must agree on the age. Jobs move to the emptier ones, so a newcomer would never
+        see its own queue grow, and would go on admitting long jobs for the others to run.
+        """
+        self._age_s = max(self._age_s, other.age_s)
+        self._depth_s = max(self._depth_s, other.depth_s)
 
     def note_offer(self, job: Job) -> None:
         self._offers += self._offers < MEAN_OF_JOBS
@@ -132,13 +149,17 @@ class Shedding:
         log_limit = min(max(log_limit, least), MOST_LOG_LIMIT)
         self._aim, self._most_tokens = self.queued + log_limit * width, mean * math.exp(log_limit)
 
+    def _is_overloaded(self) -> bool:
+        return self._excess > LEAST_EXCESS * self._backlog.tokens_per_s > 0
+
     def _measure(self, now: float, elapsed_s: float) -> None:
         backlog, before = self._backlog, self.queued
         self.queued = backlog.queued_tokens(now + HORIZON_S + self._age_s)
         excess = self.queued - before + self._refused
         self._offered = self._refused = 0.0
         self._excess += (excess - elapsed_s * self._excess) / EXCESS_MEMORY_S
-        if backlog.tokens_per_s and (pools := self._excess / backlog.tokens_per_s) > LEAST_EXCESS:
+        if self._is_overloaded():
+            pools = self._excess / backlog.tokens_per_s
             self._age_s += elapsed_s
             self._depth_s += elapsed_s * max(pools / USUAL_EXCESS, 1.0)
         else:
