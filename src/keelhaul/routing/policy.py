@@ -3,17 +3,24 @@
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Draft, Job, Step
-from keelhaul.routing.queueing.shedding import Overload
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
 # How long a job without a deadline may be expected to queue before it is refused.
 DEFAULT_PATIENCE_S = 30.0
+
+
+class Overload(NamedTuple):
+    """How long an overload has lasted, and how long a usual one would take to get as far."""
+
+    age_s: float = 0.0
+    depth_s: float = 0.0
 
 
 class Policy(ABC):

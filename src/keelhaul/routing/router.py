@@ -25,7 +25,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
-from keelhaul.routing.policy import Policy
+from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
@@ -33,7 +33,6 @@ from keelhaul.routing.pool.work import Job, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
-from keelhaul.routing.queueing.shedding import Overload
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.server_health.model_ids import Ids, ModelIds
 from keelhaul.routing.state import RouterState

@@ -8,12 +8,12 @@ The longer an overload lasts, the more `shedding` prefers short jobs, and the so
 import math
 
 from keelhaul.admission.refusal import Refusal
-from keelhaul.routing.policy import Policy
+from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Job, Step
 from keelhaul.routing.queueing import preferences
 from keelhaul.routing.queueing.prices import Levels, Prices
-from keelhaul.routing.queueing.shedding import Overload, Shedding
+from keelhaul.routing.queueing.shedding import Shedding
 from keelhaul.routing.state import RouterState
 
 # A job is admitted if its queueing and its run time fit its deadline with two margins: a part of

@@ -10,9 +10,9 @@ All is reckoned in tokens, since the pool's measured speed varies too much to st
 """
 
 import math
-from typing import NamedTuple
 
 from keelhaul.routing.backlog import Backlog
+from keelhaul.routing.policy import Overload
 from keelhaul.routing.pool.work import Job
 
 # The pool is overloaded while refusals and the queue's growth come to this part of what it can do.
@@ -53,11 +53,6 @@ LONG_SHARE = 0.03
 REFUSED_WORTH = 0.6
 MOST_STEP_PRICE = 0.25
 MEAN_OF_JOBS = 300
-
-
-class Overload(NamedTuple):
-    age_s: float = 0.0
-    depth_s: float = 0.0
 
 
 class Shedding:
