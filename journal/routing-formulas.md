@@ -62,25 +62,18 @@ only if another server accepts the request.
 
 ## Admission
 
-`T` is the run time of the pool's mean job.
+An overload's age `a` grows while refusals and the queue's growth exceed 15% of what the pool can do. For a
+deadline `D`, the chance that it outlasts the wait is `p = x⁸ / (1 + x⁸)`, where `x = a / (18 s + 0.4 D)`. With the
+usual deadline, the queue that is aimed at changes each second by
 
-An overload starts with a refusal, and ends once refusals fall under 15% of the pool's capacity for
-10 s. After 35 s (60 s for a job with no deadline), a quarter of the pool drains the queue down to
-`q = max(0.22 T, 2 s)`, and jobs run nearly in order of arrival. A job is then admitted if it has
+    the pool's tokens a second × (22 s / D, from 0.15 to 0.45) × ((1 − p) / p − p)
 
-    predicted tokens ≤ the mean job's × exp((queue aimed at − queue) / q)
-
-Longer jobs get a twentieth of the pool, whatever their length, so retries succeed at last. A deadline
-of over ten times the overload's age is exempt.
+and the limit is `the mean job's tokens × exp((aim − queue) / (a quarter of a mean job for each slot))`. A job is
+admitted if `its tokens × min(x, 1)^1.5` is within the limit, and a step's price is at least `0.6 × its tokens / limit`.
+An overload of over 3.2 times capacity counts as older in the first term and in a job's charge.
 
 A new pool's work is taken to last four times as long as predicted. The factor falls to 1 as each slot runs its
 first few requests, and ten times more slowly while the pool is crowded. In a flood on 0.3.0, about one in seven of
 the jobs that it admitted in its first 40 s was late.
 
-| A tenant that | Gets |
-| --- | --- |
-| offers more than its part of the pool: an equal part, plus what others leave unused | twice the padding, so it is refused while others still have room |
-| has been admitted under a quarter of a part, or is within its part while one other floods | no limit on length |
-| has few jobs in flight beside one that has most | an earlier turn |
-| is far above its own usual share of the jobs | less weight when strong models and second attempts are given out |
-| has more than an equal share of the jobs in flight | 429 when refused, where others get 503 |
+[Tenants' shares](tenant-shares.md) have their own entry.
