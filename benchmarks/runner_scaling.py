@@ -53,7 +53,7 @@ def start_runners(cluster, count, cores):
 def measure(count, options, folder):
     (folder / "sitecustomize.py").write_text(BLIND)
     env = {"PYTHONPATH": os.pathsep.join([str(folder), os.environ.get("PYTHONPATH", "")])}
-    spec = PoolSpec.sized(options.servers * count, speed=SPEED, servers_per_process=120)
+    spec = PoolSpec.sized(options.servers * count, speed=SPEED, servers_per_process=54)
     with staged(folder, spec, 3, env=env, cluster=Cluster(workers=2, partitions=2)) as stage:
         cluster = stage.cluster
         runners = start_runners(cluster, count, options.cores)
@@ -94,7 +94,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("runners", nargs="+", type=int)
     parser.add_argument("--cores", required=True, type=lambda text: [*map(int, text.split(","))])
-    parser.add_argument("--servers", type=int, default=13, help="for each runner; sets the load")
+    parser.add_argument("--servers", type=int, default=18, help="for each runner; sets the load")
     parser.add_argument("--drain", type=float, default=30, help="seconds to wait for the last jobs")
     options = parser.parse_args()
     os.sched_setaffinity(0, os.sched_getaffinity(0) - set(options.cores))
