@@ -175,7 +175,9 @@ class LeaderRequests:
             self._replica.propose(now, shard, Deleted(key_hash))
         elif (job := self._leader.find(key_hash)) is not None:
             self._leader.fail(now, job, "cancelled", "The job was cancelled.")
-        await self._settle(shard, term, DEPOSED, own)
+        # A cancellation may have found its job already ending, by a record of any kind.
+        kinds = object if isinstance(request, Cancel) else _CLIENTS_CHANGES
+        await self._settle(shard, term, DEPOSED, own, kinds)
 
     def _append(self, record: Appended, history: list[Entry]) -> Problem | None:
         """Propose the record, unless it repeats an earlier one or is refused."""
