@@ -6,7 +6,7 @@ from support.scripted_partition import ScriptedPartition
 from keelhaul.executor import run as run_module
 from keelhaul.executor.run import RunningJob
 from keelhaul.leader.handout import Handout
-from keelhaul.leader.job import LiveJob, Stage
+from keelhaul.leader.job import JobStage, LiveJob
 from keelhaul.leader.leader import Leader
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.router import PolicyRouter
@@ -96,6 +96,6 @@ def test_an_error_in_admitting_a_job_saves_nothing_and_restarts_no_step(
     plant(monkeypatch, owner, name, is_poisoned)
     bystanders, poisoned = crowd(partition)
     partition.run(1)
-    assert (poisoned.stage, poisoned.refusal) == (Stage.REFUSED, None)
+    assert (poisoned.stage, poisoned.refusal) == (JobStage.REFUSED, None)
     assert list(executor.attempts) == partition.sent
     assert len(partition.replica.shards[0].ledger.live) == len(bystanders)

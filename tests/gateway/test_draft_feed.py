@@ -15,7 +15,7 @@ from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.gateway.leader_drafts import LeaderDrafts
 from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.view import Draft
-from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, WATCHED_S, Drafting, Feed
+from keelhaul.leader.drafts import MOST_CHARS_A_PIECE, WATCHED_S, Feed, LatestDraft
 from keelhaul.peers.requests import Read, Subscribe
 
 
@@ -119,7 +119,7 @@ async def test_another_tenant_is_sent_nothing(stage):
 
 
 def test_watchers_that_have_left_do_not_pile_up():
-    drafting, feed = Drafting(0.0), Feed(0.0)
+    drafting, feed = LatestDraft(0.0), Feed(0.0)
     for second in range(1000):
         drafting.subscribe(second, feed, second, 0, 0)
     assert len(drafting.subscriptions) == WATCHED_S + 1

@@ -11,7 +11,7 @@ from keelhaul.jobs.ledger import LEAST_BACKGROUND_BYTES, Ledger
 from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.leader.job import Stage
+from keelhaul.leader.job import JobStage
 
 
 @pytest.fixture
@@ -41,7 +41,7 @@ def statuses(partition, jobs):
 
 def test_they_wait_with_no_executor_and_run_once_there_is_one(partition):
     jobs = submit(partition, 1100)
-    assert {job.stage for job in jobs} == {Stage.ACCEPTED}
+    assert {job.stage for job in jobs} == {JobStage.ACCEPTED}
     assert not partition.leader.jobs and not partition.leader.account.total_jobs
     executor = partition.add_executor()
     partition.run(2)

@@ -6,7 +6,7 @@ import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.admission.load import LoadSignal
-from keelhaul.leader.job import Stage
+from keelhaul.leader.job import JobStage
 from keelhaul.leader.protocol import Offer
 from keelhaul.routing.interface import Refusal
 
@@ -86,9 +86,9 @@ def test_an_offer_that_a_paused_executor_sits_on_goes_to_another(partition):
     partition.pause(paused)
     partition.run(0.8)
     jobs = [partition.submit() for _ in range(2)]
-    assert Stage.OFFERED in [job.stage for job in jobs]
+    assert JobStage.OFFERED in [job.stage for job in jobs]
     partition.run(0.6)
-    assert [job.stage for job in jobs] == [Stage.ACCEPTED] * 2
+    assert [job.stage for job in jobs] == [JobStage.ACCEPTED] * 2
     partition.resume(paused)
     assert (len(paused.runs), len(other.runs)) == (0, 2)
 
@@ -96,12 +96,14 @@ def test_an_offer_that_a_paused_executor_sits_on_goes_to_another(partition):
 def test_an_executor_is_asked_only_when_it_is_full_or_has_lately_refused(partition):
     executor = partition.add_executor()
     partition.pause(executor)
-    assert [partition.submit().stage for _ in range(17)] == [Stage.ACCEPTED] * 16 + [Stage.OFFERED]
+    assert [partition.submit().stage for _ in range(17)] == [JobStage.ACCEPTED] * 16 + [
+        JobStage.OFFERED
+    ]
     partition.resume(executor)
     partition.run(1, answering=True)
     executor.router.admit = lambda now, task: Refusal("No.", 1.0)
     jobs = [partition.submit() for _ in range(3)]
-    assert [job.stage for job in jobs] == [Stage.ACCEPTED, Stage.REFUSED, Stage.REFUSED]
+    assert [job.stage for job in jobs] == [JobStage.ACCEPTED, JobStage.REFUSED, JobStage.REFUSED]
     partition.answer(executor)
     assert partition.state(jobs[0]).status == "completed"
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from keelhaul.gateway.local_jobs import Waiters
 from keelhaul.leader.drafts import WATCHED_S, Feed, Piece
-from keelhaul.leader.job import Stage
+from keelhaul.leader.job import JobStage
 from keelhaul.leader.leader import Leader
 from keelhaul.peers.requests import NextDrafts, Subscribe
 
@@ -31,7 +31,7 @@ class LeaderDrafts:
             job = self._leader.jobs.get(wanted.key_hash)
             if (
                 job is not None
-                and job.stage is Stage.ACCEPTED
+                and job.stage is JobStage.ACCEPTED
                 and job.record.job_id == wanted.job_id
                 and wanted.tenant in (None, job.record.tenant)
             ):

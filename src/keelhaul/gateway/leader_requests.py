@@ -26,7 +26,7 @@ from keelhaul.jobs.records import (
     Verdict,
 )
 from keelhaul.leader.drafts import Piece
-from keelhaul.leader.job import Stage
+from keelhaul.leader.job import JobStage
 from keelhaul.leader.leader import Leader
 from keelhaul.peers.requests import (
     Accept,
@@ -137,17 +137,17 @@ class LeaderRequests:
         job = self._leader.offer(self._now(), shard, record, request.affinity)
         try:
             self._pump()
-            while job.stage is not Stage.ACCEPTED and not job.ending:
+            while job.stage is not JobStage.ACCEPTED and not job.ending:
                 await self._decided.wait(record.key_hash)
         finally:
             self._leader.withdraw(job)
-        if job.stage is Stage.ACCEPTED:
+        if job.stage is JobStage.ACCEPTED:
             return record.job_id
         if job.refusal is not None:
             return job.refusal
-        if job.stage is Stage.REFUSED:
+        if job.stage is JobStage.REFUSED:
             raise Problem(500, "internal", "Admitting this job raised an error. It was not saved.")
-        raise Problem(503, NOT_LEADER if job.stage is Stage.OFFERED else DEPOSED, _MOVED)
+        raise Problem(503, NOT_LEADER if job.stage is JobStage.OFFERED else DEPOSED, _MOVED)
 
     async def _change(self, request: Cancel | Erase | Label | AddSteps, term: int) -> None:
         shard, key_hash = request.shard, request.key_hash
@@ -229,7 +229,7 @@ class LeaderRequests:
     async def _find(
         self, shard: int, term: int, key_hash: bytes, *, on_disk: bool
     ) -> list[Entry] | None:
-        if (job := self._leader.jobs.get(key_hash)) is not None and job.stage is Stage.PROPOSED:
+        if (job := self._leader.jobs.get(key_hash)) is not None and job.stage is JobStage.PROPOSED:
             # An earlier request proposed this job, and gave up waiting for it.
             await self._settle(shard, term, NOT_LEADER, (key_hash,))
         history = await self._jobs.find(shard, key_hash, on_disk=on_disk)

@@ -37,7 +37,7 @@ class Feed:
     # Whether some of the changes start an attempt's text.
     is_urgent: bool = False
     # By number: the subscriptions that may have text to send.
-    changed: dict[int, tuple[Subscription, "Drafting"]] = field(default_factory=dict)
+    changed: dict[int, tuple[Subscription, "LatestDraft"]] = field(default_factory=dict)
 
     def answer(self, now: float) -> list[Piece]:
         """The pieces that start an attempt come first."""
@@ -58,7 +58,7 @@ class Feed:
 
 
 @dataclass(slots=True, eq=False)
-class Drafting:
+class LatestDraft:
     """The latest attempt at a job's next step, as far as it has got."""
 
     watched_until: float

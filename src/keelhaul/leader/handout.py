@@ -8,7 +8,7 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.records import Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
-from keelhaul.leader.job import LiveJob, Stage
+from keelhaul.leader.job import JobStage, LiveJob
 from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
@@ -58,12 +58,12 @@ class Handout:
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
         """Leaves a job with the executor that claims it, if that is up to date with the log."""
         outbox = self.executors.outbox[executor.connection]
-        if job is None or job.executor is not None or job.stage is Stage.OFFERED:
+        if job is None or job.executor is not None or job.stage is JobStage.OFFERED:
             outbox.append(Drop(claim.key_hash, claim.nonce))
         elif claim.steps == job.steps:
             self._give(job, executor)
             self.tell_watched(job)
-            if job.stage is Stage.ACCEPTED and not job.steps:
+            if job.stage is JobStage.ACCEPTED and not job.steps:
                 self.tell_committed(job, 0)
         elif claim.steps + 1 == job.steps and claim.attempt == self._last_attempt(job) != 0:
             self._give(job, executor)
@@ -172,4 +172,4 @@ def _needs_executor(job: LiveJob) -> bool:
     """A job is queued again once an output or an append that is on its way is committed."""
     is_idle = job.executor is None and job.output is None and not job.appending
     is_waiting = job.is_open and job.steps == job.total_steps
-    return is_idle and not is_waiting and job.stage is Stage.ACCEPTED and not job.ending
+    return is_idle and not is_waiting and job.stage is JobStage.ACCEPTED and not job.ending

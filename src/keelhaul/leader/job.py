@@ -7,12 +7,12 @@ from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted, Appended
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S
-from keelhaul.leader.drafts import Drafting
+from keelhaul.leader.drafts import LatestDraft
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
 
 
-class Stage(enum.Enum):
+class JobStage(enum.Enum):
     OFFERED = enum.auto()  # an executor is deciding whether to admit it
     REFUSED = enum.auto()  # nothing was proposed, and nothing will be
     PROPOSED = enum.auto()  # its acceptance is in the log
@@ -29,7 +29,7 @@ class LiveJob:
     timeout_s: float
     deadline_s: float
     request_bytes: int
-    stage: Stage
+    stage: JobStage
     # Jobs that share this number go to one executor, whose servers have their prompts cached.
     affinity: int = 0
     # Why it was refused. None if judging it raised an error.
@@ -57,7 +57,7 @@ class LiveJob:
     # From its acceptance until steps were last appended, after which its deadline counts afresh.
     appended_after_s: float = 0.0
     # Set while somebody watches its provisional text.
-    drafting: Drafting | None = None
+    drafting: LatestDraft | None = None
     # For whoever observes its commits to keep what they need.
     trace: object = None
 
@@ -71,7 +71,7 @@ class LiveJob:
             self.appended_after_s = after_s
 
     @classmethod
-    def of(cls, record: Accepted, shard: int, accepted_at: float, stage: Stage) -> "LiveJob":
+    def of(cls, record: Accepted, shard: int, accepted_at: float, stage: JobStage) -> "LiveJob":
         timeout_s, deadline_s = record.timeout_s, record.deadline_s
         if not timeout_s:
             request = unpack_request(record.body)

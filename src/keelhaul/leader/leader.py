@@ -17,10 +17,10 @@ from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import acceptance, retries_spent, steps_done
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, RetrySpent, StepDone
 from keelhaul.leader.background import BackgroundQueue
-from keelhaul.leader.drafts import WATCHED_S, Drafting
+from keelhaul.leader.drafts import WATCHED_S, LatestDraft
 from keelhaul.leader.executors import LOCAL, Attached
 from keelhaul.leader.handout import Handout
-from keelhaul.leader.job import LiveJob, Stage
+from keelhaul.leader.job import JobStage, LiveJob
 from keelhaul.leader.protocol import (
     Attach,
     Drafted,
@@ -93,7 +93,7 @@ class Leader:
 
     def offer(self, now: float, shard: int, record: Accepted, affinity: int = 0) -> LiveJob:
         """Begin to accept a job. Its slot shows in `decided` when its stage is final."""
-        job = LiveJob.of(record, shard, now, Stage.OFFERED)
+        job = LiveJob.of(record, shard, now, JobStage.OFFERED)
         job.affinity = affinity
         self._enter(job)
         try:
@@ -114,11 +114,11 @@ class Leader:
 
     def withdraw(self, job: LiveJob) -> None:
         """Nobody waits for the job any more, so it must not be proposed unless it has been."""
-        if job.stage is Stage.OFFERED and not job.ending:
+        if job.stage is JobStage.OFFERED and not job.ending:
             self._refuse(job, None)
 
     def fail(self, now: float, job: LiveJob, code: str, message: str) -> None:
-        if job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
+        if job.stage is JobStage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
             job.ending = True
             self._handout.take_back(job, tell=True)
             self._replica.propose(
@@ -138,10 +138,10 @@ class Leader:
         self._count_bytes(job, unpacked_bytes(record))
         return True
 
-    def watch(self, now: float, job: LiveJob) -> Drafting:
+    def watch(self, now: float, job: LiveJob) -> LatestDraft:
         """Have the job's provisional text sent here for the next while."""
         if job.drafting is None:
-            job.drafting = Drafting(now)
+            job.drafting = LatestDraft(now)
             self._handout.tell_watched(job)
         job.drafting.watched_until = now + WATCHED_S
         return job.drafting
@@ -219,12 +219,12 @@ class Leader:
     def _propose_acceptance(self, now: float, job: LiveJob) -> None:
         if self._replica.serves(job.shard):
             self._replica.propose(now, job.shard, job.record)
-            job.stage, job.accepted_at = Stage.PROPOSED, now
+            job.stage, job.accepted_at = JobStage.PROPOSED, now
             self._handout.offers.pop(job, None)
             self._note_time_out(job)
 
     def _refuse(self, job: LiveJob, refusal: Refusal | None) -> None:
-        job.stage, job.refusal = Stage.REFUSED, refusal
+        job.stage, job.refusal = JobStage.REFUSED, refusal
         self._handout.take_back(job, tell=refusal is None)
         self._forget(job)
         self.decided.append(job.record.key_hash)
@@ -263,7 +263,11 @@ class Leader:
                 self._take_draft(now, executor, job, notice)
             elif isinstance(notice, OfferReply):
                 self._take_verdict(now, job, notice)
-            elif job.stage is Stage.ACCEPTED and not job.ending and self._replica.serves(job.shard):
+            elif (
+                job.stage is JobStage.ACCEPTED
+                and not job.ending
+                and self._replica.serves(job.shard)
+            ):
                 self._propose(now, job, notice)
         except Exception as error:
             self._blame(now, job, error)
@@ -278,7 +282,7 @@ class Leader:
             self.drafted.append(notice.key_hash)
 
     def _take_verdict(self, now: float, job: LiveJob, verdict: OfferReply) -> None:
-        if job.stage is not Stage.OFFERED:
+        if job.stage is not JobStage.OFFERED:
             return
         if verdict.raised or verdict.refusal is not None:
             self._refuse(job, verdict.refusal)
@@ -304,7 +308,7 @@ class Leader:
 
     def _blame(self, now: float, job: LiveJob, error: Exception) -> None:
         self._on_bug(error)
-        if job.stage is Stage.OFFERED:
+        if job.stage is JobStage.OFFERED:
             self.withdraw(job)
         elif self.jobs.get(job.record.key_hash) is job:
             self.fail(now, job, *_BUG)
@@ -329,7 +333,7 @@ class Leader:
     ) -> None:
         counters = self._counters
         if isinstance(record, Accepted):
-            job.stage = Stage.ACCEPTED
+            job.stage = JobStage.ACCEPTED
             self.decided.append(record.key_hash)
             self._handout.tell_committed(job, 0)
             counters.jobs_accepted += 1
@@ -382,7 +386,7 @@ class Leader:
     def _adopt(self, number: int, history: list[Entry]) -> LiveJob:
         shard = self._replica.shards[number]
         accepted_at = history[0].time_s - shard.clock_offset_s
-        job = LiveJob.of(acceptance(history), number, accepted_at, Stage.ACCEPTED)
+        job = LiveJob.of(acceptance(history), number, accepted_at, JobStage.ACCEPTED)
         job.steps, job.failures = steps_done(history), retries_spent(history)
         self._enter(job)
         for entry in history if job.is_open else ():
@@ -398,7 +402,7 @@ class Leader:
         self._shards_changed_at = self._replica.detector.waking_s
         for job in [job for job in self.jobs.values() if job.shard == number]:
             self._forget(job)
-            if job.stage is not Stage.ACCEPTED:
+            if job.stage is not JobStage.ACCEPTED:
                 self.decided.append(job.record.key_hash)
         self.executors.resign()
         self._handout.forget_ended()
@@ -415,7 +419,7 @@ class Leader:
     def _time_out(self, now: float) -> None:
         self._first_time_out_at = math.inf
         for job in self.jobs.values():
-            if job.stage is not Stage.OFFERED:
+            if job.stage is not JobStage.OFFERED:
                 self._note_time_out(job)
                 self._fail_if_overdue(now, job)
 

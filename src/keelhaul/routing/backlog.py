@@ -8,7 +8,7 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import COMPETING_S, StepQueue
 from keelhaul.routing.pool.tenants import Tenants
-from keelhaul.routing.pool.work import Job, Run
+from keelhaul.routing.pool.work import RoutedJob, Run
 from keelhaul.routing.predictor import Predictor
 
 # Steps that wait may be this much longer than those that were measured.
@@ -34,7 +34,7 @@ class Backlog:
         self._models = models
         self._shared_queue = shared_queue
         self._predictor = predictor
-        self.jobs: dict[Task, Job] = {}
+        self.jobs: dict[Task, RoutedJob] = {}
         self.tenants = Tenants()
         # Parked jobs compete for no slot, so these sums leave them out.
         self._active = 0
@@ -47,12 +47,12 @@ class Backlog:
         # The mean number of outputs that are made for each one that is committed.
         self.drafts_per_step = 1.0
 
-    def enter(self, job: Job) -> None:
+    def enter(self, job: RoutedJob) -> None:
         self.jobs[job.task] = job
         self._add(job, 1)
         self.tenants.enter(job)
 
-    def revise(self, job: Job, step_tokens: list[float]) -> None:
+    def revise(self, job: RoutedJob, step_tokens: list[float]) -> None:
         tokens = sum(step_tokens)
         if not job.is_parked:
             self._tokens += tokens - job.remaining_tokens
@@ -61,17 +61,17 @@ class Backlog:
         if tokens > job.most_remaining_tokens:
             job.most_remaining_tokens = tokens
 
-    def leave(self, job: Job) -> None:
+    def leave(self, job: RoutedJob) -> None:
         del self.jobs[job.task]
         self._add(job, -1)
         self.tenants.remove(job.tenant)
 
-    def park(self, job: Job) -> None:
+    def park(self, job: RoutedJob) -> None:
         job.is_parked = True
         self.tenants.parked[job.tenant] += 1
         self._add(job, -1)
 
-    def unpark(self, job: Job) -> None:
+    def unpark(self, job: RoutedJob) -> None:
         if job.is_parked:
             job.is_parked = False
             parked = self.tenants.parked
@@ -127,7 +127,7 @@ class Backlog:
         if slots:
             self.token_s = slots / self.tokens_per_s
 
-    def run_s(self, job: Job) -> float:
+    def run_s(self, job: RoutedJob) -> float:
         """The time that the rest of the job takes on the pool's usual mix of models."""
         return job.remaining_tokens * self.token_s
 
@@ -186,7 +186,7 @@ class Backlog:
         others = [t.speed.least_step_s for t in self._models if t.speed.samples]
         return max(model.speed.least_step_s, min(others, default=0.0) / UNMEASURED_SPEED)
 
-    def _add(self, job: Job, sign: int) -> None:
+    def _add(self, job: RoutedJob, sign: int) -> None:
         self._active += sign
         self._steps += sign * len(job.step_tokens)
         self._tokens = self._tokens + sign * job.remaining_tokens if self._active else 0.0

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import Choice, Draft, Job, Step
+from keelhaul.routing.pool.work import Choice, Draft, RoutedJob, Step
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
@@ -56,11 +56,13 @@ class Policy(ABC):
         assert step.best is not None
         return step.best
 
-    def refusal(self, now: float, job: Job, restricted_s: float) -> Refusal | None:
+    def refusal(self, now: float, job: RoutedJob, restricted_s: float) -> Refusal | None:
         """Asked of every new job. `restricted_s` is its wait for models that it cannot avoid."""
         return self.refusal_to_queue(job, max(self.state.backlog.wait_s(), restricted_s))
 
-    def refusal_to_queue(self, job: Job, wait_s: float, turn: float = math.inf) -> Refusal | None:
+    def refusal_to_queue(
+        self, job: RoutedJob, wait_s: float, turn: float = math.inf
+    ) -> Refusal | None:
         """`wait_s` is for the work ahead of the job's `turn`, if tenants had no shares."""
         if not wait_s:
             return None
@@ -71,7 +73,7 @@ class Policy(ABC):
         cause = f"The job would queue for about {wait_s:.0f} s."
         return Refusal(cause, min(max(excess_s, 1.0), 30.0))
 
-    def patience_s(self, job: Job, service_s: float) -> float:
+    def patience_s(self, job: RoutedJob, service_s: float) -> float:
         """The longest predicted queueing with which a job that needs `service_s` is admitted."""
         return DEFAULT_PATIENCE_S
 

@@ -29,7 +29,7 @@ from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
-from keelhaul.routing.pool.work import Job, Run, Step
+from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
@@ -270,7 +270,7 @@ class PolicyRouter:
         later = self._step_tokens(job.task, job.forecast, step.index + 1)
         self.state.backlog.revise(job, [step.tokens, *later])
 
-    def _follow_prefix(self, job: Job, prompt_chars: int) -> None:
+    def _follow_prefix(self, job: RoutedJob, prompt_chars: int) -> None:
         if job.prefix is None:
             is_cached = any(model.speed.prefill.is_cached for model in self.state.models)
             if not is_cached and self.state.rng.random() >= FOLLOWED_WITHOUT_CACHES:
@@ -279,9 +279,9 @@ class PolicyRouter:
             return
         job.prefix = Prefix(job.task) if prompt_chars <= LONGEST_PROMPT_CHARS else None
 
-    def _new_job(self, task: Task) -> Job:
+    def _new_job(self, task: Task) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
-        return Job(task, forecast, self._step_tokens(task, forecast, len(task.results)))
+        return RoutedJob(task, forecast, self._step_tokens(task, forecast, len(task.results)))
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
         tokens = self.state.predictor.lengths.step_tokens(forecast, task.request.steps, first)

@@ -11,7 +11,7 @@ from operator import mul
 from typing import ClassVar
 
 from keelhaul.routing.interface import TICK_S, Refusal, Task
-from keelhaul.routing.pool.work import Choice, Draft, Job, Step
+from keelhaul.routing.pool.work import Choice, Draft, RoutedJob, Step
 from keelhaul.routing.router import PolicyRouter
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics import probability
@@ -105,7 +105,7 @@ class Bound(Rival):
             delay = settings["time_margin"] + settings["queueing"] * max(0.0, used - 1)
             self._token_s[n] = delay * self._least_token_s[n]
 
-    def patience_s(self, job: Job, service_s: float) -> float:
+    def patience_s(self, job: RoutedJob, service_s: float) -> float:
         return math.inf
 
     def is_worth_taking(self, task: Task) -> bool:

@@ -9,7 +9,7 @@ from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, Job, Run, Step, Ticket
+from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, RoutedJob, Run, Step, Ticket
 from keelhaul.routing.server_choice import fitting, placement
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.server_health.canaries import Canaries
@@ -248,7 +248,7 @@ class Dispatcher:
             requests.close(self._state, now, run)
         self.give_up(now, step, code, f"It failed after its text had begun to stream. {cause}")
 
-    def forget(self, now: float, job: Job) -> None:
+    def forget(self, now: float, job: RoutedJob) -> None:
         if job.step is not None:
             self.sides.cancel(now, job.task)
             self.stop(now, job.step)

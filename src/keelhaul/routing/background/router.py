@@ -29,7 +29,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.routing.model_choice.planner import Planner
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import Job, Run, Step
+from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.router import PolicyRouter
 from keelhaul.routing.state import RouterState
 
@@ -118,7 +118,7 @@ class BackgroundRouter(PolicyRouter):
             batching = self.policy.quotas[run.model].batching
             batching.observe(fill, tokens, decode_s, is_background=run.task.is_background)
 
-    def _new_job(self, task: Task) -> Job:
+    def _new_job(self, task: Task) -> RoutedJob:
         """Its time has the usual price even with no deadline, or a long job would take hours."""
         job = super()._new_job(task)
         job.deadline_s = min(job.deadline_s, DEFAULT_DEADLINE_S)

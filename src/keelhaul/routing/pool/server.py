@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from keelhaul.routing.interface import Failure, Fault
 from keelhaul.routing.pool.breaker import Breaker
 from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, Loss
-from keelhaul.routing.pool.work import SILENCE_S, Job, Run, Step
+from keelhaul.routing.pool.work import SILENCE_S, RoutedJob, Run, Step
 
 if TYPE_CHECKING:
     from keelhaul.routing.pool.model import ModelState
@@ -157,7 +157,7 @@ class Server:
         breaker.clearable_at = now + breaker.canary_gap_s if is_refusal else math.inf
         self.model.recount(self)
 
-    def forgive(self, job: Job) -> None:
+    def forgive(self, job: RoutedJob) -> None:
         self.breaker.forgive(job.tenant, job.task.id)
         self._restore()
 

@@ -10,7 +10,7 @@ import math
 from collections import Counter
 
 from keelhaul.admission.account import Account
-from keelhaul.routing.pool.work import Job
+from keelhaul.routing.pool.work import RoutedJob
 
 LEAST_BY_SHARE = 0.1
 CONCENTRATION_POWER = 4.0
@@ -41,7 +41,7 @@ class Tenants(Account):
         self._last: str | None = None
         self._changed_at = -math.inf
 
-    def enter(self, job: Job) -> None:
+    def enter(self, job: RoutedJob) -> None:
         tenant = job.tenant
         if self._last not in (None, tenant):
             self._changed_at = max(self._changed_at, job.task.accepted_at)

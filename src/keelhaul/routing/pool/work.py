@@ -38,7 +38,7 @@ AGREEMENT = "agreement"
 
 
 @dataclass(slots=True, eq=False)
-class Job:
+class RoutedJob:
     task: Task
     forecast: Forecast
     # The predicted length of each step from the current one on, and their sum.
@@ -75,7 +75,7 @@ class Job:
 class Step(msgspec.Struct, eq=False):
     """One step of a job, from when it is ready until its output is chosen."""
 
-    job: Job
+    job: RoutedJob
     index: int
     request: StepRequest
     ready_at: float

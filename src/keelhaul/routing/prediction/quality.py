@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.statistics.effects import Effect, Lesson, Limits, Slope
+from keelhaul.routing.statistics.effects import Effect, Lesson, Slope, SlopeLimits
 from keelhaul.routing.statistics.features import FeatureReader, Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect, chance
@@ -34,16 +34,16 @@ REPEATED_VARIANCE = 0.05
 
 
 class Bounds(NamedTuple):
-    lasting_noise: Limits
-    job_spread: Limits
-    random_effect_spread: Limits
+    lasting_noise: SlopeLimits
+    job_spread: SlopeLimits
+    random_effect_spread: SlopeLimits
 
 
 def _bounds(lasting_noise: float, job_spread: float, random_effect_spread: float) -> Bounds:
     return Bounds(
-        Limits(0.1, lasting_noise, 1000.0),
-        Limits(math.log(0.3), math.log(job_spread), 300.0),
-        Limits(math.log(0.02), math.log(random_effect_spread), 300.0),
+        SlopeLimits(0.1, lasting_noise, 1000.0),
+        SlopeLimits(math.log(0.3), math.log(job_spread), 300.0),
+        SlopeLimits(math.log(0.02), math.log(random_effect_spread), 300.0),
     )
 
 

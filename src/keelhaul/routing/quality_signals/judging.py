@@ -9,13 +9,13 @@ from keelhaul.routing.quality_signals import server_decline
 from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.validity import Validity
 from keelhaul.routing.statistics import probability
-from keelhaul.routing.statistics.effects import Effect, Lesson, Limits
+from keelhaul.routing.statistics.effects import Effect, Lesson, SlopeLimits
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
 from keelhaul.routing.statistics.score_scale import Scale
 
-OVERRUN = Limits(-0.6, 0.6, 3000.0)
-EXCESS = Limits(-5.0, 5.0, 10.0)
+OVERRUN = SlopeLimits(-0.6, 0.6, 3000.0)
+EXCESS = SlopeLimits(-5.0, 5.0, 10.0)
 MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
 # A score that moves an output's chance of being right by this much.

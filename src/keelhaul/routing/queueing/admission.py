@@ -6,7 +6,7 @@ from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.work import Job
+from keelhaul.routing.pool.work import RoutedJob
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.state import RouterState
 
@@ -19,7 +19,7 @@ OUTAGE_DOUBT_S = 1.0
 OUTAGE_JOBS = 32
 
 
-def refusal(now: float, job: Job, state: RouterState, policy: Policy) -> Refusal | None:
+def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> Refusal | None:
     backlog = state.backlog
     over_share = backlog.tenants.crowds_others(now, job.tenant)
     if _is_full(backlog, job.tenant, MAX_JOBS):
@@ -56,14 +56,14 @@ def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
     )
 
 
-def _needs_absent_model(job: Job, state: RouterState) -> bool:
+def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
     return any(
         not any(model.slots for model in fitting.permitted_models(step, state.models))
         for step in job.task.request.steps
     )
 
 
-def _restricted_wait_s(job: Job, state: RouterState) -> float:
+def _restricted_wait_s(job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     return sum(
         state.backlog.shortest_queue_s(fitting.permitted_models(step, state.models), job.due_at)

@@ -10,7 +10,7 @@ import math
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import Job, Step
+from keelhaul.routing.pool.work import RoutedJob, Step
 from keelhaul.routing.queueing import preferences
 from keelhaul.routing.queueing.prices import Levels, Prices
 from keelhaul.routing.queueing.shedding import Shedding
@@ -60,7 +60,7 @@ class Pacing(Policy):
         self._steps_seen += 1
         self._step_tokens += (step.tokens - self._step_tokens) / min(self._steps_seen, MEAN_OF)
 
-    def refusal(self, now: float, job: Job, restricted_s: float) -> Refusal | None:
+    def refusal(self, now: float, job: RoutedJob, restricted_s: float) -> Refusal | None:
         backlog, shedding = self.state.backlog, self._shedding
         shedding.note_offer(job)
         job.weight = backlog.tenants.worth(job.tenant)
@@ -76,7 +76,7 @@ class Pacing(Policy):
             shedding.note_refusal(job)
         return refusal
 
-    def _pace(self, job: Job) -> float:
+    def _pace(self, job: RoutedJob) -> float:
         """With no calm coming in which to run a job, nothing is gained by keeping it waiting."""
         backlog, shedding = self.state.backlog, self._shedding
         queue_s = TURN_QUEUES * shedding.queued * backlog.token_s / backlog.slots
@@ -93,7 +93,7 @@ class Pacing(Policy):
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
         return job.task.accepted_at + TURN * job.pace * job.deadline_s - lead_s
 
-    def patience_s(self, job: Job, service_s: float) -> float:
+    def patience_s(self, job: RoutedJob, service_s: float) -> float:
         if job.task.request.deadline_s is None:
             return super().patience_s(job, service_s)
         spread = self.state.predictor.lengths.spread(job.forecast)
@@ -101,7 +101,7 @@ class Pacing(Policy):
         doubt = 1 + COLD_DOUBT * self.state.backlog.inexperience
         return max(spare_s / doubt, LEAST_PATIENCE * job.deadline_s)
 
-    def time_cost(self, job: Job) -> float:
+    def time_cost(self, job: RoutedJob) -> float:
         token_s, mean_tokens = self.state.backlog.token_s, self._shedding.mean_tokens
         return job.weight * preferences.time_cost(job, token_s, mean_tokens)
 

@@ -2,7 +2,7 @@
 
 import math
 
-from keelhaul.routing.pool.work import Job
+from keelhaul.routing.pool.work import RoutedJob
 
 # What it costs a job to take as long again as the pool's mean job does.
 BALANCED_COST = 0.025
@@ -24,7 +24,7 @@ LATE_WORTH = 0.05
 QUALITY_LATE_WORTH = 0.3
 
 
-def time_cost(job: Job, token_s: float, mean_tokens: float) -> float:
+def time_cost(job: RoutedJob, token_s: float, mean_tokens: float) -> float:
     """The cost of a second, where a predicted token takes `token_s` and jobs have `mean_tokens`."""
     prefer = job.task.request.prefer
     if prefer == "speed":
@@ -35,5 +35,5 @@ def time_cost(job: Job, token_s: float, mean_tokens: float) -> float:
     return cost / max(token_s * mean_tokens, NOTICED_S, NOTICED_SHARE * job.deadline_s)
 
 
-def late_worth(job: Job) -> float:
+def late_worth(job: RoutedJob) -> float:
     return QUALITY_LATE_WORTH if job.task.request.prefer == "quality" else LATE_WORTH

@@ -13,7 +13,7 @@ import math
 
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Overload
-from keelhaul.routing.pool.work import Job
+from keelhaul.routing.pool.work import RoutedJob
 
 # The pool is overloaded while refusals and the queue's growth come to this part of what it can do.
 # Clients that wait for their answers cause neither, however long a queue they keep.
@@ -96,18 +96,18 @@ class Shedding:
         self._age_s = max(self._age_s, other.age_s)
         self._depth_s = max(self._depth_s, other.depth_s)
 
-    def note_offer(self, job: Job) -> None:
+    def note_offer(self, job: RoutedJob) -> None:
         self._offers += self._offers < MEAN_OF_JOBS
         tokens = job.remaining_tokens
         self._offered += tokens
         self.mean_tokens += (tokens - self.mean_tokens) / self._offers
         self._urgency += (tokens / min(job.deadline_s, HORIZON_S) - self._urgency) / self._offers
 
-    def note_refusal(self, job: Job) -> None:
+    def note_refusal(self, job: RoutedJob) -> None:
         self._refused += job.remaining_tokens
         self._backlog.tenants.note_refusal(job.tenant)
 
-    def lets_in(self, job: Job) -> bool:
+    def lets_in(self, job: RoutedJob) -> bool:
         """Whether the job is short enough, or it is a long job's turn."""
         tenants, tokens = self._backlog.tenants, job.remaining_tokens
         room = JOBS_A_SLOT * tenants.assured_slots(job.tenant) / (tenants.jobs[job.tenant] + 1)

@@ -59,7 +59,7 @@ class Effect:
         ]
 
 
-class Limits(NamedTuple):
+class SlopeLimits(NamedTuple):
     least: float
     most: float
     # The precision is capped at this, so that a coefficient keeps following changes in the traffic.
@@ -72,7 +72,7 @@ class Slope(msgspec.Struct, array_like=True):
     value: float
     precision: float
 
-    def learn(self, x: float, lesson: Lesson, limits: Limits) -> None:
+    def learn(self, x: float, lesson: Lesson, limits: SlopeLimits) -> None:
         gradient, curvature = lesson
         least, most, most_precision = limits
         if self.precision < most_precision:

@@ -12,7 +12,7 @@ from typing import ClassVar
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import Choice, Job, Step
+from keelhaul.routing.pool.work import Choice, RoutedJob, Step
 from keelhaul.routing.state import RouterState
 from keelhaul.sim.world import count_tokens
 from keelhaul.sim.world.prefill import block_keys
@@ -91,7 +91,7 @@ class Rival(Policy):
         (_, tokens, keys), real = self._prompt, engine.servers[server.url]
         return (tokens - real.prefill.cache.cached_tokens(keys)) / real.model.prefill_tokens_per_s
 
-    def patience_s(self, job: Job, service_s: float) -> float:
+    def patience_s(self, job: RoutedJob, service_s: float) -> float:
         return self.settings["patience"] * (job.task.request.deadline_s or DEFAULT_DEADLINE_S)
 
 
