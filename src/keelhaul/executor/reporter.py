@@ -11,7 +11,7 @@ from keelhaul.routing.interface import Router
 # Five ticks, even if the last comes a little early.
 _STATUS_S = 0.45
 _ASKED_AFTER_REFUSAL_S = 10.0
-# For each tick, so that utilization is an average over about two seconds.
+# The smoothing factor for each tick, which makes utilization an average over about two seconds.
 _SMOOTHING = 0.06
 
 

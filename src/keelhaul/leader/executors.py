@@ -40,7 +40,8 @@ _MOST_SHED = 500
 # With this many others, an executor in the leader's own process would only hold them all up.
 _EXECUTORS_THAT_FILL_A_LEADER = 5
 _REVIEW_S = 0.25
-# Jobs take about this long to follow the slots, so utilization says little about a share till then.
+# Jobs take about this long to follow their slots. Until then, an executor's utilization says little
+# about whether its share is right.
 _REWEIGH_S = 8.0
 # How many routers' learning each one takes in.
 _TEACHERS = 12
@@ -325,7 +326,8 @@ class Executors:
         for executor in self.holders:
             pull = min(max((mean / _load(executor)) ** 2, _LEAST_PULL), _MOST_PULL)
             if (status := executor.status).strained:
-                # When all are short of CPU, it is still the latest that must be relieved.
+                # Even when all executors are short of CPU, the one whose timers run latest must be
+                # relieved.
                 pull *= min(max(least_late_s / (status.late_s + 1e-9), _LEAST_PULL), 1.0)
             executor.stride = 1 / (pull * max(executor.working_slots, 0.01))
             # One that was passed over, or is new, must not get a run of jobs to make up for it.

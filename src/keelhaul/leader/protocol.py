@@ -39,7 +39,7 @@ class Hold(_Message, frozen=True, tag=3):
 
 
 class Offer(_Message, frozen=True, tag=4):
-    """Asks for a `OfferReply` on a new job. If it is admitted, `Committed` or `Drop` follows."""
+    """Asks for an `OfferReply` on a new job. If it is admitted, `Committed` or `Drop` follows."""
 
     record: Accepted
     # The executor had said that it has room, so the job is committed already and needs no verdict.

@@ -14,10 +14,10 @@ _LEAST_SLOTS_A_RUNNER = 4
 # About what one process can keep busy. A pool gets its executors before its load comes.
 _SLOTS_AN_EXECUTOR = 3000
 # Fewer and busier executors cost less CPU a step. One is added when their mean utilization passes
-# the first figure, and one goes if that would leave them under the second.
+# `_MOST_UTILIZATION`, and one goes if that would leave them under `_SAFE_UTILIZATION`.
 _MOST_UTILIZATION, _SAFE_UTILIZATION = 0.85, 0.75
-# An executor's weight changes only if its utilization is further than the first factor from the
-# mean, and then by at most the second.
+# An executor's weight changes only if its utilization differs from the mean by more than a factor
+# of `_UNEVEN`, and then by at most a factor of `_LARGEST_STEP`.
 _UNEVEN, _LARGEST_STEP = 1.15, 1.5
 _LEAST_WEIGHT = 0.1
 _SERVERS_A_WORKER = 50

@@ -57,7 +57,7 @@ class PolicyRouter:
         self._model_ids = ModelIds(state.models)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
-        # Until it first hears from a router that has slots.
+        # This is true until the router first hears from another that has slots.
         self._is_new = True
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:

@@ -14,7 +14,8 @@ from keelhaul.routing.state import RouterState
 
 # A step that has an output waits this long for room to make a better one.
 SECOND_ATTEMPT_S = 2.0
-# No deadline or congestion price holds further attempts back, though other jobs wait.
+# A step makes at most this many outputs, since no deadline or congestion price holds further
+# attempts back while other jobs wait.
 MOST_OUTPUTS = 2
 
 

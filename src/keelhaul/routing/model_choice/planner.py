@@ -17,7 +17,8 @@ LEAST_DOUBT = 0.035
 SETTLED = 0.88
 # An output with no score is looked at again only if what it shows by itself is this bad.
 TELLING_EVIDENCE = 0.6
-# A second output also tells more about the first, which the arithmetic leaves out.
+# A second output also tells more about the first, which the calculation leaves out. This allows for
+# it.
 SECOND_OPINION = 0.3
 # The option of a second attempt is seldom worth more than this share of the first one's risk.
 MOST_MENDED = 0.55

@@ -18,7 +18,7 @@ OVERRUN = SlopeLimits(-0.6, 0.6, 3000.0)
 EXCESS = SlopeLimits(-5.0, 5.0, 10.0)
 MOST_OVERRUN = 8.0
 MOST_EXCESS = 1.0
-# A score that moves an output's chance of being right by this much.
+# A score is a surprise if it moves an output's chance of being right by this much.
 SURPRISE = 0.35
 # The part of the variance of a score's noise that is left once the job's favour is taken out.
 OWN_NOISE = 0.85
