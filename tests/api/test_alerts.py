@@ -1,6 +1,9 @@
+from unittest.mock import AsyncMock
+
 import pytest
 from support.scripted_api import SERVERS, report
 
+from keelhaul.api.service import ClusterHealth, NodeState
 from keelhaul.config.schema import Config, Key, Model
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
@@ -96,3 +99,16 @@ async def test_a_model_that_is_not_what_it_was_is_named_once(api, flags, kind):
     load = ModelLoad("small", 8, 1, 0, 10, 0.0, 50.0, True, **flags)
     found = await alerts(api, models=[load])
     assert {name: found[name] for name in found if name.startswith("model_")} == {kind: ["small"]}
+
+
+@pytest.mark.parametrize(
+    ("size", "down", "warns"),
+    [(1, 0, False), (2, 0, False), (3, 0, False), (3, 1, True), (4, 1, False), (5, 2, True)],
+)
+async def test_it_warns_when_a_crash_would_need_an_operator(api, size, down, warns):
+    names = "abcde"[:size]
+    states = [NodeState(name, "up" if n < size - down else "down") for n, name in enumerate(names)]
+    api.service.health = AsyncMock(return_value=ClusterHealth(None, states, []))
+    api.service.worker_reports = [report(name) for name in names[: size - down]]
+    warnings = (await api.ask("GET", "/v1/status")).data["warnings"]
+    assert any("without an operator" in warning for warning in warnings) == warns

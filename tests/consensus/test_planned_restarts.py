@@ -63,15 +63,3 @@ def test_a_start_that_misses_a_witness_waits():
     cluster.stop(1)
     cluster.cut([1], [2])
     assert not comes_up(cluster, 1)
-
-
-@pytest.mark.parametrize(
-    ("size", "down", "warns"),
-    [(1, 0, False), (2, 0, False), (3, 0, False), (3, 1, True), (4, 1, False), (5, 2, True)],
-)
-def test_a_node_knows_when_a_crash_would_need_an_operator(size, down, warns):
-    cluster = Script(size)
-    for node in cluster.nodes[size - down :]:
-        cluster.kill(node)
-    cluster.wait(1)
-    assert cluster.replica(0).crash_needs_operator == warns

@@ -145,15 +145,6 @@ class Replica:
         return self._writes.gives_way
 
     @property
-    def crash_needs_operator(self) -> bool:
-        """Whether so few voters are up that one which crashed now could not recover unaided."""
-        membership, up = self.detector.membership, self.detector.up_nodes()
-        return self.has_majority and not all(
-            membership.meets_every_quorum(up - {node}, node, intact=True)
-            for node in up & membership.voters
-        )
-
-    @property
     def up(self) -> bool:
         return self._life.recovery is None and self.saved is not None and not self.saved.recovering
 
