@@ -105,7 +105,7 @@ def test_there_are_as_few_routers_as_the_pool_the_load_and_the_runners_allow():
     assert executors_wanted(whole(pool((1, 1), (1, 1))), 5, 5) == 1
     small = whole(pool((60, 8), (6, 4)))
     assert [executors_wanted(small, 1, runners) for runners in (0, 3, 50)] == [1, 3, 6]
-    assert executors_wanted(whole(QUILLMARK), 1, 0) == 6
+    assert executors_wanted(whole(QUILLMARK), 1, 0) == 8
     demand, counts = Demand(0.0), {}
     for second in range(100):
         demand.observe(second, 2.0 if 0 < second < 20 else 0.1)

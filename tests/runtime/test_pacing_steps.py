@@ -10,7 +10,7 @@ from keelhaul.eventloop import starts
 MS = 1 / 1024
 
 
-@pytest.mark.parametrize(("other_work_ms", "in_a_turn"), [(0, 5), (2, 3), (8, 1), (80, 10)])
+@pytest.mark.parametrize(("other_work_ms", "in_a_turn"), [(0, 16), (2, 14), (20, 10), (80, 40)])
 async def test_steps_fill_a_short_turn_and_keep_a_share_of_a_long_one(
     monkeypatch, other_work_ms, in_a_turn
 ):
@@ -20,7 +20,7 @@ async def test_steps_fill_a_short_turn_and_keep_a_share_of_a_long_one(
     def start_next():
         cpu.used_s += MS
         cpu.started += 1
-        return cpu.started < 30
+        return cpu.started < 200
 
     pumped = []
     pacer = starts.Starts(start_next, lambda: (pumped.append(cpu.started), pacer.wake()))

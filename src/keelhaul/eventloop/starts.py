@@ -10,11 +10,12 @@ import time
 from collections.abc import Callable
 
 # The budget for one turn. It is in CPU time, because starting fewer steps cannot shorten a turn
-# that another process interrupts.
-_TURN_S = 0.004
+# that another process interrupts. Steps cost far less when dozens start in a row, so a small budget
+# would lower the number of jobs that a full process can run.
+_TURN_S = 0.015
 # A turn that is already over budget still spends this share of its length on starting steps, so
 # that a flood of requests cannot stop all jobs.
-_LEAST_SHARE = 1 / 8
+_LEAST_SHARE = 1 / 2
 
 
 class Starts:

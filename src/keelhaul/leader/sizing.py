@@ -11,11 +11,11 @@ from keelhaul.leader.protocol import Slots
 _POOLING_SLOTS = 16
 # A runner was started to be used, so it gets a share that is smaller than pooling would like.
 _LEAST_SLOTS_A_RUNNER = 4
-# About what one process can keep busy. A pool gets its executors before its load comes.
-_SLOTS_AN_EXECUTOR = 3000
+# Well within what one process can keep busy. A pool gets its executors before its load comes.
+_SLOTS_AN_EXECUTOR = 2048
 # Fewer and busier executors cost less CPU a step. One is added when their mean utilization passes
 # `_MOST_UTILIZATION`, and one goes if that would leave them under `_SAFE_UTILIZATION`.
-_MOST_UTILIZATION, _SAFE_UTILIZATION = 0.85, 0.75
+_MOST_UTILIZATION, _SAFE_UTILIZATION = 0.8, 0.7
 # An executor's weight changes only if its utilization differs from the mean by more than a factor
 # of `_UNEVEN`, and then by at most a factor of `_LARGEST_STEP`.
 _UNEVEN, _LARGEST_STEP = 1.15, 1.5

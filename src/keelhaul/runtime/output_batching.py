@@ -16,7 +16,7 @@ from keelhaul.routing.interface import Attempt, Completion
 # A waiting output keeps its slot idle, so only a process at its limit waits nearly this long.
 LONGEST_WAIT_S = 0.05
 # A larger batch saves little more, and would make a long turn of the loop.
-LARGEST_BATCH = 32
+LARGEST_BATCH = 128
 # A batch that misses its cycle waits for the next, so it begins early by twice the time that
 # batches usually take, and by this for the way to the leader.
 _TRAVEL_S = 0.0015
