@@ -61,8 +61,8 @@ class Server:
     # The evidence that its answers are worse than its model's, and until when that keeps it out.
     decline: float = 0.0
     degraded_until: float | None = None
-    # The running mean of that evidence for one output, and the part of it that its peers show too.
-    mean_ratio: float = 0.0
+    # The running mean of one output's likelihood ratio, and the logarithm of its peers' mean.
+    mean_ratio: float = 1.0
     excuse: float = 0.0
     # The steps whose requests it has just broken off, until it is known whether it crashed.
     lost: dict[Step, Loss] = field(default_factory=dict)

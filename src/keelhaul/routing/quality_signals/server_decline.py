@@ -16,9 +16,8 @@ MARGIN_FALL = 0.8
 # A large pool judges millions of outputs an hour, and those of one job share noise.
 THRESHOLD = 15.0
 OUT_S = 300.0
-# A server must do worse than the running mean of its peers by this much for each output.
-PEER_SLACK = 0.15
-PEER_RATE = 0.03
+# A server's mean likelihood ratio follows about this share of each new one.
+MEAN_RATE = 0.02
 
 
 def note_score(server: Server, predicted: float, judged: float) -> None:
@@ -29,7 +28,7 @@ def note_score(server: Server, predicted: float, judged: float) -> None:
 
 def note(server: Server, ratio: float) -> None:
     """`ratio` is the log-likelihood ratio of one output."""
-    server.mean_ratio += PEER_RATE * (ratio - server.mean_ratio)
+    server.mean_ratio += MEAN_RATE * (math.exp(ratio) - server.mean_ratio)
     server.decline = total if (total := server.decline + ratio - server.excuse) > 0 else 0.0
 
 
@@ -46,7 +45,8 @@ def review(now: float, model: ModelState) -> bool:
         return False
     total = sum([server.mean_ratio for server in servers])
     for server in servers:
-        server.excuse = max((total - server.mean_ratio) / (len(servers) - 1) + PEER_SLACK, 0.0)
+        # A sound server's ratios average 1. If its peers' average more, so would its own.
+        server.excuse = math.log(max((total - server.mean_ratio) / (len(servers) - 1), 1.0))
     worst, runner_up = heapq.nlargest(2, servers, key=lambda server: server.decline)
     stands_out = worst.decline > max(THRESHOLD / 2, 2 * runner_up.decline)
     if worst.decline > THRESHOLD:
