@@ -88,7 +88,8 @@ class Guests:
         self._pump()
 
     def send(self, number: int, orders: list[Order]) -> None:
-        self._by_number[number].write(framed(_encode(Orders(orders))))
+        if (link := self._by_number.get(number)) is not None:
+            link.write(framed(_encode(Orders(orders))))
 
     def tell_members(self, peers: dict[str, str]) -> None:
         if peers != self._members.peers:

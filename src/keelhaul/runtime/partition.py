@@ -26,7 +26,7 @@ from keelhaul.gateway.condition import Condition
 from keelhaul.jobs.problem import unavailable
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
-from keelhaul.leader.protocol import Notice
+from keelhaul.leader.protocol import Notice, Order
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers import requests
@@ -68,6 +68,7 @@ class Partition:
         self._now = asyncio.get_running_loop().time
         self._tasks = asyncio.TaskGroup()
         self._running = False
+        self._orders: dict[int, list[Order]] = {}
         self.replica = replica = disk.replica
         executor.restore(disk.learned)
         self.leader = leader = Leader(
@@ -220,10 +221,9 @@ class Partition:
             for event in self.replica.take_events():
                 self._handle(now, event)
             for connection, orders in self.leader.take_orders(now):
-                if connection == LOCAL:
-                    self._executor.receive(self._name, orders)
-                else:
-                    self.guests.send(connection, orders)
+                if not self._orders:
+                    asyncio.get_running_loop().call_soon(self._send_orders)
+                self._orders.setdefault(connection, []).extend(orders)
             self.path.review()
             self._commits.schedule(now)
         except Exception as error:
@@ -232,6 +232,15 @@ class Partition:
         # A follower's events come one cycle apart, so waiting for more would only delay its ack.
         if self.leader.shards:
             self._on_busy(now)
+
+    def _send_orders(self) -> None:
+        """Those of one turn of the loop go together, so that an executor judges jobs in a row."""
+        pending, self._orders = self._orders, {}
+        for connection, orders in pending.items() if self._running else ():
+            if connection == LOCAL:
+                self._executor.receive(self._name, orders)
+            else:
+                self.guests.send(connection, orders)
 
     def _handle(self, now: float, event: Event) -> None:
         if not isinstance(event, Applied):
