@@ -56,7 +56,9 @@ only in proportion. So the level drifted away. Points of misses against no score
 
 So an AUC of 0.7 is worth far more than the switch could keep. The separation now follows the traces that
 `validity.py` measures, and a histogram's error rate is trusted only as far as the scores are. A useless score then
-costs 0.2 points in the mean of 40 worlds. Single worlds range up to 1.5, most of which is noise.
+costs 0.2 points in the mean of 40 worlds. The real router still lost 1.0 and 1.2 in two worlds, because it kept
+the weights that its many words had learned from noise. Those now fade once the scores are discredited, and six worlds
+lost −0.5 to +0.5. Until then, for about 25,000 scores, a useless score costs 2.3 points in the mean and 7 at worst.
 
 | Wrong guess | What happened |
 | --- | --- |

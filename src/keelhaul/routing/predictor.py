@@ -138,6 +138,7 @@ class Predictor:
         self._declines.tick(now)
         self.voting.tick()
         self._validity.review()
+        self._calibration.review(self._models)
         self._shapes.clear()
         while self._ended:
             forecast = self._ended.popleft()

@@ -194,3 +194,13 @@ def test_time_is_worth_less_where_few_jobs_end_wrong():
         router.admit(0.0, task)
         costs.append(router.policy.time_cost(router.state.backlog.jobs[task]))
     assert costs[0] < 0.5 * costs[1]
+
+
+def test_what_a_useless_score_taught_is_forgotten(monkeypatch):
+    monkeypatch.setattr(validity, "LEARNING", 1000)
+    pool, gaps = scored_pool(0.0), []
+    for seconds in 15, 100:
+        pool.work(seconds)
+        easy, hard = (pool.router.state.predictor.forecast(job(text)) for text in ("easy", "hard"))
+        gaps.append(abs(easy.ease.mean - hard.ease.mean))
+    assert gaps[1] < 0.3 * gaps[0]

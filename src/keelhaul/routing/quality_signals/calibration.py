@@ -9,6 +9,7 @@ models and one for the model.
 """
 
 import math
+from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.regression import Regression
 from keelhaul.routing.statistics.score_scale import Estimate
-from keelhaul.routing.statistics.weight_table import CORRECTIONS, Table
+from keelhaul.routing.statistics.weight_table import CORRECTIONS, MARGINS, Table
 
 # The separation is a power of the trace times a factor, which is greater the wider the histogram's
 # bells are. The power is low because reading a score as too weak costs more than the reverse.
@@ -42,6 +43,11 @@ UNTRUSTED, TRUSTED = 0.3, 1.2
 # Until then, each output draws its model's level back toward its scale's with this precision.
 ANCHORING = 0.2
 LEVEL_RATE = 0.05
+# What useless scores taught is noise. It fades over this many reviews, since jobs in flight go on
+# teaching it, unless verdicts have taught as well: enough to give a correction this precision.
+FADING_REVIEWS = 40
+KEPT_A_REVIEW = 0.9
+MEASURED = 100.0
 # Each correction's size for a weight of 1. They are in a score's deviations, and in log-odds for a
 # unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
@@ -67,6 +73,16 @@ class Calibration:
         # By model: the separation before it is kept in its range, and the mean learned margin.
         self._separations: dict[int, float] = {}
         self._levels: dict[int, float] = {}
+        self._fading = 0
+
+    def review(self, models: Sequence[ModelState]) -> None:
+        separation = max([model.scale.separation for model in models], default=0.0)
+        if separation > TRUSTED:
+            self._fading = FADING_REVIEWS
+        elif self._fading and 0 < separation < UNTRUSTED:
+            self._fading -= 1
+            if self._regression.precisions[self._positions(0).separation[0]] < MEASURED:
+                self._regression.fade(MARGINS, KEPT_A_REVIEW)
 
     def correct(self, model: ModelState, trace: float) -> None:
         positions, estimate = self._positions(model.position), model.scale.estimate

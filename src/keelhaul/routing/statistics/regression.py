@@ -11,7 +11,14 @@ import msgspec
 import numpy as np
 
 from keelhaul.routing.statistics.effects import Effect, Lesson
-from keelhaul.routing.statistics.weight_table import CEILING, TABLE_SIZE, TOPICS, Positions, Table
+from keelhaul.routing.statistics.weight_table import (
+    CEILING,
+    TABLE_SIZE,
+    TOPICS,
+    Positions,
+    Region,
+    Table,
+)
 
 # By model: what a job's words predicted for that model alone.
 Topics = dict[int, float]
@@ -161,6 +168,13 @@ class Regression:
 
     def restore(self, saved: SavedRegression) -> None:
         self._add(*self._unpack(saved.evidence))
+
+    def fade(self, regions: Sequence[Region], kept: float) -> None:
+        """Draw weights toward 0, but leave them as hard to move as they were."""
+        for region in regions:
+            part = slice(region.start, region.start + region.size)
+            self._means[part] *= kept
+            self._sparse_means[part] *= kept
 
     def forget(self, positions: Positions) -> None:
         self.precisions[positions] = self._prior[positions]

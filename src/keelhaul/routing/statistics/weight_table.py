@@ -41,6 +41,8 @@ CORRECTIONS = Region(18433, 2048, 1.0, 0.02, 0.0002)
 WORDS = Region(20481, 16381, 0.003, 0.002, 0.0003)
 # A word's effect on one model.
 TOPICS = Region(36862, 32749, 1.0, 0.001, 0.0003)
+# The regions whose weights add up to a margin.
+MARGINS = (OVERALL, MODELS, KINDS, DETAILS, GROUPS, PAIRS, WORDS, TOPICS)
 _NAMED = (MODELS, KINDS, DETAILS, GROUPS, PAIRS, RATES, CORRECTIONS)
 _REGIONS = (OVERALL, *_NAMED, WORDS, TOPICS)
 _SIZES = [region.size for region in _REGIONS]
