@@ -101,3 +101,10 @@ Without scores, labels take 8% off the misses. Learning a separation for each mo
 nothing measurable.
 
 The aim of 0.88 is beyond what the stand-in gets from the whole truth.
+
+## What is left
+
+With labels, the real router missed 0.96 times as many jobs as 0.3.0 at the median of six tuning worlds, from 0.89 to
+1.05, in 0.91 of the time. With no scores and no labels it missed 1.02 times as many in ten worlds, in 0.97 of the time.
+Half of that is the price of the time, and no constant was found to explain the rest. The prices' width and speed were then
+put back as they had been, for about 0.4%.

@@ -7,7 +7,7 @@ matter only to someone who changes the router.
 
 | Signal | How it is read | How its worth is found |
 | --- | --- | --- |
-| A score | By its rank among its model's scores, as noise plus `d` if the output is right | Agreement and labels measure `d`. Until then it is 2 or more, by the scores' histogram, and 0.4 for `logprobs`. Scores that after 28,000 outputs show no trace of the steps' difficulty are ignored. |
+| A score | By its rank among its model's scores, as noise plus `d` if the output is right | `d = trace^0.3 × (3 + 2 × (the histogram's d − 1))`, up to 2 or 1.1 times the histogram's, and up to 0.5 for `logprobs`. Two clear bells need no [trace](random-worlds.md#weak-scores). Agreement and labels add a correction. |
 | Agreement | Final answers are compared: a marked answer, a choice, a short reply, a closing number, or JSON less its prose | It is used for a kind of step once most outputs have an answer and attempts agree well above chance (κ > 0.25). Prose and code do not qualify. |
 | Length | Wrong outputs often run long | Scores, agreement and labels |
 | A `feedback` label | The job is judged again from its record, and the error is passed back to its steps | It teaches `harm` and `repair` by kind, error rates, `d`, and each model's good topics. A tenant's labels are ignored while they are all of one kind. |
@@ -28,10 +28,11 @@ A request has `r` predicted tokens left, revised as it streams, and its model's 
 It outlasts a usual one with chance `h = r / (r + u)`. For a model with `c` slots:
 
     load  = 2 × Σ h, over its running and waiting steps
-    price = (floor + level × exp((load − c) / (0.12 c + √c) − 0.3)) / a usual step's seconds
+    price = (floor + level × exp((load − target) / (0.12 c + √c))) / a usual step's seconds
             + the delay to its neighbours on a server
 
-`level` drifts until the model is just kept full. `floor` rises with the pool's queue, so second
+`level` drifts until the load is at `target = c + 0.6 √c × ln(level / (2 × a step's cost of waiting)) / 1.7`,
+which stays within `0.6 √c` of `c` and above `0.95 c`, and rises to `1.1 c` as the whole pool fills. `floor` rises with the pool's queue, so second
 attempts give way to waiting jobs. The wait for a slot is predicted from the same tokens.
 
 ## Silent requests

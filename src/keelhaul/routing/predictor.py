@@ -26,14 +26,14 @@ from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import SavedRegression
 from keelhaul.routing.statistics.weight_table import MODELS, Table
 
-FORMAT = 9
+FORMAT = 10
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
 # Lengths are seen clearly, so fewer jobs will do for them.
 CONCLUDED_LENGTHS = 4
 # The chance that a job ends wrong: at first, and at the least and most that time is valued by.
-LEAST_RISK, FIRST_RISK, MOST_RISK = 0.06, 0.16, 0.21
+LEAST_RISK, FIRST_RISK, MOST_RISK = 0.06, 0.16, 0.18
 RISK_RATE = 0.005
 
 
@@ -44,6 +44,7 @@ class _Shared(msgspec.Struct, array_like=True):
     scales: dict[str, score_scale.News]
     traces: Traces
     histories: Histories
+    variances: Variances
 
 
 class _Saved(msgspec.Struct):
@@ -144,8 +145,9 @@ class Predictor:
             forecast = self._ended.popleft()
             words = forecast.features.words
             self.quality.regression.conclude(words, forecast.ease, forecast.topics)
+            self.lengths.follow_variances(forecast.size)
             if len(self._ended) < CONCLUDED_LENGTHS:
-                self.lengths.conclude(words, forecast.size)
+                self.lengths.regression.conclude(words, forecast.size)
 
     def _calibrate(self) -> None:
         score_scale.calibrate([model.scale for model in self._models])
@@ -160,7 +162,7 @@ class Predictor:
         traces, histories = self._validity.share(), self._declines.share()
         if lengths or quality or news or traces.count or any(histories):
             return msgspec.msgpack.encode(
-                _Shared(FORMAT, lengths, quality, news, traces, histories)
+                _Shared(FORMAT, lengths, quality, news, traces, histories, self.lengths.variances)
             )
         return None
 
@@ -170,6 +172,7 @@ class Predictor:
             return
         self.lengths.regression.absorb(shared.lengths)
         self.quality.regression.absorb(shared.quality)
+        self.lengths.adopt(shared.variances)
         self._validity.absorb(shared.traces)
         self._declines.absorb(shared.histories)
         for model in self._models:

@@ -1,6 +1,9 @@
+import random
 from itertools import permutations
 
 import numpy as np
+import pytest
+from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.regression import Regression
@@ -24,3 +27,13 @@ def test_twelve_cells_that_pool_their_evidence_settle_on_the_truth():
             routers[listener].absorb(news[teller])
     for router in routers:
         assert abs(router.job_mean(topics[0][0]) - router.job_mean(topics[1][0]) - 1) < 0.5
+
+
+def test_a_router_with_no_jobs_of_its_own_learns_how_much_lengths_vary():
+    busy, idle = ScriptedPool(models(4, 16)), ScriptedPool(models(4, 16))
+    busy.length = lambda attempt: random.Random(attempt.task.id).choice((5, 100))
+    for _ in range(60):
+        busy.run(1, 10, steps=3)
+        idle.router.absorb(idle.now, busy.router.share(busy.now) or b"")
+    measured, adopted = (pool.router.state.predictor.lengths.variances for pool in (busy, idle))
+    assert adopted.job == pytest.approx(measured.job, rel=0.1) and adopted.job > 1

@@ -14,7 +14,7 @@ from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Positions, Table
+from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Table
 
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02
@@ -30,20 +30,29 @@ class Variances(msgspec.Struct):
     step: float = 0.4
     job: float = 0.4
     model: float = 0.03
+    # How many jobs they rest on.
+    jobs: int = 0
 
 
 class Lengths:
     def __init__(self, table: Table) -> None:
         self.regression = Regression(LENGTH_PRIOR, table)
         self.variances = Variances()
+        self._jobs = 0
 
     def size(self, features: Features) -> Effect:
         mean = self.regression.job_mean(features.words)
         return Effect(mean, self.variances.job, self.variances.model)
 
-    def conclude(self, words: Positions, size: Effect) -> None:
+    def adopt(self, variances: Variances) -> None:
+        """Take another router's, until this one has seen enough jobs of its own."""
+        if self._jobs < 1 / JOB_RATE and variances.jobs > self.variances.jobs:
+            self.variances = variances
+
+    def follow_variances(self, size: Effect) -> None:
         variances = self.variances
-        self.regression.conclude(words, size)
+        self._jobs += 1
+        variances.jobs += 1
         if size.own:
             variances.job = _follow(variances.job, size.mean - size.prior_mean, size.variance)
         for mean, variance in size.own_parts():

@@ -39,6 +39,7 @@ PRIOR_COUNT = 1000
 # must not be, because predictions follow the latest ranks.
 MEAN_RATE = 0.05
 SLOW_RATE = 0.002
+VARIANCE_RATE = 0.02
 # A job's mean rank so far is shrunk as if it had this many more, all of 0.
 JOB_SHRINKAGE = 2
 # A rank moves by about this much for each deviation of a score's noise.
@@ -126,7 +127,7 @@ class Validity:
         fresh.rank_by_length += rank * length
         fresh.squared_length += length * length
         rank -= RANK_A_DEVIATION * self._length_bias * length
-        self._variance += SLOW_RATE * (predicted * predicted + 1e-9 - self._variance)
+        self._variance += VARIANCE_RATE * (predicted * predicted + 1e-12 - self._variance)
         predicted /= math.sqrt(self._variance)
         weight = density(model.scale.expected_margin) / USUAL_DENSITY
         fresh.squared_weight += weight * weight
