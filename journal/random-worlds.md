@@ -106,5 +106,5 @@ The aim of 0.88 is beyond what the stand-in gets from the whole truth.
 
 With labels, the real router missed 0.96 times as many jobs as 0.3.0 at the median of six tuning worlds, from 0.89 to
 1.05, in 0.91 of the time. With no scores and no labels it missed 1.02 times as many in ten worlds, in 0.97 of the time.
-Half of that is the price of the time, and no constant was found to explain the rest. The prices' width and speed were then
-put back as they had been, for about 0.4%.
+Half of that is the price of the time, and no constant was found to explain the rest. Wider and slower prices, as before, gained
+0.4% there, which is within the noise, and gave a tenth more wrong answers in a small pool with agreement.

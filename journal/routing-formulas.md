@@ -28,7 +28,7 @@ A request has `r` predicted tokens left, revised as it streams, and its model's 
 It outlasts a usual one with chance `h = r / (r + u)`. For a model with `c` slots:
 
     load  = 2 × Σ h, over its running and waiting steps
-    price = (floor + level × exp((load − target) / (0.12 c + √c))) / a usual step's seconds
+    price = (floor + level × exp((load − target) / (0.1 c + √c))) / a usual step's seconds
             + the delay to its neighbours on a server
 
 `level` drifts until the load is at `target = c + 0.6 √c × ln(level / (2 × a step's cost of waiting)) / 1.7`,

@@ -59,13 +59,14 @@ def test_the_patterns_of_three_answers_add_up_to_certainty(repeat):
 
 @pytest.mark.parametrize("repeats_itself", [False, True])
 def test_agreement_sends_the_doubtful_steps_to_the_strongest_model(repeats_itself):
-    wrong = {}
-    for side_requests in (False, True):
-        pool = QuizPool(quiz_models(side_requests=side_requests))
+    # One seed's ratio varies by about 0.08.
+    wrong = {False: 0.0, True: 0.0}
+    for seed, side_requests in itertools.product((1, 2, 3), (False, True)):
+        pool = QuizPool(quiz_models(side_requests=side_requests), seed)
         pool.repeats_itself = repeats_itself
         pool.work(60)
         tasks, requests = pool.work(200)
-        wrong[side_requests] = pool.share_wrong(tasks)
+        wrong[side_requests] += pool.share_wrong(tasks)
         assert any(reasons(requests)[reason] for reason in SIDE) == side_requests
     assert wrong[True] < 0.8 * wrong[False]
     steps = [task.results[0] for task in tasks]

@@ -19,7 +19,7 @@ FIRST_PRICE = 0.005
 MOST_PRICE = 0.5
 # A width is the backlog that multiplies a price by e. It is this share of the slots, plus a
 # multiple of their square root.
-WIDTH = 0.12
+WIDTH = 0.1
 ROOT_WIDTH = 1.0
 # A model's load swings by about this many times the root of its slots, and the load to settle at is
 # at most this many swings from full. Nor does it leave more than this share of the slots idle.
@@ -33,7 +33,7 @@ WAITING_COST = 2.0
 NEARLY_FULL = 0.9
 FULL_BACKLOG = 0.1
 # Under a backlog of one width, a price grows by a factor of e in this many steps' time.
-SETTLING_STEPS = 2.0
+SETTLING_STEPS = 1.7
 # The share of a full server's time for a token that is due to the other requests on it.
 CROWDING = 0.4
 HASTE_RATE = 0.02
