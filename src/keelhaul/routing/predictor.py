@@ -145,9 +145,8 @@ class Predictor:
             forecast = self._ended.popleft()
             words = forecast.features.words
             self.quality.regression.conclude(words, forecast.ease, forecast.topics)
-            self.lengths.follow_variances(forecast.size)
             if len(self._ended) < CONCLUDED_LENGTHS:
-                self.lengths.regression.conclude(words, forecast.size)
+                self.lengths.conclude(words, forecast.size)
 
     def _calibrate(self) -> None:
         score_scale.calibrate([model.scale for model in self._models])

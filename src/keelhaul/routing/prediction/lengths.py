@@ -14,7 +14,7 @@ from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import bounded
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Table
+from keelhaul.routing.statistics.weight_table import LENGTH_PRIOR, OVERALL, Positions, Table
 
 GUESSED_LOG_TOKENS = math.log(100)
 STEP_RATE = 0.02
@@ -49,8 +49,9 @@ class Lengths:
         if self._jobs < 1 / JOB_RATE and variances.jobs > self.variances.jobs:
             self.variances = variances
 
-    def follow_variances(self, size: Effect) -> None:
+    def conclude(self, words: Positions, size: Effect) -> None:
         variances = self.variances
+        self.regression.conclude(words, size)
         self._jobs += 1
         variances.jobs += 1
         if size.own:

@@ -27,7 +27,7 @@ MOST_MARGIN = 3.2
 # The part of a step's noise that all models share. Scores cannot tell it from a model's skill.
 SHARED_NOISE = 0.4
 # Until scores say otherwise, long jobs and the longer steps of a job are taken to be harder.
-SIZE_SLOPE = -0.09
+SIZE_SLOPE = -0.15
 BULK_SLOPE = -0.18
 # Steps whose log lengths vary less than this within a job are taken to be one task, repeated.
 REPEATED_VARIANCE = 0.05
