@@ -54,7 +54,7 @@ A chunk costs about 0.7 ms of CPU over all nodes, which is too much for 5,000 st
 | **Turns, only past 800 reads a second** | 28 ms | 440 ms | 10,000 |
 
 None meets the aim of 50 ms at 5,000 streams. The next thing to try is one poll for all of a node's watchers, which would take
-the cost of each stream off the leader.
+the cost of each stream off the leader. [That was built](draft-feed.md).
 
 ## Skipping in the simulator
 

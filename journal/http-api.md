@@ -27,6 +27,26 @@ connections and to answer malformed HTTP as a problem. Most of what remains is a
 Later the dispatcher's own table of paths gave way to aiohttp's `UrlDispatcher`, used without `Application`. Timed
 alone on a crowded machine, it takes 3.1 µs for a fixed path and 6.8 µs for one with an id, against 0.6 and 4.1.
 
+In a real node, finding the route and parsing the URL take about 12 µs a step, or 0.3%, so aiohttp's router stays.
+
+## What each interface costs
+
+`benchmarks/api/job_cost.py`: a real node's CPU for a whole one-step job, in ms, as the median of three rounds on a busy machine.
+
+| input | job, wait | job, events | chat | live chat | response | live response |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 KB | 2.2 | 2.5 | 2.3 | 2.7 | 2.1 | 2.4 |
+| 100 KB | 3.5 | 4.0 | 3.5 | 3.6 | 3.4 | 3.9 |
+| 100 KB in 201 messages | 4.7 | 5.3 | 4.8 | 5.2 | 5.4 | 5.3 |
+| 2 MB | 33 | 33 | 29 | 29 | 31 | 30 |
+
+We expected chats to cost more, since they decode a body twice. They do not, and the cost grows by about 14 µs a KB throughout.
+
+One waste did show: every event stream and chat took a read index, and unpacked and rendered its job, every 10 s, only to send a heartbeat.
+A fresh replica now says that there is no news. Beyond that the API's cost was not lowered. At a node's usual 84 requests a second, a request
+takes about 0.9 ms against 0.1 in a tight loop, because each finds its code gone from the caches. No function of ours has over 20 µs of a
+step, and taking out its timers and layers of coroutines would save about 1%.
+
 ## llhttp without aiohttp: built, and dropped
 
 At ten times capacity a busy reply took 407 ms at p99, against a target of 25. So we built a server of our

@@ -175,6 +175,52 @@ A batched stream needs a new connection, whose handshake and wait to be accepted
 connection is made ahead. With that turned on for half the servers of one `token-chunks` run at a twelfth of the scale, the time from sending to
 the reply's first byte had a p99 of 25, 66 and 31 ms against 39, 135 and 54, and half the median. The full-scale gap was not measured.
 
+## Fifth round: sockets of our own, built and dropped
+
+The aim was half of what streams cost in a real node. **It was missed: they cost about 5% less.**
+
+py-spy, which does not stop the process, lost a tenth of its stacks and all of the kernel's time. So we sampled the loop's thread from a
+CPU-time signal, which charges a system call to the Python function that made it. Two nodes at 85 jobs a second, on a crowded machine,
+with the versions running at once. µs a step, at 1.3 requests a step:
+
+| | before | own sockets |
+| --- | --- | --- |
+| The loop itself, with its reads and `epoll` | 378 | 162 |
+| `backends/`, with its own system calls | 709 | 809 |
+| of that, sweeps | 165 | 117 |
+| of that, the kernel's reads and `epoll` | | 203 |
+| The whole step | 4,050 | 3,861 |
+
+Another 85 of that difference is [the collector](garbage-collection.md). The new transport (`ca02bfe`) had one edge-triggered
+`epoll` set, read every 4 ms, with TLS in memory and no task for a connection. Then it ran against the loop's transports with the
+same other changes, three times in turn on a quiet machine. CPU ms a step:
+
+| | the loop's transports | own sockets |
+| --- | --- | --- |
+| `today` | 3.01, 3.08, 3.49 | 2.88, 3.11, 3.24 |
+| `token-chunks` on two nodes | 4.23, 3.95, 4.38 | 3.74, 3.99, 4.40 |
+
+Three or four percent, inside the noise, does not pay for 280 lines of plumbing and seeing each end 1.4 ms later. It also answers
+the question of a native reader. What is left of a chunk, about 11 µs, is mostly the kernel's, and all of the Python for chunks is 2% of a step.
+
+| also tried | result |
+| --- | --- |
+| Always batch, with the cheaper connections of our own | 1,163 µs a step in `backends/` against 872. A connection costs about 45 reads, and that is now the threshold. |
+| Put reads by unparsed until the sweep | 602, 609, 613 µs a request against 618, 610, 630 (`27875d2`). Dropped. |
+| Naps of 3 and 8 ms in place of 1 | 3.65 and 3.78 ms a step against 3.70. The log's thread ends each nap early. |
+| Hand outputs to the router at most every 12 ms | 2.86 ms a step against 3.08, for 9 ms more between steps. Like work must be bunched, not just wake-ups. |
+NAPS
+
+What stayed took a request from 663, 624 and 648 µs to 618, 610 and 630, side by side on one core:
+
+- **An ended stream is freed at once.** It used to wait for its place in the queue of sweeps, by when it had left the cache. That was the
+  60 µs of [the profile](cpu-limit.md#what-is-left). Streams now sit on a wheel of 24 groups.
+- **Sweeps every 0.72 s.** The router learns the time between them as a pause, and waits for four pauses or 3 s, so a second would
+  have delayed its doubts. Held-back bytes are dated by the kernel (`TCP_INFO`), where half a sweep was assumed.
+- A sweep that read a reset swallowed it, after which the transport saw a proper end. It now ends the attempt.
+
+Over https with a chunk for every token, a request still costs 6 to 7 ms on that machine, against 1.9 over http. It is the largest gap left.
+
 ## The code against real servers
 
 Ollama 0.24 was run with a small model. The others were read, in their source and bug reports.
