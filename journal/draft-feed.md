@@ -40,11 +40,12 @@ The rate is for one process, from when it is calm to when it is late.
 | A feed, 8,000 to 500 | 115, 69, 81 | 0.31, 0.19, 0.26; 2.4 to 2.9 |
 | 3,000 to 1,000 | 60, 49, 60 | 0.56, 0.47, 0.56; 1.5 to 1.7 |
 | 1,200 to 1,000 | 50, 31, 41 | 0.95, 0.93, 0.94; 2.1 |
-FINAL
+| **4,000 to 1,200** (`c7b2921`) | 53, 40, 33 | 0.57, 0.56, 0.49; 1.4 to 1.6 |
 
-The third and fourth rows cut short the streams that outlasted the measurement. A fixed 4,000 at the source and 8,000 at the client was
+The last three rows ended all streams at 45 s, after the last first token. The aim was met in two runs of three, and the gain over the first
+design is within its range: what is sure is that later text comes about a third sooner. A fixed 4,000 at the source and 8,000 at the client was
 tried first, on a crowded machine: the nodes filled, and a quarter of the jobs were refused.
 
 **At this size the limit is not the drafts.** Those streams mean 250 new jobs a second, each with three new connections, and the three
-workers are 75 to 95% busy even with the fewest drafts. A first token crosses about eight turns of such loops. The feed decides how
+workers are 72 to 95% busy even with the fewest drafts. A first token crosses about eight turns of such loops. The feed decides how
 the little that is left is spent, and we spend it on first tokens.

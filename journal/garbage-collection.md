@@ -7,7 +7,7 @@ scanned the whole heap every 5 to 10 minutes or after 256 MiB of growth. Both pa
 
 - The looks took 2 to 6% of a node's time (86 to 89 µs a step), and in steady running found nothing.
 - With 95,000 waiters on twelve nodes the p99 was 680 to 910 ms and leaders changed. [The suspect](cluster-benchmark.md)
-  was the scan after growth, and it is now confirmed. With one node's share of those waiters, about 8,000, a scan
+  was the scan after growth, and it is long enough. With one node's share of those waiters, about 8,000, a scan
   met 631,000 objects, took 0.81 s and freed none. An election takes 0.5 s of silence.
 
 ## Options
@@ -31,4 +31,14 @@ kind of client showed that every live chat left 29 objects behind, its request a
 attempt, and the attempt its job. They lived too long for a look at new objects to see. `tests/executor/test_no_cycles.py`
 now ends jobs in several ways with the collector off. Long polls, event streams and drafts left nothing.
 
-WAITERS
+## Measured
+
+Twelve nodes on a quiet machine with 8 waiters a job, from 22 to 40 s after a cold start, three runs in turn:
+
+| | waiting at the end | last token to client p99, ms | CPU ms a step | largest node, MiB |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 92,000 | 67, 63, 54 | 4.54, 4.42, 4.19 | 313 to 318 |
+| `c7b2921` | 87,000 | 75, 64, 71 | 4.16, 3.90, 3.74 | 325 to 330 |
+
+No leader changed. These runs ended before 0.3.0 had grown by 256 MiB. So they show that so many waiters are quick as long as nothing is
+scanned, and not that the scan is now avoided, which only `tests/runtime/test_garbage.py` shows.

@@ -44,8 +44,8 @@ We expected chats to cost more, since they decode a body twice. They do not, and
 
 One waste did show: every event stream and chat took a read index, and unpacked and rendered its job, every 10 s, only to send a heartbeat.
 A fresh replica now says that there is no news. Beyond that the API's cost was not lowered. At a node's usual 84 requests a second, a request
-takes about 0.9 ms against 0.1 in a tight loop, because each finds its code gone from the caches. No function of ours has over 20 µs of a
-step, and taking out its timers and layers of coroutines would save about 1%.
+takes about 1 ms against 0.1 in a tight loop, because each finds its code gone from the caches. No function in `api/` or `gateway/` has over 20 µs of a
+step, and taking out its timers and layers of coroutines would save about 1% by our estimate.
 
 ## llhttp without aiohttp: built, and dropped
 

@@ -200,16 +200,16 @@ same other changes, three times in turn on a quiet machine. CPU ms a step:
 | `today` | 3.01, 3.08, 3.49 | 2.88, 3.11, 3.24 |
 | `token-chunks` on two nodes | 4.23, 3.95, 4.38 | 3.74, 3.99, 4.40 |
 
-Three or four percent, inside the noise, does not pay for 280 lines of plumbing and seeing each end 1.4 ms later. It also answers
+Three or four percent, inside the noise, does not pay for some 250 lines of plumbing and seeing each end 1.4 ms later. It also answers
 the question of a native reader. What is left of a chunk, about 11 µs, is mostly the kernel's, and all of the Python for chunks is 2% of a step.
 
 | also tried | result |
 | --- | --- |
-| Always batch, with the cheaper connections of our own | 1,163 µs a step in `backends/` against 872. A connection costs about 45 reads, and that is now the threshold. |
+| Always batch, with the cheaper connections of our own | 1,163 µs a step in `backends/` against 872. |
 | Put reads by unparsed until the sweep | 602, 609, 613 µs a request against 618, 610, 630 (`27875d2`). Dropped. |
 | Naps of 3 and 8 ms in place of 1 | 3.65 and 3.78 ms a step against 3.70. The log's thread ends each nap early. |
 | Hand outputs to the router at most every 12 ms | 2.86 ms a step against 3.08, for 9 ms more between steps. Like work must be bunched, not just wake-ups. |
-NAPS
+| No naps at all | 3.05 against 3.08, on a host so crowded that events bunched by themselves. Not settled, so naps stay. |
 
 What stayed took a request from 663, 624 and 648 µs to 618, 610 and 630, side by side on one core:
 
@@ -219,7 +219,20 @@ What stayed took a request from 663, 624 and 648 µs to 618, 610 and 630, side b
   have delayed its doubts. Held-back bytes are dated by the kernel (`TCP_INFO`), where half a sweep was assumed.
 - A sweep that read a reset swallowed it, after which the transport saw a proper end. It now ends the attempt.
 
-Over https with a chunk for every token, a request still costs 6 to 7 ms on that machine, against 1.9 over http. It is the largest gap left.
+## What the headline leaves out
+
+Three nodes beside three of 0.3.0, at the same moment on a shared machine, one run each of 18 s. The router makes more requests a step
+than that of 0.3.0, so the last column is the fairer one for streams.
+
+| | steps a second | CPU ms a step, now; 0.3.0 | gap p99, ms | CPU ms a request |
+| --- | --- | --- | --- | --- |
+| `token-chunks` | 250 | 6.8; 6.0 | 32; 18 | 4.9; 4.7 |
+| `events` | 350 | 4.8; 4.7 | 30; 14 | 3.4; 3.8 |
+| `big-inputs` | 130 | 8.2; 7.3 | 13; 11 | 6.3; 6.0 |
+
+None is better than it was. The gap of 450 ms with a chunk for every token was seen at full scale, which was not run again.
+
+Over https with a chunk for every token, a request still costs 6 to 7 ms in `run.py` on a crowded machine, against 1.9 over http. It is the largest gap left.
 
 ## The code against real servers
 

@@ -12,7 +12,7 @@ from collections.abc import Sized
 # request. So a longer time would delay that.
 SWEEP_S = 0.72
 # A new connection costs as much CPU as this many reads.
-CONNECTION_COST_READS = 45
+CONNECTION_COST_READS = 30
 SECURE_CONNECTION_COST_READS = 200
 # A handshake also delays each step by round trips, which only a busy worker should pay.
 SECURE_FROM_STREAMS = 100
