@@ -1,5 +1,7 @@
 # Overload that lasts
 
+[One price for an overload](pricing-an-overload.md) has replaced the rule below.
+
 ## The problem
 
 [Queueing up to each deadline](overload.md) was chosen on a surge of 50 s, after which a calm works the

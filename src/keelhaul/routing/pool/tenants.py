@@ -12,11 +12,13 @@ from collections import Counter
 from keelhaul.admission.account import Account
 from keelhaul.routing.pool.work import RoutedJob
 
+# The part that goes by share falls with this power of the concentration of jobs, down to the least.
 LEAST_BY_SHARE = 0.1
 CONCENTRATION_POWER = 4.0
 # A tenant still counts as present for this long after its last job began.
 LATELY_S = 60.0
 LEAST_WORTH = 0.1
+# A refused job counts toward the concentration for about as long as it would have run.
 REFUSED_S = 30.0
 REQUEST_RATE = 0.05
 

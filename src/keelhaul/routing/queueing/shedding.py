@@ -21,13 +21,16 @@ LEAST_EXCESS = 0.15
 EXCESS_MEMORY_S = 3.0
 # After an overload, its age falls by a factor of e in this time.
 FORGETTING_S = 5.0
-# An overload of over this many pools' worth fills the queue sooner, so it is limited sooner.
+# An overload whose excess is more than this many times the pool's capacity fills the queue sooner,
+# so it is limited sooner.
 USUAL_EXCESS = 2.2
 # An overload is as likely as not to outlast a job's wait once it is this old, plus this part of the
-# job's deadline. The odds go with the first power of the age, and a job's charge with the second.
+# job's deadline.
 EVEN_AGE_S = 18.0
 EVEN_DEADLINE = 0.4
+# The odds of that rise with this power of the overload's age.
 AGE_POWER = 8.0
+# Until then, the part of a job's tokens that counts against the limit rises with this power.
 CHARGE_POWER = 1.5
 # Jobs with no deadline are promised that the limit spares them for this long.
 PROMISED_S = 60.0
@@ -37,14 +40,14 @@ HORIZON_S = 300.0
 # looser deadlines make time worth less, and draining at once would refuse even the shortest jobs.
 DRAIN_S = 22.0
 LEAST_DRAIN, MOST_DRAIN = 0.15, 0.45
-# The jobs for each slot that multiply the limit by e.
+# The limit falls by a factor of e when the queue grows by this many mean jobs for each slot.
 WIDTH = 0.25
 # The bounds on the logarithm of the limit over the mean job, so that it can always turn quickly.
 LEAST_LOG_LIMIT, MOST_LOG_LIMIT = -4.0, 1.0
 # New jobs keep this part of the pool even if the queue proves longer than was predicted.
 LEAST_ADMITTED = 0.45
-# The limit is higher for a tenant that has fewer jobs than this for each slot that it is assured
-# of: its logarithm, by this many times the shortfall.
+# A tenant that has fewer jobs than this for each of its assured slots gets a higher limit. The
+# logarithm rises by `FAVOUR` when it has room for as many jobs again.
 JOBS_A_SLOT = 1.6
 FAVOUR = 12.0
 # Jobs over the limit get this much work, whatever their length, for each token of those under it.
@@ -65,7 +68,7 @@ class Shedding:
         # The mean over the offers' tokens of 1 / deadline, times `mean_tokens`.
         self._urgency = 0.0
         self._age_s = 0.0
-        # The age, or more if the overload is steep: that at which a usual one is as far along.
+        # The age, counted faster while the overload is steeper than `USUAL_EXCESS`.
         self._depth_s = 0.0
         # Tokens: offered and refused since the last update, and refused or queued each second.
         self._offered = self._refused = self._excess = 0.0
