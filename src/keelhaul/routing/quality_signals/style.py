@@ -29,7 +29,7 @@ LEAST_DISTANCE = 0.3
 LEAST_RATIO = 3.0
 # Words come in sets, so chance moves a sample further than if they were independent: by up to this
 # much over its size.
-MOST_CHANCE = 30.0
+MOST_CHANCE = 70.0
 TOLD_S = 900.0
 
 
