@@ -1,5 +1,8 @@
 # Quality without a score
 
+The first design is recorded up to "Noticing a decline", which [another](worse-models.md) has replaced.
+[The second pass](#the-second-pass) has the bound, and what is in the router now.
+
 ## The problem
 
 Real servers send no score, so release 0.3.0 made no second attempts on them. On recorded text it
@@ -10,7 +13,7 @@ than all other knowledge together. They gave mean token probability an AUC of 0.
 output's length, shape and words 0.72 to 0.78. Agreement cut misses on chained GSM8K questions from
 34% to 24%, but drafts that ran in turn made jobs 1.6 times slower.
 
-`benchmarks/routing/signals.py` measures two signals on the tuning half of the recordings:
+An early `benchmarks/routing/signals.py` measured two signals on the tuning half of the recordings:
 
 | AUC for a right answer | GSM8K small | medium | MMLU-Pro small | medium |
 | --- | --- | --- | --- | --- |
@@ -118,3 +121,81 @@ Without that, none was found. Sending side requests to a doubted server made it 
 
 In the MMLU-Pro replay the worsened model gives the small one's very outputs. They then agree more,
 not less, and at 70% load nothing is named.
+
+## The second pass
+
+### The bound comes first
+
+The aim of 0.75 times the release's misses had been met on one row of four, and nobody knew whether the
+router or the data was at fault. `benchmarks/routing/signals.py` now solves a linear programme on the tuning
+half: each question gets a plan, within 95% of the slots and 1.15 times the time of the best single drafts.
+Its classifiers are trained on true labels, which no router has.
+
+| Misses, against the best single drafts | Prompt's words | Output's words | Agreement | The last two |
+| --- | --- | --- | --- | --- |
+| GSM8K, 30% load | 0.92 | 0.84 | 0.53 | 0.53 |
+| 50% | 0.86 | 0.87 | 0.69 | 0.68 |
+| 70% | 0.98 | 0.89 | 0.88 | 0.84 |
+| MMLU-Pro, 30% | 0.98 | 0.98 | 0.97 | 0.96 |
+| 50% | 1.01 | 0.99 | 1.00 | 0.99 |
+| 70% | 1.00 | 0.99 | 0.99 | 0.98 |
+
+GSM8K has only 660 questions here, so its figures are good to about 0.05.
+
+- **0.75 cannot be had on MMLU-Pro, nor on GSM8K at 70% load, by any of these signals.** The median of the
+  benchmark's four rows is bounded at about 0.9.
+- **A classifier on the output's words was not built.** It has an AUC of 0.65 to 0.72, but adds 0 to 0.04 to
+  agreement. It could only be trained where answers are compared, which is where it is not needed.
+- **Overlap between drafts was not built.** Its AUC is 0.56 to 0.74, and [it follows a model's family](worse-models.md#what-prose-can-show).
+- What does matter on MMLU-Pro is length. Giving the large model the questions that it answers briefly took
+  the misses of single drafts at 70% load from 54% to about 50%, and the release does that already.
+
+### What was wrong with the first design
+
+| Fault | How it showed | Repair |
+| --- | --- | --- |
+| The share of outputs with an answer was split among three weights, and only two were read. | 0.71 where the truth was 1, so every second draft was underrated. | The model's weight learns only the remainder. |
+| A model was taken to repeat itself until shown otherwise, and was then not asked twice. | 0.5 to 0.6 where the truth was under 0.2. | The prior is 0.3, and one text twice counts as 12 equal answers. |
+| Second answers that were asked for because the first ran long taught that model's margin. | The margin and the length slope pushed each other up. A model that is right 87% of the time was put at 93 to 95%, pairs stopped, and misses went from 0.83 to 0.95. | Only pairs that were planned from the start teach margins. |
+| Time was almost free for short jobs. | 1.22 times the release's job time at 30% load. | Compared steps pay 0.011 for each usual step's time. |
+| Every lesson rebuilt the posterior six times. | 4.3 times the release's CPU for a step. | Margins are rounded to fifths and the arithmetic is cached. Lessons are sampled. |
+
+The price of time is a trade. These are means over eight pools and loads, with noise of about 0.02:
+
+| Cost of a step's time | Misses | Job time |
+| --- | --- | --- |
+| 0 | 0.78 | 1.14 |
+| 0.01 | 0.76 | 1.09 |
+| 0.02 | 0.81 | 1.04 |
+
+Tried and dropped, each a few lines: a higher chance that wrong answers coincide (0.84 against 0.81); looking
+two answers ahead, so that a cheap third draft is tried before a strong one (0.73 against 0.75, within noise);
+and discounting pairs that often disagree (on MMLU-Pro the same misses in 1.09 times the time, not 1.19, but it
+would also discount a weak model beside a very good one, and the two cases look alike). Audits on full models
+were closed for real steps before they ended. A controller that holds job time at 1.15 was not tried: it needs
+an estimate of what the release would have taken.
+
+### Where it stands
+
+`benchmarks/routing/text_pools.py`, from a cold start, one seed, as ratios to the release. Questions recur in
+the replay, so the router can memorise the hard ones. A blind job shows other questions than it asks.
+
+| Pool and load | Misses | Job time | Blind: misses | Job time |
+| --- | --- | --- | --- | --- |
+| GSM8K, 15% | 0.64 | 1.04 | 0.62 | 1.08 |
+| 30% | 0.63 | 1.11 | 0.68 | 1.14 |
+| 30%, twelve routers | 0.63 | 1.05 | | |
+| 50% | 0.73 | 1.18 | 0.75 | 1.21 |
+| 70% | 0.89 | 1.13 | 0.91 | 1.15 |
+| GSM8K with models that repeat themselves, 30% | 0.57 | 0.97 | 0.82 | 1.02 |
+| MMLU-Pro likewise, 50% | 1.01 | 0.98 | | |
+
+So where the strong model is scarce, much of the gain is memory, and fresh questions would not give it.
+
+FULLTABLE
+
+On real processes (`real_text.py`: three nodes, 24 replaying servers, 30% load, both versions at once, 2,093
+jobs), 19.1% were missed against 29.0%, in 6.86 s against 6.19 s. The middle model then got worse. It was named
+in `/v1/status` after 11 s, and two minutes later 23.7% were missed against 69.7%.
+
+REALMODELS

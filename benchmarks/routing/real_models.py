@@ -2,7 +2,7 @@
 
     python benchmarks/routing/real_models.py SMALL.gguf MEDIUM.gguf LARGE.gguf
 
-It needs `llama-server` on the PATH, compiled for the machine, and takes 22 minutes.
+It needs `llama-server` on the PATH, compiled for the machine, and takes 15 minutes.
 `--keelhaul` runs another release's command on the same jobs.
 """
 
@@ -22,8 +22,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import fmean
 
-# Each model's slots and threads.
-MODELS = {"small": (2, 1), "medium": (4, 2), "large": (2, 1)}
+# Each model's servers. One has two slots and one thread, since threads stall on a shared machine.
+MODELS = {"small": 1, "medium": 2, "large": 1}
+# The largest operands.
+SUMS = {"easy": (25, 9), "hard": (99, 19)}
 DEADLINE_S = 20
 
 
@@ -53,13 +55,15 @@ def start(stack, command, ready_url):
 def start_pool(stack, options):
     api, folder = free_port(), Path(stack.enter_context(tempfile.TemporaryDirectory()))
     config = f'[[nodes]]\nname = "a"\napi = "127.0.0.1:{api}"\npeer = "127.0.0.1:{free_port()}"\n'
-    for (name, (slots, threads)), file in zip(MODELS.items(), options.files, strict=True):
-        port = free_port()
-        flags = f"--port {port} -np {slots} -t {threads} -c {1024 * slots} --poll 0".split()
-        start(stack, ["llama-server", "-m", file, *flags], f"http://127.0.0.1:{port}/health")
+    for (name, servers), file in zip(MODELS.items(), options.files, strict=True):
+        urls = [f"http://127.0.0.1:{free_port()}" for _ in range(servers)]
+        for url in urls:
+            flags = f"--port {url.rpartition(':')[2]} -np 2 -t 1 -c 2048 --poll 0".split()
+            start(stack, ["llama-server", "-m", file, *flags], f"{url}/health")
+        listed = json.dumps([f"{url}/v1" for url in urls])
         config += (
-            f'[[models]]\nname = "{name}"\nservers = ["http://127.0.0.1:{port}/v1"]\n'
-            f'slots = {slots}\ncontext_tokens = 1024\nquality = "{options.quality}"\n'
+            f'[[models]]\nname = "{name}"\nservers = {listed}\n'
+            f'slots = 2\ncontext_tokens = 1024\nquality = "{options.quality}"\n'
         )
     (folder / "keelhaul.toml").write_text(config)
     command = [options.keelhaul, "up", "--config", folder / "keelhaul.toml", "--data", folder / "d"]
@@ -67,9 +71,9 @@ def start_pool(stack, options):
     return f"http://127.0.0.1:{api}"
 
 
-def ask(url, number):
+def ask(url, number, largest):
     rng, started = random.Random(number), time.monotonic()
-    a, b = rng.randint(12, 99), rng.randint(3, 19)
+    a, b = rng.randint(12, largest[0]), rng.randint(3, largest[1])
     sign, truth = rng.choice([("+", a + b), ("-", a - b), ("*", a * b)])
     schema = {"properties": {"answer": {"type": "integer"}}, "required": ["answer"]}
     step = {
@@ -97,13 +101,14 @@ def main():
     parser.add_argument("files", nargs=3)
     parser.add_argument("--keelhaul", default=Path(sys.executable).with_name("keelhaul"))
     parser.add_argument("--quality", default="none")
-    parser.add_argument("--jobs", type=int, default=1400, help="the first third only warm up")
-    parser.add_argument("--rate", type=float, default=1.1, help="jobs a second")
+    parser.add_argument("--sums", choices=SUMS, default="easy")
+    parser.add_argument("--jobs", type=int, default=800, help="the first third only warm up")
+    parser.add_argument("--rate", type=float, default=0.9, help="jobs a second")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(200) as clients:
         url, asked, gaps = start_pool(stack, options), [], random.Random(0)
         for number in range(options.jobs):
-            asked.append(clients.submit(ask, url, number))
+            asked.append(clients.submit(ask, url, number, SUMS[options.sums]))
             time.sleep(gaps.expovariate(options.rate))
         hits, times, routes = zip(*[job.result() for job in asked[len(asked) // 3 :]], strict=True)
     print(f"{100 - 100 * fmean(hits):.1f}% missed, mean {fmean(filter(None, times)):.2f} s")

@@ -155,6 +155,8 @@ class Declines:
                 self._cases[model.name] = _Case(starts[best], before[best], fall, now)
                 model.degradation.is_degraded = True
                 model.degradation.markdown = MARGIN_A_FALL * fall
+                for server in model.servers:
+                    server.decline = 0.0
 
     def _follow(
         self, now: float, model: ModelState, starts: list[float], recent: Sums, loadings: Sums
