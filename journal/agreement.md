@@ -170,8 +170,8 @@ The price of time is a trade. These are means over eight pools and loads, with n
 
 Tried and dropped, each a few lines: a higher chance that wrong answers coincide (0.84 against 0.81); looking
 two answers ahead, so that a cheap third draft is tried before a strong one (0.73 against 0.75, within noise);
-and discounting pairs that often disagree (on MMLU-Pro the same misses in 1.09 times the time, not 1.19, but it
-would also discount a weak model beside a very good one, and the two cases look alike). Audits on full models
+and discounting pairs that often disagree (on MMLU-Pro the same misses in 1.08 times the time, not 1.19, but
+with so few comparisons a worse model was named in 45 s or never, not 15 s). Audits on full models
 were closed for real steps before they ended. A controller that holds job time at 1.15 was not tried: it needs
 an estimate of what the release would have taken.
 
@@ -192,10 +192,31 @@ the replay, so the router can memorise the hard ones. A blind job shows other qu
 
 So where the strong model is scarce, much of the gain is memory, and fresh questions would not give it.
 
-FULLTABLE
+`compare.py text --size full`, warm, on the tuning halves. Rivals had two rounds of tuning.
+
+| Case | Misses, % | Ratio | Best rival, % | Job time | Requests a step | CPU for a step |
+| --- | --- | --- | --- | --- | --- | --- |
+| GSM8K, 30% load | 19.0 | 0.66 | 27.9 | 1.10 | 2.08 | 3.9 |
+| GSM8K, 70% | 32.0 | 0.90 | 35.9 | 1.13 | 1.32 | 1.9 |
+| GSM8K, `worse` | 45.7 | 0.80 | 47.7 | 1.09 | 1.22 | 2.3 |
+| MMLU-Pro, 30% | 40.8 | 1.02 | 41.5 | 1.15 | 1.28 | 2.5 |
+| MMLU-Pro, 70% | 49.8 | 1.02 | 53.1 | 1.16 | 1.36 | 2.0 |
+| MMLU-Pro, `worse` | 56.9 | 1.01 | 59.5 | 1.01 | 1.23 | 2.1 |
+
+The release's CPU was measured at another time on a busy machine, so those ratios are rough.
+
+**On MMLU-Pro the router is slightly worse than the release, and slower.** With comparisons switched off it had
+1.03 times the misses, and 1.00 once every job taught lengths, not four in half a second. Comparisons then added
+about 0.01 and a seventh of the job time. The large model is taken to be right over 90% of the time, where the
+truth is 71%, and nothing without labels says otherwise.
 
 On real processes (`real_text.py`: three nodes, 24 replaying servers, 30% load, both versions at once, 2,093
 jobs), 19.1% were missed against 29.0%, in 6.86 s against 6.19 s. The middle model then got worse. It was named
 in `/v1/status` after 11 s, and two minutes later 23.7% were missed against 69.7%.
 
-REALMODELS
+### Real models again
+
+With llama.cpp compiled for the machine, the sums of the first attempt again showed no gain: 48.9% missed
+against the release's 49.7%, of 934 jobs each, run at once. Other work slowed the servers until the pool was full,
+so both sent a fifth of the jobs to the 135M model, which is never right, and few slots were spare.
+

@@ -5,7 +5,7 @@
 [The first detector](agreement.md#noticing-a-decline) ran a CUSUM against the router's own predictions, then
 let the model's weight move and named it if that had fallen. So it depended on how learning happened to go. It
 named nothing in either `worse` replay of text, and nothing in three scored worlds from a cold start. It named a
-sound model in one of four steady runs of `library`, and each router judged alone. It is on main up to `0bf8318`.
+sound model in one of four steady runs of `library`, and each router judged alone. It is on main before `0bf8318`.
 
 ## The design
 
@@ -33,7 +33,8 @@ Compare each model with its own past, on plain sums that need no prediction.
 | A fixed slack between a server and its peers | A bad server of a strong model was missed in two worlds of three. Now a server is excused the logarithm of its peers' mean likelihood ratio, and is named in 10 to 40 s, as before. |
 
 A model that seems worse soon gets no work, which also ends the evidence. So a quarter of its allowance for
-audits is saved, and spent at 0.7 of the threshold.
+audits is saved, and spent at 0.7 of the threshold. Over a model's life audits stay under 2%, but in the minutes
+around a fault they reached 4.5% of its requests.
 
 ## Results
 
