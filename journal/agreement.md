@@ -206,7 +206,8 @@ So where the strong model is scarce, much of the gain is memory, and fresh quest
 The release's CPU was measured at another time on a busy machine, so those ratios are rough.
 
 **On MMLU-Pro the router is slightly worse than the release, and slower.** With comparisons switched off it had
-1.03 times the misses, and 1.00 once every job taught lengths, not four in half a second. Comparisons then added
+1.03 times the misses, and 1.00 once every job taught lengths, not four in half a second. It is now eight, as in
+the release, which gave 1.01 with comparisons on. With every job, comparisons added
 about 0.01 and a seventh of the job time. The large model is taken to be right over 90% of the time, where the
 truth is 71%, and nothing without labels says otherwise.
 

@@ -16,7 +16,7 @@ Compare each model with its own past, on plain sums that need no prediction.
   before it. Sums add, so routers pool them and nodes save them.
 - Steps are compared within strata of kind and predicted ease.
 - Each cause is fitted to the falls by weighted least squares: one model fell, one rose, or jobs got harder. A
-  model is named if its fall passes 0.15 deviations by four standard errors, and beats every other cause.
+  model is named if its fall passes 0.15 deviations by 3.5 standard errors (4 for scores), and beats every other cause.
 - Without scores it is then marked down by its fall. With scores that did slight harm (16.4% missed against
   16.1, 11.6 against 11.3, 23.7 against 23.1), since the regression had already learned it.
 
@@ -33,7 +33,7 @@ Compare each model with its own past, on plain sums that need no prediction.
 | A fixed slack between a server and its peers | A bad server of a strong model was missed in two worlds of three. Now a server is excused the logarithm of its peers' mean likelihood ratio, and is named in 10 to 40 s, as before. |
 
 A model that seems worse soon gets no work, which also ends the evidence. So a quarter of its allowance for
-audits is saved, and spent at 0.7 of the threshold. Over a model's life audits stay under 2%, but in the minutes
+audits is saved, and spent at 0.8 of the threshold. Over a model's life audits stay under 2%, but in the minutes
 around a fault they reached 4.5% of its requests.
 
 ## Results
@@ -57,6 +57,10 @@ only against the large model, and both are too full to be compared.
 No model was falsely called degraded in five steady runs of `library` of 300 to 400 s, nor in the other steady,
 burst and overload runs of the final design. The evidence reached 0.82 of the threshold at most. That is a few
 hours of simulated time, which cannot show a rate of one a day.
+
+Those runs, and the table, asked four standard errors of comparisons too. At 11 steps a second that left a worse
+large model unnamed for two minutes on 2 seeds of 24, while false evidence from comparisons had never passed 0.6
+of the threshold. So it was lowered.
 
 Harder jobs blamed no model in 8 runs with three models, and one in 8 runs with two. There the weaker model
 takes part in every comparison, so its fall and harder jobs look nearly alike. A model with almost no work is not named.

@@ -30,8 +30,6 @@ FORMAT = 10
 # Ended jobs teach their words together, while the code is warm: the latest few, every few ticks.
 CONCLUDED_JOBS = 8
 CONCLUDING_TICKS = 5
-# Lengths are seen clearly, so fewer jobs will do for them.
-CONCLUDED_LENGTHS = 4
 # The chance that a job ends wrong: at first, and at the least and most that time is valued by.
 LEAST_RISK, FIRST_RISK, MOST_RISK = 0.06, 0.16, 0.18
 RISK_RATE = 0.005
@@ -145,8 +143,7 @@ class Predictor:
             forecast = self._ended.popleft()
             words = forecast.features.words
             self.quality.regression.conclude(words, forecast.ease, forecast.topics)
-            if len(self._ended) < CONCLUDED_LENGTHS:
-                self.lengths.conclude(words, forecast.size)
+            self.lengths.conclude(words, forecast.size)
 
     def _calibrate(self) -> None:
         score_scale.calibrate([model.scale for model in self._models])

@@ -31,19 +31,21 @@ ANSWER_BAND = 0.8
 # Longer jobs are harder, by this margin for each unit of log length.
 SIZE_HARDSHIP = 0.2
 STRATA = 128
+# A job's scores share noise, so each counts for less than a comparison does.
+SCORE_WEIGHT = 0.75
 PERIOD_S = 2.0
 LEAST_IN_PERIOD = 8
 # A model is named if it has fallen by this many deviations, and by this many standard errors more,
 LEAST_FALL = 0.15
-CONFIDENCE = 4.0
+CONFIDENCE = 3.5
 # and if that explains the measures better than anything else does, by this much chi-squared.
 LEAST_LEAD = 4.0
 # Once its fall is beyond doubt, harder jobs must explain it better by this share to excuse it.
 HANDICAP = 0.05
 # The standard errors that a change in its style counts for.
-CHANGE_CREDIT = 2.5
+CHANGE_CREDIT = 2.0
 # With this part of that evidence it is audited at every chance, and once named at this rate.
-SUSPECTED = 0.7
+SUSPECTED = 0.8
 RECOVERY_AUDITS = 0.02
 # Its fall is then followed over the shortest stretch that has this standard error.
 FOLLOWED_ERROR = 0.12
@@ -85,8 +87,9 @@ class Declines:
         if is_first:
             self._styles.note(draft)
         if (score := draft.completion.quality_score) is not None:
+            weighed = SCORE_WEIGHT * score
             key = _stratum(draft, SCORE_BAND, is_first), SCORE, draft.run.model
-            self._history.add(key, (1, score, score * score))
+            self._history.add(key, (SCORE_WEIGHT, weighed, weighed * score))
 
     def note_answers(self, drafts: Sequence[Draft], matches: Sequence[int]) -> None:
         """The last of a step's two or three answers has just come.
