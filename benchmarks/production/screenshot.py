@@ -15,19 +15,20 @@ from keelhaul.sim.load.run import LoadRun
 from keelhaul.sim.servers.spec import PoolSpec
 from keelhaul.sim.stage import staged
 
-spec = PoolSpec.sized(60, servers_per_process=60, speed=1.5)
+spec = PoolSpec.sized(60, servers_per_process=60, speed=1)
 with (
     tempfile.TemporaryDirectory() as folder,
     staged(Path(folder), spec, 3, trials=(TRIAL,)) as stage,
-    LoadRun(stage.plan(duration_s=200, labelled=0.3)) as load,
+    LoadRun(stage.plan(duration_s=230, labelled=0.3)) as load,
     sync_playwright() as playwright,
 ):
     load.wait_until(20)
-    with LoadRun(stage.plan(jobs_per_s=500, duration_s=10, background=True, follow="feed")):
+    with LoadRun(stage.plan(jobs_per_s=500, duration_s=16, background=True, follow="feed")):
+        load.wait_until(95)
         page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
         page.set_viewport_size({"width": 1400, "height": 1250})
         page.goto(f"{stage.cluster.urls[0]}/?by=trial")
-        load.wait_until(130)
+        load.wait_until(210)
         page.screenshot(path=sys.argv[1])
         page.set_viewport_size({"width": 375, "height": 800})
         for box in page.locator("html, .scroll").all():
