@@ -58,8 +58,8 @@ The quota needs the cost of batching, which differs a hundredfold between engine
 | Each request at its priority's mean fill | Removes the noise in fill, which flattens a slope. With a budget of 2%, the small model still slowed by 7.8%. |
 | **And compared only with outputs of its length** | The first chunk's 16 tokens are not timed, so short outputs seem quick, and the two priorities' lengths differ. It now reads 0.37 to 0.43, where the truth is 0.38. |
 
-At 70% load the stronger models are full, and nearly all the room is on the weakest. Slowing that by 7.8% cost jobs 2.2% in all. So one budget of 2%
-is shared by the models that have room, with at most 5% on any.
+At 70% load the stronger models are full, and nearly all the room is on the weakest. Slowing that by 7.8% cost jobs 2.2% in all. So one budget
+is shared by the models that have room: 1.5% in all, and at most 4% on any.
 
 Other things that the runs showed:
 
@@ -71,7 +71,38 @@ Other things that the runs showed:
 - If normal load jumps from nothing to 70% on a pool full of background jobs, `library` misses 1.3 points more over the next minutes,
   against 0.46 when the background jobs come second. That is not mended.
 
-RESULTS
+## Results
+
+`benchmarks/production/background.py` runs two clusters of 5 nodes and 200 servers at once, at 70% load, and kills both leaders midway.
+That is a third of the full scale. One standard error of the added misses is about 0.25 points. The machine had up to twice as many busy processes as cores.
+
+| version | background jobs | added misses | mean time | idle slots used |
+| --- | --- | --- | --- | --- |
+| Biased slope, 4% on each model | 100,000 | 1.47 points | 1.04 | 73% |
+| Less biased, 2% on each | 12,000 | 0.64 | 1.02 | 53% |
+| Unbiased; 2% in all and 5% on any | 12,000 | 0.55 | 1.035 | 51% |
+| 1.5% and 4%, with a client that repeated every refusal at once | 100,000, stopped early | about 4 | | |
+| The same, with background work slowed early, and 64 submits at a time | 100,000 | **0.94** | 0.99 | 26% |
+
+In the fourth run the cause was the scheduler's own CPU. A router that runs late stops making second attempts, and normal steps had 1.14
+attempts beside the background jobs against 1.30 without. Refusing background jobs at that same lateness held the nodes right at the threshold.
+They are now delayed, and their requests cut back, from half that lateness on.
+
+**The last run misses the target of 0.5 points, and the cause is not known.** Attempts were level (1.29 and 1.30), but its normal router gave the
+small model 50% of the steps against 41%, while the medium one had free slots. Runs without background jobs gave it 38% to 44%. Two routers that start cold may
+simply learn differently, so the next step is to run two clusters with no background jobs and see how far apart they come out.
+
+In that run all 100,013 background jobs completed and verified, the last after 20 minutes, and nothing stayed reserved. Some 4,800 ended while normal
+jobs were still arriving. There were 1,532 refusals for lack of CPU, each repeated with success.
+
+On the virtual clock (`background_virtual.py`, 50 servers, three seeds), where both sides start from the same learning:
+
+| world | added misses | mean time | idle slots used | background jobs right |
+| --- | --- | --- | --- | --- |
+| quillmark | 0.30 points | 1.014 | 24% | 74% |
+| harbor | 0.29 | 1.013 | 18% | 61% |
+
+Background jobs are right less often than normal ones (about 90%), because under load nearly all their steps get the weakest model.
 
 ## Trials
 
