@@ -108,3 +108,12 @@ With labels, the real router missed 0.96 times as many jobs as 0.3.0 at the medi
 1.05, in 0.91 of the time. With no scores and no labels it missed 1.02 times as many in ten worlds, in 0.97 of the time.
 Half of that is the price of the time, and no constant was found to explain the rest. Wider and slower prices, as before, gained
 0.4% there, which is within the noise, and gave a tenth more wrong answers in a small pool with agreement.
+
+`compare.py` on three tuning worlds, one seed each, gave medians of 0.99 for misses, 0.95 for the mean and 0.91 for the
+p99. That is less than the random worlds show.
+Bursts in `atrium` lost 2.0 points. The old prices gave 1.0 of that back and the old spread of job times 0.6, in single
+runs with a noise of 0.5, so the cause is not known. A score with an AUC of 0.5 or 0.58 was within 0.5 points of none in
+two worlds, and 0.8 and 1.1 worse in `atrium`.
+
+Teaching lengths from half as many jobs was tried for CPU, and undone: on real prompts, ten times as many lessons saved 2.6% of
+the misses.
