@@ -134,7 +134,9 @@ BUGS = {
         "membership_log", "self._entries[-1][0] > index", "False"
     ),
     "accepted before the commit": _job_bug(
-        "leader.leader", "= Stage.PROPOSED, now", "= Stage.ACCEPTED, now; self.decided += self.jobs"
+        "leader.leader",
+        "= JobStage.PROPOSED, now",
+        "= JobStage.ACCEPTED, now; self.decided += self.jobs",
     ),
     "keys are not looked up on disk": _job_bug(
         "gateway.leader_requests", "on_disk=request.may_exist", "on_disk=False"
