@@ -67,9 +67,9 @@ class Leader:
         self.jobs: dict[bytes, LiveJob] = {}
         self.account = Account()
         self.shards: set[int] = set()
-        # The slots of new jobs that were just accepted, refused or lost. The driver clears it.
+        # The key hashes of new jobs that were just accepted, refused or lost. The driver clears it.
         self.decided: list[bytes] = []
-        # The slots of watched jobs that have new text. The driver clears it.
+        # The key hashes of watched jobs that have new text. The driver clears it.
         self.drafted: list[bytes] = []
         self._handout = Handout(replica, partition, partitions, self.jobs, self.find)
         self.executors = self._handout.executors

@@ -47,7 +47,7 @@ LEAST_LOG_LIMIT, MOST_LOG_LIMIT = -4.0, 1.0
 # New jobs keep this part of the pool even if the queue proves longer than was predicted.
 LEAST_ADMITTED = 0.45
 # A tenant that has fewer jobs than this for each of its assured slots gets a higher limit. The
-# logarithm rises by `FAVOUR` when it has room for as many jobs again.
+# limit grows so steeply, by e to the power `FAVOUR` at half that many, that it soon ceases to bind.
 JOBS_A_SLOT = 1.6
 FAVOUR = 12.0
 # Jobs over the limit get this much work, whatever their length, for each token of those under it.
