@@ -49,7 +49,7 @@ class _Saved(msgspec.Struct):
     format: int
     lengths: SavedRegression
     quality: SavedRegression
-    models: dict[str, tuple[Speed, score_scale.Histogram]]
+    models: dict[str, tuple[Speed, score_scale.ScoreHistogram]]
     reserves: dict[str, float]
     validity: Evidence
     traits: Traits

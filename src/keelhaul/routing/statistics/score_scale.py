@@ -103,7 +103,7 @@ class News(msgspec.Struct, array_like=True):
     expected_chance: float
 
 
-class Histogram(msgspec.Struct, array_like=True):
+class ScoreHistogram(msgspec.Struct, array_like=True):
     counts: Annotated[list[float], msgspec.Meta(min_length=BINS, max_length=BINS)]
     expected_right: float
 
@@ -166,10 +166,10 @@ class Scale:
             for score_bin in news.bins:
                 self._count(score_bin, news.expected_chance, 1.0)
 
-    def save(self) -> Histogram:
-        return Histogram(self.counts.tolist(), self.expected_right)
+    def save(self) -> ScoreHistogram:
+        return ScoreHistogram(self.counts.tolist(), self.expected_right)
 
-    def restore(self, saved: Histogram) -> None:
+    def restore(self, saved: ScoreHistogram) -> None:
         self.counts[:] = saved.counts
         self.total, self.expected_right = sum(saved.counts), saved.expected_right
         self._fitted_total = 0.0
