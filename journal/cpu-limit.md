@@ -3,9 +3,9 @@
 ## The problem
 
 With its cores full, a cluster completed fewer jobs than 0.3.0 did
-([one admission controller](one-admission-controller.md)), and no profile had shown a hot spot. One cause
-was found and fixed. **The rest is not fixed: at the limit, steps a second are still about 0.6 of 0.3.0's on
-twelve nodes and 0.73 on one.** The aims were 1.3 times and no worse.
+([one admission controller](one-admission-controller.md)), and no profile had shown a hot spot. The sections up to
+"Wrong guesses" are the first search, which left steps a second at 0.6 of 0.3.0's on twelve nodes and 0.73 on one.
+[The second](#the-second-search) found more. The aims were 1.3 times and no worse.
 
 All figures are from `measure_steady`, with one worker a node. They count the steps that the servers finished.
 
@@ -80,3 +80,47 @@ jobs would take about half as much disk again. Or the executor could do it. Neit
 - Reference cycles. Ten seconds of a flood on one node left no cyclic garbage. The collector's 5 to 8% goes in
   scanning live requests, as it did in 0.3.0.
 - Too few executors. Twelve nodes used 10.6 to 11.5 cores, against 12.0 to 12.3, which is a small part of the gap.
+
+## The second search
+
+**The leader's repacking** was 16% of its samples at 2,000 steps a second. Now the executor sends the repacked job and its
+facts with the last output, and the leader adds the two times from its clock (`7f11c62`). Jobs that failed, were open or had a
+recorded retry are still repacked by the leader, since only it knows their whole history. A kept job takes 2,632 bytes against
+0.3.0's 5,404. With [cheaper followers](commit-beat.md), twelve nodes rose to 0.80 of 0.3.0's steps, and the leader had a tenth of its core
+to spare. One node stayed at 0.71, so the leader had never been the whole cause.
+
+**Steps were started in runs that were too short.** Every part of a lone node was about a third slower than in 0.3.0, also
+parts that had not changed. Profiles showed no more than that, and varying the sizes of the batches did.
+A turn of the loop that was over its 4 ms gave only an eighth of its length to starting steps. One node with one worker, 120 servers at `speed=10`,
+and 171 jobs a second offered. The rows of a column ran at the same time, on a busy host.
+
+| budget of a turn; least share; most outputs in a batch | CPU ms a step | steps a second | acknowledgement p50, p99 in the first round |
+| --- | --- | --- | --- |
+| 0.3.0 | 0.82, 0.92 | 917, 750 | 92, 231 |
+| 4 ms; 1/8; 32 | 1.10, 1.23 | 682, 565 | 101, 308 |
+| 4 ms; 1/2; 32 | 0.98, 1.11 | 784, 661 | 161, 489 |
+| 15 ms; 1/2; 32 | 0.93, 1.06 | 848, 694 | 156, 354 |
+| **15 ms; 1/2; 128** | 0.92, 0.99 | 855, 739 | 134, 335 |
+| 25 ms; 1/2; 128 | 0.88, 1.02 | 894, 715 | 127, 339 |
+
+The price here was a third more on the median acknowledgement, and on a quiet host it was far more. 0.3.0 had the same 4 ms and the same eighth, and we
+do not know why they cost it less.
+
+**Orders went out one by one**, so a node's own executor judged each new job between two HTTP requests. Sending a turn's orders together
+took a step from 0.96 and 0.94 ms to 0.91 and 0.86, beside 0.82 and 0.88 for 0.3.0.
+
+## Result
+
+`6067c82` in turn with 0.3.0, three times, on 32 cores that ran nothing else, measured from 16 to 24 s. Twelve nodes are `keelhaul bench cluster flood`,
+pinned to 12 cores. The lone node had one worker and the same servers, and was offered 250 jobs a second.
+
+| | now | 0.3.0 | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| Twelve nodes: steps a second | 7,264, 7,344, 8,277 | 7,976, 10,657, 9,326 | 0.79 | 1.3 |
+| Their acknowledgement p99, ms | 741, 814, 700 | 519, 498, 516 | 1.44 | |
+| One node: steps a second | 1,224, 1,121, 1,363 | 1,155, 1,290, 1,221 | 1.00 | 1 |
+| Its acknowledgement p50; p99, ms | 292, 158, 184; 501, 250, 293 | 60, 46, 55; 216, 143, 115 | 3.3; 2.1 | |
+
+**One node carries what 0.3.0 did, but acknowledges three times as slowly when it is full. Twelve still carry a fifth less.** The longer runs of
+starts did nothing for twelve nodes that these runs can show, and we do not know why. The leader runs no jobs, which explains at most
+a twelfth, and the nodes' disk threads took 0.09 cores each against 0.05 in an earlier run. The next thing to try is to vary the batch sizes on twelve full nodes, as we did on one.
