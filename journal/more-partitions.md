@@ -36,4 +36,5 @@ now compare the number too.
 The stored cluster of disk format 1, from its folders and from its backups, goes from 2 partitions to 4 and then
 passes the same checks as after an upgrade. A live cluster goes from 1 to 3 with one node ten jobs behind, one
 node first forgotten, a runner left running, and a cursor from before. A split is cut short on each side of its
-commit point.
+commit point. Splitting an archive of 300,000 jobs in eight ran at 18,000 jobs a second on a crowded machine, so a day's
+retention at 30,000 jobs a minute would be an outage of about 40 minutes.

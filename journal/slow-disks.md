@@ -44,3 +44,18 @@ size before the new one could be used. On slow disks compaction was put off sixt
 | **The new segment's first record begins with the old one's size** | Chosen. The file is made and listed by another thread, and the switch needs no sync. |
 
 Putting compaction off was then deleted.
+
+## What real processes showed
+
+Capped disks on separate machines were not to be had. `keelhaul chaos --scenario slow-majority` instead delays each sync of the log
+and of the archive's row files by 0.4 to 2.4 s, for 260 s. It does not reach SQLite's syncs, and the delays do not queue behind each
+other as on a real disk. Submits stayed under 5 s at p99 in every 10 s after the fail-over, through the compactions. But the simulator had only timed
+bare proposals, and the first run failed on other requests:
+
+| | 504s while the majority was sound | stall at the fault |
+| --- | --- | --- |
+| An append or a feedback waits for the whole log, in case an earlier try is in it, and then for its own record | 37,439 | 12.0 s |
+| It waits only for records of its own job | 180 | 7.6 s |
+| A repeated append does not wait for its job's running step either | 0, and all 30 checks pass | 7.8 s |
+
+Two waits are four writes, which is past a request's 6 s. A repeat waited just as long, so the clients repeated for ever.
