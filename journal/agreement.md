@@ -196,14 +196,18 @@ So where the strong model is scarce, much of the gain is memory, and fresh quest
 
 | Case | Misses, % | Ratio | Best rival, % | Job time | Requests a step | CPU for a step |
 | --- | --- | --- | --- | --- | --- | --- |
-| GSM8K, 30% load | 19.0 | 0.66 | 27.9 | 1.10 | 2.08 | 3.9 |
-| GSM8K, 70% | 32.0 | 0.90 | 35.9 | 1.13 | 1.32 | 1.9 |
-| GSM8K, `worse` | 45.7 | 0.80 | 47.7 | 1.09 | 1.22 | 2.3 |
-| MMLU-Pro, 30% | 40.8 | 1.02 | 41.5 | 1.15 | 1.28 | 2.5 |
-| MMLU-Pro, 70% | 49.8 | 1.02 | 53.1 | 1.16 | 1.36 | 2.0 |
-| MMLU-Pro, `worse` | 56.9 | 1.01 | 59.5 | 1.01 | 1.23 | 2.1 |
+| GSM8K, 30% load | 18.4 | 0.64 | 27.9 | 1.10 | 1.99 | 3.7 |
+| GSM8K, 70% | 32.9 | 0.93 | 35.9 | 1.11 | 1.31 | 2.3 |
+| GSM8K, `worse` | 44.8 | 0.78 | 47.7 | 1.07 | 1.20 | 3.0 |
+| MMLU-Pro, 30% | 40.3 | 1.01 | 41.5 | 1.15 | 1.27 | 2.6 |
+| MMLU-Pro, 70% | 49.6 | 1.01 | 53.1 | 1.13 | 1.29 | 2.2 |
+| MMLU-Pro, `worse` | 56.3 | 1.00 | 59.5 | 1.00 | 1.25 | 2.9 |
 
-The release's CPU was measured at another time on a busy machine, so those ratios are rough.
+The first design had 0.62, 0.88, 0.98 and 0.99 on one seed of the steady rows, in 1.10 to 1.22 times the time. So
+this pass bought time, CPU and the `worse` case, and gave up a few hundredths of misses.
+
+The release's CPU was measured at another time on a busy machine, so those ratios are rough: their median was 2.2
+to 2.8 in three runs.
 
 **On MMLU-Pro the router is slightly worse than the release, and slower.** With comparisons switched off it had
 1.03 times the misses, and 1.00 once every job taught lengths, not four in half a second. It is now eight, as in
@@ -221,3 +225,16 @@ With llama.cpp compiled for the machine, the sums of the first attempt again sho
 against the release's 49.7%, of 934 jobs each, run at once. Other work slowed the servers until the pool was full,
 so both sent a fifth of the jobs to the 135M model, which is never right, and few slots were spare.
 
+
+The bound also says why little could be expected there: a cheap model that is right half the time disagrees with
+itself so often that pairs save the large one little. So the second run, chosen after seeing the first, had easier
+sums (`--sums easy`), one thread a server, and 0.9 jobs a second.
+
+| 534 jobs each, run at once | Missed | Mean job time |
+| --- | --- | --- |
+| The release | 12.9% | 2.93 s |
+| This router | 7.5% | 2.16 s |
+
+The difference is about three standard errors, from one run. The 360M model was right on 84% of the jobs that it
+answered alone and 96% of those where it agreed with itself. All 45 that went on to the 1.7B model as the last
+word ended right. Jobs were quicker because the slow model ran fewer of them.
