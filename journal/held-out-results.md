@@ -1,10 +1,10 @@
 # The router on the second held-out worlds
 
-`compare.py --size held-out`, with 0.3.0's router in the same engine on the same jobs. It was run twice.
+`compare.py --size held-out`, with 0.3.0's router in the same engine on the same jobs. The first table has its first two runs; [a third](#the-third-run) is the current one.
 After the first run the default [value of time](value-of-time.md) was lowered, on the evidence of the tuning
 worlds. Nothing else was changed for these worlds.
 
-| Case | Aim, as a ratio to 0.3.0 unless it says otherwise | First run | Final | |
+| Case | Aim, as a ratio to 0.3.0 unless it says otherwise | First run | Second run | |
 | --- | --- | --- | --- | --- |
 | every case | fewer misses than the best rival | 59 of 60 | 59 of 60; 0.3.0 has 52 | missed |
 | | half the best rival's misses | | 0.69; 0.3.0 has 0.74 | missed |
@@ -64,90 +64,125 @@ virtual clock was not at fault: at full scale with eight routers it shows the sa
 time that depends on the pool's size, and a benchmark at one size cannot find it.** Waiting for five outputs for each slot
 (`5a5cba7`) brought the share of right answers on the real cluster from 86.6% to 91.0%.
 
-## Every row of the final run
+## The third run
+
+On `cd02194`, after [tuning on random worlds](random-worlds.md), [pricing an overload](pricing-an-overload.md) and
+[a new test for worse models](worse-models.md). Nothing was changed after it. The second run's rows are in `fc21d09`.
+
+| Case | Aim | Second run | Third run | |
+| --- | --- | --- | --- | --- |
+| every case | fewer misses than the best rival | 59 of 60 | 59 of 60; 0.3.0 has 52 | missed |
+| | half the best rival's misses | 0.69 | 0.71; 0.3.0 has 0.75 | missed |
+| real text | misses 0.75, in 1.15 of the time | 0.95 in 1.14 | 0.96 in 1.16; best row 0.74 in 1.17 | missed |
+| | a worse model named in 120 s | GSM8K only | both, in 20 s | met |
+| weak scores | at most 0.5 points over no score | 2.0 | 1.0, in one row of six | missed |
+| caches | 60% cached, misses 0.7, mean 0.75 | 85%, 0.57, 0.58 | 84%, 0.57, 0.56 | met |
+| ten minutes of overload | misses 0.85, mean 0.45 | 0.95, 0.57 | 0.94, 0.46 | missed |
+| | 96% on time; the longest tenth no worse | 98%; 1.11 | 98%; 1.12 | met; missed |
+| a surge of 50 s | within 1.5 points | 2.2 | 0.8 | met |
+| the usual cases | misses 0.95, none over a point worse | 1.00; 9 of 44 are | 1.00; 5 of 44 are | missed |
+| | mean 0.92, p99 0.85 | 0.99, 0.89 | 0.94, 0.92 | missed |
+| | 1.25 requests a step | 1.28 | 1.24 | met |
+| 20,000 labels | misses 0.88 | 1.03 | 0.96 | missed |
+| `prefer: "speed"` | 1.3 of the fastest model's time, 0.67 of its wrong jobs | 1.28, 0.68 | 1.28, 0.70 | met; missed |
+| the router's CPU | 1 | 1.35 | 1.29 | missed |
+
+The CPU ratio compares with stored runs of 0.3.0, made when the machine's load was different. Counting bytecodes in
+`quillmark` has no such noise, and gives 1.2 to 1.25.
+
+Rivals share our predictors and queue, so they were measured again with their stored settings. Most moved by under a point,
+but three overload rows got 9 to 17 points worse, since settings tuned for the old queue no longer fit. Taking those would
+flatter us. **Each row therefore shows the lower of the two figures**, and the stored ones were left as they were.
+
+**Quarry is cured, and a full pool is the new weak spot.** At 95% load estuary went from 16.1% to 18.5% and tribunal from 21.9% to
+27.4%, both with much shorter jobs. So the router now gives up too much quality to keep a queue short. The floor under prices used
+to rise with the queue over the usual deadline, and now rises with the queue alone, which may be the cause. Squaring that term, in
+seven tuning worlds at 95% load, in a burst, a surge and a loss of servers, gave 0.966 of 0.3.0's misses against 0.982, for 0.981 of its
+time against 0.971. None of those worlds shows the fault strongly, and one then lost to a rival, so it was not adopted. The next
+step is to look among the random worlds for one with short jobs that does.
 
 Pairs are new and 0.3.0. Times are ratios on the jobs that both complete. Rivals were not tuned for the
 cases of scores, labels, speed and a bad server.
 
-| case | world | jobs | miss % | best rival | mean | p99 | requests | cached % | longest miss % | CPU µs | named after s |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| steady-70 | tribunal | 6454 | 18.5/33.8 | 28.3 cascade | 0.57 | 0.57 | 1.40/1.23 | 83/33 | 45/58 | 563/363 | - |
-| steady-70 | parlour | 15831 | 26.4/33.2 | 30.4 first-version | 0.59 | 0.61 | 1.00/1.00 | 85/42 | 44/49 | 391/260 | - |
-| steady-95 | tribunal | 5804 | 21.9/48.5 | 40.5 cascade | 0.69 | 0.78 | 1.34/1.22 | 85/32 | 44/68 | 428/339 | - |
-| steady-95 | parlour | 14314 | 29.2/50.2 | 30.5 first-version | 0.28 | 0.29 | 1.00/1.00 | 85/30 | 47/73 | 323/345 | - |
-| bad-server | estuary | 5777 | 15.6/16.5 | - | 0.94 | 0.82 | 1.37/1.38 | 0/0 | 38/35 | 554/427 | 75 |
-| bad-server | meadow | 4803 | 27.9/28.1 | - | 1.00 | 1.00 | 1.00/1.00 | 0/0 | 59/60 | 270/191 | - |
-| bad-server | quarry | 7488 | 10.7/10.2 | - | 0.92 | 0.76 | 1.55/1.51 | 0/0 | 29/23 | 373/237 | 15 |
-| bad-server | summit | 9001 | 16.2/18.1 | - | 0.97 | 0.78 | 1.28/1.21 | 0/0 | 52/47 | 406/351 | 15 |
-| steady-30 | estuary | 4975 | 11.0/10.9 | 18.3 cascade | 0.97 | 0.89 | 1.34/1.31 | 0/0 | 32/28 | 529/349 | - |
-| steady-30 | meadow | 4222 | 18.9/19.0 | 22.3 fixed-split | 0.97 | 0.98 | 1.00/1.00 | 0/0 | 43/44 | 228/145 | - |
-| steady-30 | quarry | 6380 | 6.3/5.6 | 11.3 cascade | 0.85 | 0.72 | 1.44/1.36 | 0/0 | 20/13 | 365/254 | - |
-| steady-30 | summit | 5807 | 12.4/12.9 | 19.9 kv-router | 1.02 | 0.81 | 1.26/1.16 | 0/0 | 44/40 | 433/276 | - |
-| steady-50 | estuary | 6183 | 12.1/12.3 | 22.0 kv-router | 0.97 | 0.88 | 1.37/1.37 | 0/0 | 33/30 | 596/358 | - |
-| steady-50 | meadow | 3460 | 22.3/22.3 | 26.7 kv-router | 1.00 | 0.98 | 1.00/1.00 | 0/0 | 51/50 | 256/157 | - |
-| steady-50 | quarry | 5287 | 8.2/7.1 | 14.6 cascade | 0.88 | 0.70 | 1.53/1.46 | 0/0 | 25/17 | 372/258 | - |
-| steady-50 | summit | 6375 | 14.2/15.3 | 23.0 cascade | 0.97 | 0.77 | 1.28/1.18 | 0/0 | 49/46 | 393/292 | - |
-| steady-70 | estuary | 5723 | 14.6/14.8 | 26.8 cascade | 0.99 | 0.87 | 1.36/1.36 | 0/0 | 37/33 | 523/321 | - |
-| steady-70 | meadow | 4794 | 25.8/25.7 | 28.3 kv-router | 1.00 | 1.00 | 1.00/1.00 | 0/0 | 56/56 | 239/152 | - |
-| steady-70 | quarry | 7429 | 10.2/8.5 | 15.7 cascade | 0.90 | 0.69 | 1.52/1.48 | 0/0 | 30/20 | 385/302 | - |
-| steady-70 | summit | 4436 | 17.0/17.3 | 24.8 kv-router | 0.98 | 0.79 | 1.28/1.18 | 0/0 | 52/47 | 366/284 | - |
-| steady-85 | estuary | 6966 | 15.3/15.6 | 26.1 cascade | 0.97 | 0.93 | 1.34/1.33 | 0/0 | 36/32 | 526/344 | - |
-| steady-85 | meadow | 5843 | 28.2/28.0 | 30.2 first-version | 1.00 | 1.01 | 1.00/1.00 | 0/0 | 56/57 | 227/192 | - |
-| steady-85 | quarry | 4475 | 11.0/9.6 | 16.0 cascade | 0.94 | 0.75 | 1.51/1.44 | 0/0 | 30/23 | 343/236 | - |
-| steady-85 | summit | 5429 | 17.9/19.3 | 26.5 first-version | 1.05 | 0.91 | 1.25/1.17 | 0/0 | 56/51 | 357/312 | - |
-| steady-95 | estuary | 7793 | 16.1/16.4 | 27.6 first-version | 1.00 | 0.94 | 1.32/1.31 | 0/0 | 41/38 | 464/347 | - |
-| steady-95 | meadow | 3280 | 29.5/29.2 | 31.5 first-version | 1.00 | 1.00 | 1.00/1.00 | 0/0 | 61/60 | 209/156 | - |
-| steady-95 | quarry | 5033 | 11.6/10.6 | 19.2 cascade | 0.96 | 0.79 | 1.48/1.43 | 0/0 | 28/25 | 354/263 | - |
-| steady-95 | summit | 6110 | 17.9/19.2 | 25.7 chimera-step | 1.05 | 0.96 | 1.23/1.16 | 0/0 | 55/52 | 508/254 | - |
-| cold | estuary | 5723 | 15.6/14.8 | 25.1 cascade | 0.91 | 0.84 | 1.40/1.42 | 0/0 | 39/35 | 582/456 | - |
-| cold | meadow | 4794 | 25.5/26.1 | 28.3 kv-router | 0.99 | 0.96 | 1.00/1.00 | 0/0 | 56/56 | 207/175 | - |
-| cold | quarry | 7429 | 9.4/8.3 | 15.4 cascade | 0.91 | 0.76 | 1.44/1.43 | 0/0 | 27/18 | 312/259 | - |
-| cold | summit | 4436 | 17.7/18.3 | 24.4 cascade | 0.97 | 0.85 | 1.28/1.24 | 0/0 | 50/48 | 470/328 | - |
-| taught | estuary | 5723 | 14.8/14.3 | - | 0.91 | 0.81 | 1.33/1.35 | 0/0 | 38/33 | 528/395 | - |
-| taught | meadow | 4794 | 23.8/25.8 | - | 1.01 | 1.06 | 1.00/1.00 | 0/0 | 53/54 | 252/167 | - |
-| taught | quarry | 7429 | 9.0/8.6 | - | 0.75 | 0.69 | 1.24/1.48 | 0/0 | 24/21 | 307/244 | - |
-| taught | summit | 4436 | 17.3/17.1 | - | 0.92 | 0.77 | 1.21/1.18 | 0/0 | 52/48 | 327/258 | - |
-| scores-none | estuary | 11473 | 23.5/23.6 | - | 0.97 | 0.95 | 1.00/1.00 | 0/0 | 46/47 | 330/239 | - |
-| scores-none | meadow | 9641 | 25.9/25.9 | - | 1.00 | 1.01 | 1.00/1.00 | 0/0 | 57/57 | 250/174 | - |
-| scores-50 | estuary | 11473 | 25.5/25.6 | - | 0.94 | 0.85 | 1.24/1.32 | 0/0 | 47/45 | 547/323 | - |
-| scores-50 | meadow | 9641 | 26.0/28.5 | - | 0.83 | 0.79 | 1.00/1.23 | 0/0 | 57/57 | 288/254 | - |
-| scores-58 | estuary | 11473 | 23.8/23.9 | - | 0.95 | 0.87 | 1.24/1.34 | 0/0 | 47/44 | 553/426 | 30 |
-| scores-58 | meadow | 9641 | 26.1/26.6 | - | 0.84 | 0.79 | 1.00/1.22 | 0/0 | 57/55 | 261/276 | - |
-| scores-70 | estuary | 11473 | 20.4/20.1 | - | 0.96 | 0.90 | 1.37/1.34 | 0/0 | 42/41 | 541/425 | - |
-| scores-70 | meadow | 9641 | 23.8/24.3 | - | 1.01 | 0.93 | 1.26/1.23 | 0/0 | 54/53 | 343/228 | - |
-| burst | estuary | 8455 | 21.0/21.1 | 30.2 first-version | 1.00 | 0.98 | 1.25/1.24 | 0/0 | 49/46 | 385/366 | - |
-| burst | meadow | 3548 | 29.8/30.1 | 31.3 chimera-step | 0.99 | 0.99 | 1.00/1.00 | 0/0 | 62/62 | 188/140 | - |
-| burst | quarry | 5516 | 12.7/11.5 | 22.8 cascade | 0.96 | 0.86 | 1.43/1.38 | 0/0 | 32/25 | 299/252 | - |
-| burst | summit | 6593 | 23.3/24.9 | 30.7 kv-router | 1.01 | 0.90 | 1.22/1.14 | 0/0 | 68/64 | 481/252 | - |
-| drift | estuary | 5612 | 19.3/19.7 | 29.6 kv-router | 0.99 | 0.89 | 1.30/1.29 | 0/0 | 53/53 | 482/411 | - |
-| drift | meadow | 4679 | 29.1/29.2 | 33.9 first-version | 1.00 | 0.98 | 1.00/1.00 | 0/0 | 68/69 | 210/204 | - |
-| drift | quarry | 4728 | 11.7/10.3 | 17.5 cascade | 0.95 | 0.81 | 1.47/1.39 | 0/0 | 33/26 | 316/264 | - |
-| drift | summit | 5726 | 23.0/23.0 | 33.0 first-version | 1.00 | 0.83 | 1.20/1.12 | 0/0 | 64/61 | 359/233 | - |
-| slow | estuary | 5723 | 16.2/16.8 | 27.6 cascade | 0.97 | 0.89 | 1.32/1.31 | 0/0 | 42/38 | 468/437 | - |
-| slow | meadow | 4794 | 27.2/27.0 | 30.6 kv-router | 1.01 | 0.98 | 1.00/1.00 | 0/0 | 58/58 | 218/226 | - |
-| slow | quarry | 7429 | 11.0/9.5 | 16.1 cascade | 0.94 | 0.74 | 1.50/1.44 | 0/0 | 32/23 | 313/259 | - |
-| slow | summit | 4436 | 17.9/18.8 | 26.3 chimera-step | 0.99 | 0.82 | 1.26/1.17 | 0/0 | 56/50 | 315/273 | - |
-| worse | estuary | 5723 | 18.4/18.2 | 32.8 cascade | 0.93 | 0.88 | 1.35/1.38 | 0/0 | 45/41 | 405/412 | 45,30 |
-| worse | meadow | 4794 | 44.5/44.4 | 40.9 first-version | 1.00 | 1.01 | 1.00/1.00 | 0/0 | 58/59 | 214/192 | - |
-| worse | quarry | 7429 | 14.7/12.3 | 25.4 cascade | 0.85 | 0.70 | 1.57/1.54 | 0/0 | 37/28 | 328/258 | 10 |
-| worse | summit | 4436 | 18.2/18.6 | 30.7 kv-router | 0.97 | 0.80 | 1.27/1.21 | 0/0 | 60/56 | 360/340 | - |
-| lost | estuary | 7793 | 17.2/17.4 | 28.5 first-version | 1.00 | 0.97 | 1.31/1.30 | 0/0 | 41/39 | 424/278 | - |
-| lost | meadow | 3280 | 32.2/32.0 | 33.8 chimera-step | 1.00 | 0.99 | 1.00/1.00 | 0/0 | 61/61 | 206/151 | - |
-| lost | quarry | 5033 | 12.9/11.5 | 20.7 cascade | 0.94 | 0.81 | 1.47/1.43 | 0/0 | 30/26 | 345/232 | - |
-| lost | summit | 6110 | 18.3/19.7 | 25.9 chimera-step | 1.05 | 0.95 | 1.23/1.16 | 0/0 | 57/53 | 326/275 | - |
-| steady-30 | answers-gsm8k-held-out | 6224 | 24.2/32.9 | 32.4 fixed-split | 1.26 | 1.65 | 1.89/1.00 | 0/0 | 41/49 | 963/244 | - |
-| steady-30 | answers-mmlu_pro-held-out | 15654 | 41.4/42.0 | 42.4 fixed-split | 1.15 | 1.09 | 1.26/1.00 | 0/0 | 60/60 | 483/279 | - |
-| steady-70 | answers-gsm8k-held-out | 7241 | 37.5/40.9 | 40.4 chimera-job | 1.13 | 1.19 | 1.26/1.00 | 0/0 | 59/66 | 466/194 | - |
-| steady-70 | answers-mmlu_pro-held-out | 18373 | 50.3/50.7 | 54.0 kv-router | 1.08 | 1.02 | 1.17/1.00 | 0/0 | 77/78 | 378/260 | - |
-| worse | answers-gsm8k-held-out | 7241 | 48.9/62.0 | 54.0 chimera-job | 1.12 | 1.30 | 1.18/1.00 | 0/0 | 74/71 | 501/219 | 30,35 |
-| worse | answers-mmlu_pro-held-out | 18373 | 57.2/57.8 | 60.9 kv-router | 1.17 | 1.13 | 1.31/1.00 | 0/0 | 81/83 | 542/243 | - |
-| lasting-overload | estuary | 30944 | 60.3/67.7 | 80.1 kv-router | 0.66 | 0.71 | 1.09/1.10 | 0/0 | 92/83 | 650/587 | - |
-| lasting-overload | meadow | 26038 | 61.6/61.3 | 74.0 shortest-queue | 0.47 | 0.94 | 1.00/1.00 | 0/0 | 92/85 | 300/272 | - |
-| overload | estuary | 6795 | 37.3/36.9 | 39.7 kv-router | 0.99 | 0.94 | 1.20/1.18 | 0/0 | 65/62 | 372/275 | - |
-| overload | meadow | 5697 | 31.0/31.1 | 32.8 kv-router | 1.00 | 0.99 | 1.00/1.00 | 0/0 | 65/65 | 187/137 | - |
-| overload | quarry | 8833 | 15.4/13.2 | 26.1 cascade | 0.98 | 0.90 | 1.33/1.31 | 0/0 | 35/32 | 351/231 | - |
-| overload | summit | 10575 | 36.0/35.7 | 41.5 kv-router | 0.99 | 0.90 | 1.16/1.10 | 0/0 | 75/72 | 321/227 | - |
-| speed | estuary | 4881 | 32.3/9.7 | - | 0.31 | 0.28 | 1.15/1.23 | 0/0 | 53/26 | 395/290 | - |
-| speed | meadow | 4105 | 28.4/18.6 | - | 0.62 | 0.66 | 1.00/1.00 | 0/0 | 56/44 | 220/149 | - |
-| speed | quarry | 6348 | 16.7/4.3 | - | 0.31 | 0.27 | 1.21/1.18 | 0/0 | 42/11 | 245/251 | - |
-| speed | summit | 7661 | 29.1/10.6 | - | 0.40 | 0.32 | 1.16/1.14 | 0/0 | 71/38 | 293/243 | - |
+| case | world | jobs | miss % | best rival | mean | p99 | requests | cached % | longest miss % | named after s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| steady-30 | estuary | 4975 | 11.6/10.9 | 17.8 cascade | 0.94 | 0.98 | 1.36/1.31 | 0/0 | 31/28 | - |
+| steady-30 | meadow | 4222 | 19.0/19.0 | 22.3 fixed-split | 0.96 | 0.97 | 1.00/1.00 | 0/0 | 43/44 | - |
+| steady-30 | quarry | 6380 | 5.5/5.6 | 11.3 cascade | 0.88 | 0.92 | 1.33/1.36 | 0/0 | 12/13 | - |
+| steady-30 | summit | 5807 | 13.1/12.9 | 19.9 kv-router | 1.00 | 0.92 | 1.23/1.16 | 0/0 | 42/40 | 95 |
+| steady-50 | estuary | 6183 | 12.6/12.3 | 22.0 kv-router | 0.92 | 0.88 | 1.38/1.37 | 0/0 | 32/30 | - |
+| steady-50 | meadow | 3460 | 22.5/22.3 | 26.6 kv-router | 0.95 | 0.92 | 1.00/1.00 | 0/0 | 51/50 | - |
+| steady-50 | quarry | 5287 | 7.3/7.1 | 14.6 cascade | 0.89 | 0.91 | 1.41/1.46 | 0/0 | 17/17 | - |
+| steady-50 | summit | 6375 | 14.9/15.3 | 23.0 cascade | 0.95 | 0.89 | 1.24/1.18 | 0/0 | 47/46 | - |
+| steady-70 | estuary | 5723 | 14.8/14.8 | 26.6 cascade | 0.97 | 0.94 | 1.36/1.36 | 0/0 | 33/33 | - |
+| steady-70 | meadow | 4794 | 26.2/25.7 | 28.3 kv-router | 0.98 | 0.98 | 1.00/1.00 | 0/0 | 56/56 | - |
+| steady-70 | quarry | 7429 | 8.3/8.5 | 15.7 cascade | 0.92 | 0.90 | 1.42/1.48 | 0/0 | 20/20 | - |
+| steady-70 | summit | 4436 | 16.4/17.3 | 24.8 kv-router | 0.96 | 0.88 | 1.24/1.18 | 0/0 | 48/47 | - |
+| steady-85 | estuary | 6966 | 16.7/15.6 | 26.1 cascade | 0.85 | 0.73 | 1.30/1.33 | 0/0 | 36/32 | - |
+| steady-85 | meadow | 5843 | 28.4/28.0 | 30.2 first-version | 0.98 | 1.00 | 1.00/1.00 | 0/0 | 57/57 | - |
+| steady-85 | quarry | 4475 | 9.5/9.6 | 16.0 cascade | 0.91 | 0.92 | 1.39/1.44 | 0/0 | 25/23 | - |
+| steady-85 | summit | 5429 | 17.5/19.3 | 25.1 first-version | 1.03 | 1.01 | 1.22/1.17 | 0/0 | 50/51 | - |
+| steady-95 | estuary | 7793 | 18.5/16.4 | 27.4 first-version | 0.79 | 0.78 | 1.24/1.31 | 0/0 | 41/38 | - |
+| steady-95 | meadow | 3280 | 29.8/29.2 | 31.5 first-version | 0.99 | 1.00 | 1.00/1.00 | 0/0 | 60/60 | - |
+| steady-95 | quarry | 5033 | 10.4/10.6 | 18.7 cascade | 0.87 | 0.98 | 1.37/1.43 | 0/0 | 25/25 | - |
+| steady-95 | summit | 6110 | 18.6/19.2 | 25.7 chimera-step | 0.98 | 0.94 | 1.18/1.16 | 0/0 | 53/52 | - |
+| burst | estuary | 8455 | 21.6/21.1 | 30.2 first-version | 0.89 | 0.92 | 1.22/1.24 | 0/0 | 48/46 | - |
+| burst | meadow | 3548 | 29.0/30.1 | 31.3 chimera-step | 1.01 | 1.00 | 1.00/1.00 | 0/0 | 61/62 | - |
+| burst | quarry | 5516 | 11.4/11.5 | 22.5 cascade | 0.91 | 0.92 | 1.35/1.38 | 0/0 | 27/25 | - |
+| burst | summit | 6593 | 26.5/24.9 | 30.7 kv-router | 0.94 | 0.83 | 1.17/1.14 | 0/0 | 65/64 | - |
+| drift | estuary | 5612 | 19.7/19.7 | 29.3 kv-router | 0.94 | 0.86 | 1.29/1.29 | 0/0 | 52/53 | - |
+| drift | meadow | 4679 | 29.0/29.2 | 33.8 first-version | 0.95 | 0.98 | 1.00/1.00 | 0/0 | 68/69 | - |
+| drift | quarry | 4728 | 10.5/10.3 | 17.5 cascade | 0.93 | 0.94 | 1.35/1.39 | 0/0 | 25/26 | - |
+| drift | summit | 5726 | 23.0/23.0 | 32.3 first-version | 0.99 | 0.93 | 1.17/1.12 | 0/0 | 63/61 | - |
+| slow | estuary | 5723 | 17.3/16.8 | 26.9 cascade | 0.92 | 0.89 | 1.31/1.31 | 0/0 | 40/38 | - |
+| slow | meadow | 4794 | 27.3/27.0 | 30.5 kv-router | 0.99 | 1.04 | 1.00/1.00 | 0/0 | 57/58 | - |
+| slow | quarry | 7429 | 9.0/9.5 | 16.1 cascade | 0.93 | 0.90 | 1.39/1.44 | 0/0 | 22/23 | - |
+| slow | summit | 4436 | 18.4/18.8 | 25.2 first-version | 0.96 | 0.86 | 1.22/1.17 | 0/0 | 50/50 | - |
+| worse | estuary | 5723 | 18.4/18.2 | 31.9 cascade | 0.93 | 0.85 | 1.37/1.38 | 0/0 | 42/41 | 45,80 |
+| worse | meadow | 4794 | 44.4/44.4 | 40.8 first-version | 0.98 | 0.97 | 1.00/1.00 | 0/0 | 59/59 | - |
+| worse | quarry | 7429 | 12.0/12.3 | 25.4 cascade | 0.87 | 0.85 | 1.46/1.54 | 0/0 | 29/28 | 25,25 |
+| worse | summit | 4436 | 18.9/18.6 | 30.7 kv-router | 0.93 | 0.84 | 1.23/1.21 | 0/0 | 56/56 | 15 |
+| lost | estuary | 7793 | 19.5/17.4 | 28.0 first-version | 0.79 | 0.79 | 1.24/1.30 | 0/0 | 41/39 | - |
+| lost | meadow | 3280 | 32.4/32.0 | 33.8 chimera-step | 1.01 | 0.96 | 1.00/1.00 | 0/0 | 61/61 | - |
+| lost | quarry | 5033 | 11.2/11.5 | 20.6 cascade | 0.86 | 0.86 | 1.37/1.43 | 0/0 | 26/26 | - |
+| lost | summit | 6110 | 18.9/19.7 | 25.5 chimera-step | 0.98 | 0.93 | 1.18/1.16 | 0/0 | 54/53 | - |
+| cold | estuary | 5723 | 16.8/14.8 | 25.1 cascade | 0.86 | 0.85 | 1.39/1.42 | 0/0 | 36/35 | - |
+| cold | meadow | 4794 | 25.9/26.1 | 28.2 kv-router | 0.94 | 0.94 | 1.00/1.00 | 0/0 | 56/56 | - |
+| cold | quarry | 7429 | 8.5/8.3 | 15.4 cascade | 0.92 | 0.92 | 1.44/1.43 | 0/0 | 21/18 | - |
+| cold | summit | 4436 | 18.1/18.3 | 24.4 cascade | 0.91 | 0.78 | 1.29/1.24 | 0/0 | 51/48 | - |
+| overload | estuary | 6795 | 36.7/36.9 | 39.7 kv-router | 1.02 | 0.96 | 1.17/1.18 | 0/0 | 65/62 | - |
+| overload | meadow | 5697 | 31.9/31.1 | 32.8 kv-router | 0.99 | 0.96 | 1.00/1.00 | 0/0 | 64/65 | - |
+| overload | quarry | 8833 | 13.4/13.2 | 25.9 cascade | 0.95 | 0.94 | 1.30/1.31 | 0/0 | 34/32 | - |
+| overload | summit | 10575 | 36.0/35.7 | 41.5 kv-router | 1.02 | 0.95 | 1.13/1.10 | 0/0 | 74/72 | - |
+| steady-30 | answers-gsm8k-held-out | 6224 | 24.5/32.9 | 32.4 chimera-job | 1.17 | 1.60 | 2.09/1.00 | 0/0 | 40/49 | - |
+| steady-30 | answers-mmlu_pro-held-out | 15654 | 42.0/42.0 | 42.4 fixed-split | 1.15 | 1.05 | 1.28/1.00 | 0/0 | 59/60 | - |
+| steady-70 | answers-gsm8k-held-out | 7241 | 37.9/40.9 | 40.4 chimera-job | 1.11 | 1.06 | 1.28/1.00 | 0/0 | 57/66 | - |
+| steady-70 | answers-mmlu_pro-held-out | 18373 | 51.3/50.7 | 54.0 kv-router | 1.16 | 1.14 | 1.32/1.00 | 0/0 | 79/78 | - |
+| worse | answers-gsm8k-held-out | 7241 | 47.4/62.0 | 53.8 chimera-job | 1.06 | 1.24 | 1.16/1.00 | 0/0 | 71/71 | 15,20 |
+| worse | answers-mmlu_pro-held-out | 18373 | 57.3/57.8 | 60.8 kv-router | 1.02 | 1.20 | 1.21/1.00 | 0/0 | 85/83 | 15,15 |
+| scores-none | estuary | 11473 | 23.9/23.6 | - | 0.89 | 0.87 | 1.00/1.00 | 0/0 | 46/47 | - |
+| scores-none | meadow | 9641 | 26.1/25.9 | - | 0.98 | 0.97 | 1.00/1.00 | 0/0 | 57/57 | - |
+| scores-50 | estuary | 11473 | 24.9/25.6 | - | 0.85 | 0.76 | 1.20/1.32 | 0/0 | 48/45 | - |
+| scores-50 | meadow | 9641 | 26.2/28.5 | - | 0.81 | 0.78 | 1.00/1.23 | 0/0 | 57/57 | - |
+| scores-58 | estuary | 11473 | 22.6/23.9 | - | 0.89 | 0.78 | 1.28/1.34 | 0/0 | 46/44 | - |
+| scores-58 | meadow | 9641 | 25.8/26.6 | - | 0.85 | 0.82 | 1.06/1.22 | 0/0 | 56/55 | - |
+| scores-70 | estuary | 11473 | 20.8/20.1 | - | 0.90 | 0.85 | 1.37/1.34 | 0/0 | 44/41 | - |
+| scores-70 | meadow | 9641 | 23.3/24.3 | - | 0.95 | 0.90 | 1.26/1.23 | 0/0 | 53/53 | - |
+| steady-70 | tribunal | 6454 | 18.3/33.8 | 28.1 cascade | 0.56 | 0.59 | 1.36/1.23 | 81/33 | 40/58 | - |
+| steady-70 | parlour | 15831 | 26.7/33.2 | 30.4 first-version | 0.57 | 0.58 | 1.00/1.00 | 85/42 | 43/49 | - |
+| steady-95 | tribunal | 5804 | 27.4/48.5 | 40.5 cascade | 0.55 | 0.71 | 1.22/1.22 | 84/32 | 48/68 | - |
+| steady-95 | parlour | 14314 | 29.2/50.2 | 30.5 first-version | 0.28 | 0.28 | 1.00/1.00 | 85/30 | 46/73 | - |
+| lasting-overload | estuary | 30944 | 59.0/67.7 | 80.1 kv-router | 0.61 | 0.74 | 1.09/1.10 | 0/0 | 93/83 | - |
+| lasting-overload | meadow | 26038 | 61.2/61.3 | 74.0 shortest-queue | 0.31 | 0.69 | 1.00/1.00 | 0/0 | 93/85 | - |
+| taught | estuary | 5723 | 15.2/14.3 | - | 0.88 | 0.78 | 1.33/1.35 | 0/0 | 35/33 | - |
+| taught | meadow | 4794 | 23.9/25.8 | - | 0.97 | 1.03 | 1.00/1.00 | 0/0 | 53/54 | - |
+| taught | quarry | 7429 | 8.4/8.6 | - | 0.78 | 0.76 | 1.28/1.48 | 0/0 | 21/21 | - |
+| taught | summit | 4436 | 16.2/17.1 | - | 0.93 | 0.74 | 1.21/1.18 | 0/0 | 52/48 | - |
+| speed | estuary | 4881 | 32.6/9.7 | - | 0.31 | 0.28 | 1.14/1.23 | 0/0 | 52/26 | - |
+| speed | meadow | 4105 | 29.9/18.6 | - | 0.60 | 0.65 | 1.00/1.00 | 0/0 | 57/44 | - |
+| speed | quarry | 6348 | 14.6/4.3 | - | 0.31 | 0.27 | 1.22/1.18 | 0/0 | 40/11 | - |
+| speed | summit | 7661 | 29.5/10.6 | - | 0.41 | 0.33 | 1.17/1.14 | 0/0 | 69/38 | - |
+| bad-server | estuary | 5777 | 15.9/16.5 | - | 0.94 | 0.91 | 1.37/1.38 | 0/0 | 34/35 | 85 |
+| bad-server | meadow | 4803 | 27.9/28.1 | - | 0.98 | 1.00 | 1.00/1.00 | 0/0 | 59/60 | - |
+| bad-server | quarry | 7488 | 9.6/10.2 | - | 0.91 | 0.90 | 1.42/1.51 | 0/0 | 23/23 | 15 |
+| bad-server | summit | 9001 | 16.4/18.1 | - | 0.94 | 0.91 | 1.25/1.21 | 0/0 | 49/47 | 15 |
