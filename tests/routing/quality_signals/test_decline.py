@@ -20,7 +20,7 @@ def test_a_model_that_gets_worse_is_named_within_two_minutes(model, seed):
     pool = QuizPool(quiz_models()[:: 2 if model == "small" else 1], seed)
     pool.work(150)
     assert pool.degraded() == []
-    pool.chances[model] = 0.25
+    pool.chances[model] = 0.3
     assert any(pool.work(10) and pool.degraded() for _ in range(12))
     assert pool.degraded() == [model]
 
@@ -28,7 +28,7 @@ def test_a_model_that_gets_worse_is_named_within_two_minutes(model, seed):
 def test_a_degraded_model_loses_its_steps_until_it_recovers():
     pool = QuizPool()
     before = steps_on("medium", pool.work(150)[0])
-    pool.chances["medium"] = 0.25
+    pool.chances["medium"] = 0.3
     pool.work(120)
     assert steps_on("medium", pool.work(60)[0]) < before / 3
     pool.chances["medium"] = 0.8
@@ -55,7 +55,7 @@ def test_routers_pool_their_evidence_and_keep_it_over_a_restart():
     busy.work(150)
     assert idle.router.restore(busy.router.save())
     busy.router.share(busy.now)
-    busy.chances["medium"] = 0.25
+    busy.chances["medium"] = 0.3
     for _ in range(120):
         busy.work(1)
         idle.run(1)

@@ -129,8 +129,7 @@ def test_as_the_queue_grows_long_jobs_are_refused_before_short_ones():
 @pytest.mark.parametrize("timeout_s", [60, 900])
 def test_a_job_that_is_already_late_yields_but_ends_before_its_timeout(timeout_s):
     pool = ScriptedPool()
-    pool.run(30, 5)
-    pool.run(4, 40, deadline_s=10)
+    pool.run(30, 40, deadline_s=10)
     request = JobRequest("Late.", (StepRequest("Do it."),) * 8, deadline_s=20, timeout_s=timeout_s)
     late = Task("job_late", request, pool.now - 25)
     pool.router.advance(pool.now, late)

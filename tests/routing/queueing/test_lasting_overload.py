@@ -50,7 +50,7 @@ def test_an_overload_that_lasts_takes_short_jobs_first_with_a_short_queue(deadli
     offer(pool, 160, deadline_s=deadline_s)
     late = offer(pool, 90, deadline_s=deadline_s)
     pool.run(60)
-    assert was_shed(pool)[0].accepted_at > started_at + (20 if deadline_s else 60)
+    assert was_shed(pool)[0].accepted_at > started_at + (35 if deadline_s else 60)
     assert mean_s(pool, late) < 0.3 * mean_s(pool, early)
     # Taking jobs of every length alike would admit a third.
     assert admitted_share(late, *MIX) > 0.5

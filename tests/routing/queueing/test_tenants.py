@@ -73,6 +73,26 @@ def test_what_one_tenant_leaves_unused_goes_to_the_others():
     assert {task.request.tenant for task, _ in pool.refusals} == {"b", "c"}
 
 
+def test_a_flood_is_seen_after_thousands_of_tenants_have_come_and_gone():
+    pool = warm_pool()
+    for second in range(150):
+        for number in range(14):
+            pool.submit(tenant=f"{second} {number}")
+        pool.run(1)
+    shares(pool, 90, hog=(60, {"steps": 2}), light=(2, {"steps": 2}))
+    assert {task.request.tenant for task, _ in pool.refusals} == {"hog"}
+
+
+def test_a_tenant_that_bursts_alone_counts_for_less_until_it_stops():
+    pool, calm = warm_pool(), (4, {"steps": 2})
+    tenants = pool.router.state.backlog.tenants
+    shares(pool, 30, a=calm, b=calm)
+    shares(pool, 15, a=(60, {"steps": 2}), b=calm)
+    assert tenants.worth("a") < 0.5 and tenants.worth("b") == 1
+    shares(pool, 120, a=calm, b=calm)
+    assert tenants.least_worth == 1
+
+
 def test_a_batch_that_is_due_much_later_takes_no_share_from_urgent_jobs():
     pool = warm_pool(batch=5)
     for _ in range(2000):
