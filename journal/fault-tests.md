@@ -311,3 +311,18 @@ failed. The kill stalled it for 2.2 s and the pause for 1.7 s. It refused 21 to 
 its worst minute.
 
 In release 0.2.0, twelve nodes sharing two cores answered every request within 10 s at 250 jobs a second, but not at 500.
+
+## An independent check of `e516a51`
+
+A checker that shares no code with the product made a fresh list of the promises, and held ten recorded runs against it: 395,308 calls
+and 21,678 jobs, of which 4,791 were background jobs, 3,986 in a trial and 638 written by 0.3.0. There were 80 kills, 21 pauses,
+16 planned stops, 12 reconfigurations and 3 repartitions, with wiped and old disks and runners coming and going. No job was lost or wrong.
+It did not cover network partitions, power loss, slow or full disks, retention or backups. `keelhaul chaos` covers the first three, and
+passed its 30 checks on the same commit. Both ran on one machine.
+
+It found three untrue sentences in the manual, and three tests whose limits had been loosened while a design was in flux and which
+passed with the old ones. Those are restored. One test of agreement now sums three seeds, since one seed ranged from 0.62 to 0.84 around
+a limit of 0.8; over ten seeds the router is no worse than before.
+
+A test of live streams failed about one time in twelve on a busy machine. Its mock ended a body twice, and the stray bytes spoiled the
+retry that reused the connection. The scheduler was right to refuse that reply, so the mock was mended.

@@ -64,6 +64,17 @@ virtual clock was not at fault: at full scale with eight routers it shows the sa
 time that depends on the pool's size, and a benchmark at one size cannot find it.** Waiting for five outputs for each slot
 (`5a5cba7`) brought the share of right answers on the real cluster from 86.6% to 91.0%.
 
+The final code (`546ef00`) then ran in turn with 0.3.0 on a quiet machine of 32 cores: cold, 500 jobs a second for 90 s, and 100 s to drain.
+
+| | missed, % | right, % | mean job time, s | nodes' CPU a step, ms | acknowledgement p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 12.11, 13.03, 12.31 | 91.1, 90.4, 91.1 | 28.0, 27.1, 28.5 | 4.09, 4.05, 4.01 | 45, 38, 36 |
+| now | 13.06, 12.16, 12.46 | 90.0, 90.8, 90.6 | 26.4, 26.5, 26.7 | 3.97, 3.70, 3.85 | 67, 49, 62 |
+
+Nothing was refused, failed or lost. Misses are level, within the spread of either. Over a whole run the CPU ratio is 0.95, where
+[a window of 15 s](cpu-limit.md) gave 0.83, so the second figure is the optimistic one. `keelhaul demo --scale 1`, on a machine with more
+work than cores, completed and verified all 149,668 jobs, and missed 13.0%.
+
 ## The third run
 
 On `cd02194`, after [tuning on random worlds](random-worlds.md), [pricing an overload](pricing-an-overload.md) and

@@ -41,7 +41,8 @@ class Stage:
         return reply(200) if request.body is None else self.scripts.pop(0)
 
     def pausing(self, first, rest):
-        return [HEAD, framed(delta(first)), self.go_on, framed(rest), END]
+        # An empty chunk would itself end the body, and leave `END` to spoil the next reply.
+        return [HEAD, framed(delta(first)), self.go_on, (framed(rest) if rest else b"") + END]
 
     async def texts(self, node=0, model="auto", **fields):
         url, messages = f"{self.cluster.urls[node]}/v1", [{"role": "user", "content": "Hello"}]
