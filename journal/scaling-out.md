@@ -65,3 +65,7 @@ no slot for; and a router that stood by, which predicts jobs about a third too s
 That is 2.1 times and then 1.6, against a target of 1.8 on real machines. The runners' cores were the limit. In the last row other
 work took 7% of them, and we do not know why a job cost 19% more there. An earlier series gave 249, 501 and 710. It does not
 count, since its first two sizes were offered no more than they ran, and the load average reached 84.
+
+That series turned out to have shared its cores with a fault test. With the runners' cores left alone, `d54893f` carried 228, 455 and
+973 jobs a second, which is 2.0 and 2.1 times. These runners are a third of a core each, so it shows that nothing central limits 1,000
+jobs a second, and says little about 24 real machines.
