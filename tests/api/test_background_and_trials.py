@@ -33,7 +33,8 @@ def test_background_jobs_give_way_and_outlive_their_leader(tmp_path):
         ended = [client.wait(job.id, timeout_s=40) for job in (*jobs, is_open, normal)]
         assert {(job.status, job.steps[-1].attempts) for job in ended} == {("completed", 1)}
         client.feedback(jobs[0].id, correct=True)
-        assert client.get(jobs[0].id).correct is True
+        # Feedback is promised to show within 5 s, since a node reads an ended job by itself.
+        eventually(lambda: client.get(jobs[0].id).correct is True, 5)
         assert [(row.ended, row.labelled) for row in client.report().rows] == [(1, 0)]
         assert len(client.ended().jobs) == 62
         assert len(client.jobs(workflow="essay", limit=100).jobs) == 60
