@@ -34,7 +34,11 @@ def test_background_jobs_give_way_and_outlive_their_leader(tmp_path):
         assert {(job.status, job.steps[-1].attempts) for job in ended} == {("completed", 1)}
         client.feedback(jobs[0].id, correct=True)
         # Feedback is promised to show within 5 s, since a node reads an ended job by itself.
-        eventually(lambda: client.get(jobs[0].id).correct is True, 5)
+        due_at = time.monotonic() + 5
+        for name in cluster.running():
+            with Client([cluster.urls[cluster.names.index(name)]]) as node:
+                eventually(lambda: node.get(jobs[0].id).correct is True, 5)
+        assert time.monotonic() < due_at
         assert [(row.ended, row.labelled) for row in client.report().rows] == [(1, 0)]
         assert len(client.ended().jobs) == 62
         assert len(client.jobs(workflow="essay", limit=100).jobs) == 60
