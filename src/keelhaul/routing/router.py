@@ -1,7 +1,6 @@
 """The router's entry point, which takes the driver's events and passes each to its handler."""
 
 import contextlib
-import math
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
@@ -218,7 +217,7 @@ class PolicyRouter:
                 model.slots,
                 model.running,
                 len(model.waiting) + round(shared_queue * model.slots),
-                math.ceil(model.running_tokens),
+                sum(server.reserve(now) for server in model.servers),
                 self.policy.price(model),
                 1 / model.speed.token_s if model.speed.samples else 0.0,
                 model.scored,

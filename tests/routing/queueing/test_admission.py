@@ -200,3 +200,18 @@ def test_one_model_that_has_yet_to_be_measured_does_not_let_a_whole_flood_in():
     admitted = [task for _ in range(3000) if (task := pool.submit(deadline_s=60))]
     pool.run(300)
     assert sum(took_s(pool, task) <= 60 for task in admitted) > max(0.9 * len(admitted), 400)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_model_whose_requests_are_all_silent_reserves_nothing(seed):
+    pool = ScriptedPool(seed=seed)
+    pool.length = lambda attempt: 150 + 37 * (len(pool.sent) % 7)
+    pool.run(20, 4)
+    for server in pool.servers.values():
+        server.stuck = True
+    pool.run(4)
+    pool.now += 5
+    pool.router.server_loads(pool.now)
+    loads = pool.router.model_loads(pool.now)
+    assert any(load.running for load in loads)
+    assert [load.reserved_tokens for load in loads] == [0, 0]
