@@ -95,7 +95,7 @@ def measure(name, label):
     engine = set_up(trial, None if design else learn(trial.warm_up()))
     board = design and Board(design, engine.ground.world)
     if board:
-        engine.assign([Replica(board, state) for state in range(cells)], shared=True)
+        engine.assign([Replica(board, index) for index in range(cells)], shared=True)
     samples, rng, ticks, owed = {}, random.Random(SEED), 0, 0.0
 
     def watch():

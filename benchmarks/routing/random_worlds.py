@@ -47,7 +47,7 @@ def _models(rng):
             score_bias=rng.gauss(0.4, 0.6),
             score_scale=rng.uniform(0.5, 1.3),
             score_sharpness=rng.uniform(0.85, 1.15),
-            random_effects=tuple(
+            skill_by_kind=tuple(
                 (kind.name, rng.gauss(0, 0.35)) for kind in QUILLMARK.kinds if rng.random() < 0.2
             ),
         )

@@ -38,7 +38,7 @@ LAYOUTS = {
 def measure(cells, shared, seed):
     ground = Ground(WORLD)
     engine = Engine(ground, CASE, schedule(ground, CASE, THROUGHPUT, seed), [1] * len(MODELS))
-    engine.assign([create_router(seed + state) for state in range(cells)], shared=shared)
+    engine.assign([create_router(seed + index) for index in range(cells)], shared=shared)
     return run_and_summarise(engine)
 
 

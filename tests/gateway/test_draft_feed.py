@@ -47,7 +47,7 @@ class Stage:
 
     def write(self, job, offset, text, source=7):
         job.drafting.add(Draft(0, 1, offset, text, source))
-        self.partition.leader.drafted.append(job.record.key_hash)
+        self.partition.leader.has_new_text = True
         self.leading.review()
 
 

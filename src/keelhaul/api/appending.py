@@ -5,7 +5,8 @@ from aiohttp import web
 from keelhaul.api import replies
 from keelhaul.api.call import Call
 from keelhaul.api.jobs import check_models
-from keelhaul.api.parsing import decode_body, invalid
+from keelhaul.api.parsing import decode_body
+from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import Append
 
 

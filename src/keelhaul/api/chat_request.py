@@ -7,10 +7,11 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from keelhaul.api.parsing import explain, invalid
+from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Model, Workflow
 from keelhaul.jobs.history import digest_overrides
+from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import (
     MAX_LABEL_CHARS,
     JobRequest,

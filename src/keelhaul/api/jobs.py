@@ -10,13 +10,13 @@ from msgspec.structs import asdict, replace
 from keelhaul.api import replies
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call
-from keelhaul.api.parsing import decode_body, decode_query, invalid
+from keelhaul.api.parsing import decode_body, decode_query
 from keelhaul.api.shapes import Feedback, JobPage, JobQuery, ListQuery
 from keelhaul.api.workflows import find_workflow, job_fields, known_workflows
 from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import Config
 from keelhaul.jobs.history import digest_overrides
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import DEFAULT_TENANT, JobBody, JobRequest, StepRequest
 from keelhaul.jobs.steps import Objection, first_objection
 

@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from keelhaul.api import replies
 from keelhaul.api.call import Call
-from keelhaul.api.parsing import decode_body, invalid
+from keelhaul.api.parsing import decode_body
 from keelhaul.api.service import WantedNodes
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_rules
+from keelhaul.jobs.problem import invalid
 
 
 async def reconfigure(call: Call) -> web.Response:

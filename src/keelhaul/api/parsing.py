@@ -10,17 +10,13 @@ import msgspec
 import msgspec.inspect
 
 from keelhaul.api import limits
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, invalid
 
 T = TypeVar("T")
 
 _NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
 _UNKNOWN = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MISSING = re.compile(r"Object missing required field `(\w+)`")
-
-
-def invalid(detail: str) -> Problem:
-    return Problem(422, "invalid_request", detail)
 
 
 def decode_body(body: bytes, shape: type[T]) -> T:

@@ -5,8 +5,9 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from keelhaul.api.parsing import explain, invalid
+from keelhaul.api.parsing import explain
 from keelhaul.jobs.messages import Ignored
+from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 
 _Fields = dict[str, Any]

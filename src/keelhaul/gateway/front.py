@@ -14,7 +14,7 @@ from keelhaul.jobs.affinity import affinity
 from keelhaul.jobs.history import JobState, same_request
 from keelhaul.jobs.ledger import acceptance, is_waiting, live_version
 from keelhaul.jobs.packing import pack_request, pack_steps
-from keelhaul.jobs.problem import Problem, conflict, not_found, unavailable
+from keelhaul.jobs.problem import Problem, conflict, invalid, not_found, unavailable
 from keelhaul.jobs.records import Accepted, Appended, Entry
 from keelhaul.jobs.request import (
     DEFAULT_TENANT,
@@ -284,19 +284,15 @@ def _check_append(job: JobState, append: Append) -> None:
     if append.after < len(steps) or not job.request.open or job.ended:
         return  # it is a repeat or a conflict, and the leader says which
     if count > MAX_STEPS_IN_ALL:
-        raise _invalid(f"`steps` would give the job {count}, and the limit is {MAX_STEPS_IN_ALL}.")
+        raise invalid(f"`steps` would give the job {count}, and the limit is {MAX_STEPS_IN_ALL}.")
     if found := first_objection(append.steps, steps):
-        raise _invalid(f"`steps[{found[0]}].{found[1].field}` {found[1].cause}.")
+        raise invalid(f"`steps[{found[0]}].{found[1].field}` {found[1].cause}.")
     # A tool call can be said never to have been made only if all the steps before it are known.
     for index, step in enumerate(append.steps if job.waiting else ()):
         if step.output is None:
             break
         if step.tool_call_id is not None and caller_of(step.tool_call_id, job.results) is None:
-            raise _invalid(f"`steps[{index}].tool_call_id` names no call that a step has made.")
-
-
-def _invalid(detail: str) -> Problem:
-    return Problem(422, "invalid_request", detail)
+            raise invalid(f"`steps[{index}].tool_call_id` names no call that a step has made.")
 
 
 def _is_asked_for(history: list[Entry], read: Read) -> bool:

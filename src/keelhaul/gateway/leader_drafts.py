@@ -52,8 +52,8 @@ class LeaderDrafts:
         return feed.answer(self._now())
 
     def review(self) -> None:
-        if self._leader.drafted:
-            self._leader.drafted.clear()
+        if self._leader.has_new_text:
+            self._leader.has_new_text = False
             for feed in self._feeds.values():
                 self._wake(feed)
 

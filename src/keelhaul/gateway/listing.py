@@ -23,6 +23,7 @@ from keelhaul.peers.requests import ArchivePage, ListJobs
 _PAGE = 1000
 # Hundreds of thousands of background jobs may be waiting, and the loop must not stop for all.
 _LIVE_A_TURN = 2000
+_UNFINISHED = ("accepted", "in_progress", "unfinished")
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
 _MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
 _RARE_WORKFLOW = "Too many jobs of other workflows were in the way. Narrow the list by time."
@@ -55,7 +56,7 @@ async def list_jobs(
             found = newest([*found, *some], query.limit) if some else found
             del live[-_LIVE_A_TURN:]
             await asyncio.sleep(0)
-    if query.status in ("accepted", "in_progress", "unfinished"):
+    if query.status in _UNFINISHED:
         return found
     failed = None if query.status is None else query.status == "failed"
     page = ArchivePage(
@@ -110,7 +111,7 @@ def _ended(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
             row.created_at,
             row.workflow,
         )
-        for row in (() if query.status == "unfinished" else ledger.newest_row.values())
+        for row in (() if query.status in _UNFINISHED else ledger.newest_row.values())
         if floor <= row.created_at <= ceiling
         and row.records
         and (query.tag is None or query.tag in row.tags)

@@ -86,9 +86,10 @@ class Results:
             shard.ledger,
             read.limit - len(part.jobs),
         )
-        # Deletions are looked for as of now, since the archive may be read before it has them.
-        newest, through = ledger.newest_row.copy(), shard.commit
+        newest, through = ledger.newest_row, shard.commit
         if after < ledger.rows_after:
+            # Deletions are looked for as of now, since the archive may be read before it has them.
+            newest = newest.copy()
             wanted = ArchiveRows(shard.number, after, room, read.tenant)
             rows, through = await self._archived.rows(wanted)
         else:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.packing import model_and_tokens, unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Entry, Facts, Failed, StepDone
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
+from keelhaul.jobs.request import JobRequest
 
 
 def facts_of(accepted: Accepted, history: list[Entry]) -> Facts | None:
@@ -40,7 +40,7 @@ def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
     for entry in history if accepted.open_steps else ():
         if isinstance(entry.record, Appended) and entry.record.count:
             due_from_s = entry.time_s
-    deadline_s = accepted.deadline_s or unpack_request(accepted.body).deadline_s
-    is_early = ended_s - due_from_s <= (deadline_s or DEFAULT_DEADLINE_S)
+    deadline_s = accepted.deadline_s or unpack_request(accepted.body).time_limits_s[1]
+    is_early = ended_s - due_from_s <= deadline_s
     on_time = is_early and not isinstance(history[-1].record, Failed)
     return replace(facts, milliseconds=round(1000 * (ended_s - history[0].time_s)), on_time=on_time)

@@ -24,6 +24,10 @@ class Problem(Exception):
         self.offers_wanted = offers_wanted
 
 
+def invalid(detail: str) -> Problem:
+    return Problem(422, "invalid_request", detail)
+
+
 def not_found() -> Problem:
     return Problem(404, "not_found", "There is no such job.")
 

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted, Appended
-from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TIMEOUT_S
 from keelhaul.leader.drafts import LatestDraft
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
@@ -74,9 +73,7 @@ class LiveJob:
     def of(cls, record: Accepted, shard: int, accepted_at: float, stage: JobStage) -> "LiveJob":
         timeout_s, deadline_s = record.timeout_s, record.deadline_s
         if not timeout_s:
-            request = unpack_request(record.body)
-            timeout_s = request.timeout_s or DEFAULT_TIMEOUT_S
-            deadline_s = request.deadline_s or DEFAULT_DEADLINE_S
+            timeout_s, deadline_s = unpack_request(record.body).time_limits_s
         size = unpacked_bytes(record)
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0

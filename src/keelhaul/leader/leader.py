@@ -69,8 +69,8 @@ class Leader:
         self.shards: set[int] = set()
         # The key hashes of new jobs that were just accepted, refused or lost. The driver clears it.
         self.decided: list[bytes] = []
-        # The key hashes of watched jobs that have new text. The driver clears it.
-        self.drafted: list[bytes] = []
+        # Whether a watched job has new text. The driver clears it.
+        self.has_new_text = False
         self._handout = Handout(replica, partition, partitions, self.jobs, self.find)
         self.executors = self._handout.executors
         self._timekeeping = Timekeeping(replica)
@@ -279,7 +279,7 @@ class Leader:
             self.executors.outbox[executor.connection].append(unwatch)
         elif notice.draft.step == job.steps:
             job.drafting.add(notice.draft)
-            self.drafted.append(notice.key_hash)
+            self.has_new_text = True
 
     def _take_verdict(self, now: float, job: LiveJob, verdict: OfferReply) -> None:
         if job.stage is not JobStage.OFFERED:

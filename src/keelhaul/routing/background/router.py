@@ -76,8 +76,7 @@ class BackgroundRouter(PolicyRouter):
             self.used_at = now
         self._review_quotas(now)
         for model in self._normal.models:
-            if model.waiting or self._normal.shared_queue.places:
-                self.make_way(now, model)
+            self.make_way(now, model)
         preempted, self._preempted = self._preempted, []
         for step in preempted:
             if step.job.step is step and step.ticket is None and not step.runs:

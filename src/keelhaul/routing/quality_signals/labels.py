@@ -101,7 +101,7 @@ class Labels:
                     lesson(lasting * (1 - sound) * confidence),
                 ),
             )
-            stake = lasting * (sound * harm + (1 - sound) * repair)
+            stake = lasting * forecast.stakes(index, sound)[1]
             in_log_odds = lesson(stake * confidence * (1 - confidence))
             self._calibration.learn(model, signals, in_log_odds, of_output=False)
             in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)

@@ -164,7 +164,7 @@ SUMMIT = World(
         ModelSpec("m1", 120, 12, 4, 0.2, 50_000, skill=1.1, score_bias=0.9, score_sharpness=0.7),
         ModelSpec("m2", 132, 16, 6, 0.2, 35_000, skill=1.55, score_bias=0.3, score_scale=0.5),
         ModelSpec("m3", 120, 16, 8, 0.3, 24_000, skill=1.7, score_bias=-0.3),
-        ModelSpec("m4", 96, 24, 8, 0.2, 20_000, skill=2.0, verbosity=1.6, random_effects=_REASONS),
+        ModelSpec("m4", 96, 24, 8, 0.2, 20_000, skill=2.0, verbosity=1.6, skill_by_kind=_REASONS),
         ModelSpec("m5", 84, 16, 13, 0.4, 12_000, skill=2.45, score_bias=0.5, score_scale=0.8),
         ModelSpec("m6", 48, 24, 19, 0.35, 8_000, skill=2.85, verbosity=0.85, score_sharpness=1.3),
     ),

@@ -99,7 +99,7 @@ BAZAAR = World(
             25_000,
             0.7,
             free_batch=8,
-            random_effects=_WRITES,
+            skill_by_kind=_WRITES,
             score_bias=0.7,
         ),
         ModelSpec(
@@ -111,7 +111,7 @@ BAZAAR = World(
             25_000,
             0.8,
             free_batch=8,
-            random_effects=_CODES,
+            skill_by_kind=_CODES,
             score_bias=0.2,
         ),
         ModelSpec("general", 120, 24, 14, 0.6, 12_000, skill=1.4, free_batch=12, score_bias=0.4),

@@ -39,7 +39,7 @@ class ModelSpec:
     # Requests up to this many slow nobody down.
     free_batch: int = 0
     # Skill added on kinds of step that the model was trained for.
-    random_effects: tuple[tuple[str, float], ...] = ()
+    skill_by_kind: tuple[tuple[str, float], ...] = ()
     # The share of its wrong answers that go round in circles, for `LOOP_STRETCH` times as long.
     loops: float = 0.0
     # The memory of each server's prefix cache.

@@ -68,7 +68,7 @@ class Pairing:
         self._job_noise, sees_chain, *_ = normals(job.seed)
         self.score_sees_chain = normal_cdf(sees_chain) < world.score_sees_chain
 
-        skill = self._model.skill + dict(self._model.random_effects).get(kind.name, 0.0)
+        skill = self._model.skill + dict(self._model.skill_by_kind).get(kind.name, 0.0)
         skill += world.affinity_spread * topic_traits(world.name, job.topic, model)
         if world.job_affinity_spread:
             skill += world.job_affinity_spread * normals(job.seed, 0, 1 + model)[0]
