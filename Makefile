@@ -6,14 +6,18 @@ BIN := $(VENV)/bin
 INSTALLED := $(VENV)/.installed
 UV := $(or $(shell command -v uv),.venv/tools/bin/uv)
 
-.PHONY: demo test lint format model-check simulate install
+.PHONY: demo test test-heavy lint format model-check simulate install
 .DEFAULT_GOAL := demo
 
 demo: install
 	$(BIN)/keelhaul demo $(ARGS)
 
 test: install
-	$(BIN)/pytest -n $$(nproc) --maxprocesses 12 --dist loadgroup $(ARGS)
+	$(BIN)/pytest -n $$(nproc) --maxprocesses 12 --dist loadgroup -m 'not heavy' $(ARGS)
+
+# Each of these tests gets four cores to itself, on a machine that has them.
+test-heavy: install
+	$(BIN)/pytest -n $$(( ($$(nproc) + 3) / 4 )) --dist loadgroup -m heavy $(ARGS)
 
 lint: install
 	$(BIN)/ruff check .
