@@ -26,7 +26,7 @@ def replay(
     """Returns the last batch. A shard whose records do not reach it is left short of it."""
     batch = None
     for payload in payloads:
-        batch = _read_batch(payload)
+        batch = read_batch(payload)
         for change in batch.changes:
             shard = shards[change.shard]
             if isinstance(change, Transfer):
@@ -42,7 +42,7 @@ def replay(
     return batch
 
 
-def _read_batch(payload: bytes) -> Batch:
+def read_batch(payload: bytes) -> Batch:
     try:
         return _decode(payload)
     except msgspec.ValidationError:
