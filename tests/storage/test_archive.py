@@ -1,5 +1,6 @@
 import random
 import threading
+from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
@@ -295,3 +296,21 @@ def test_after_a_slow_sync_the_rest_is_written_at_once(archive, monkeypatch):
     rows = [job_row(0, index + 1, size=1000) for index in range(50)]
     archive.store([RowRange(0, rows, 50)])
     assert (write.call_count, all_rows(archive, 0)) == (2, rows)
+
+
+def test_the_latest_term_is_kept_with_the_rows(tmp_path):
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(1, [job_row(1, 9)], 9, after=5, term=7 << 32)])
+        archive.store([RowRange(1, [job_row(1, 2)], 5, term=3)])
+    with closing(Archive(tmp_path)) as archive:
+        assert archive.archived() == {1: Coverage(9, (), 7 << 32)}
+
+
+def test_the_newest_row_of_a_key_is_known_without_reading_it(tmp_path):
+    rows = [job_row(1, 1, key="a"), job_row(1, 2, key="b"), deletion_row(3, "a")]
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(1, rows, 4), RowRange(2, [job_row(2, 50)], 50)])
+        (tmp_path / "rows" / "000000000001.rows").write_bytes(b"")
+        found = archive.newest_indexes([slot_of(key) for key in "abc"])
+        assert found == {slot_of("a"): 3, slot_of("b"): 2}
+        assert [archive.last_ended_s(shard) for shard in range(3)] == [-1, 0.3, 5]

@@ -54,10 +54,10 @@ class ArchiveModel:
         self._expired = {}
 
     def store(self, runs):
-        for shard, rows, through, after in runs:
+        for shard, rows, through, after, term in runs:
             held = self.archived.get(shard, Coverage())
             self.rows += [(shard, row) for row in rows if not held.holds(row.index)]
-            self.archived[shard] = held.plus(after, through)
+            self.archived[shard] = held.plus(after, through, term)
         self.rows.sort(key=lambda pair: pair[1].index)
         deleted = {row.key_hash: row.index for _, row in self.rows if not row.records}
         self.rows = [

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_digest
 
 from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 OLDEST_FORMAT_VERSION = 1
 LOCK_NAME = "lock"
 KEPT_DAMAGED_COPIES = 2
