@@ -127,7 +127,7 @@ async def test_a_stranger_gets_only_a_nonce(sent):
 
 @pytest.mark.parametrize("has_tls", [False, True])
 async def test_a_crowd_at_the_port_is_bounded_and_the_oldest_goes(has_tls, tmp_path, monkeypatch):
-    monkeypatch.setattr("keelhaul.peers.mesh._MAX_STRANGERS", 4)
+    monkeypatch.setattr("keelhaul.peers.doorway._MAX_STRANGERS", 4)
     tls = None
     if has_tls:
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -152,7 +152,7 @@ async def test_a_crowd_at_the_port_is_bounded_and_the_oldest_goes(has_tls, tmp_p
 
 
 async def test_a_crowd_at_the_port_keeps_no_peer_out(monkeypatch):
-    monkeypatch.setattr("keelhaul.peers.mesh._MAX_STRANGERS", 4)
+    monkeypatch.setattr("keelhaul.peers.doorway._MAX_STRANGERS", 4)
     async with pair() as (first, _, ports):
         await first.ask("up")
         crowd = [await asyncio.open_connection("127.0.0.1", ports[1]) for _ in range(10)]

@@ -20,7 +20,6 @@ from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
 from keelhaul.peers.calls import CallMessage, Calls
-from keelhaul.peers.link import framed
 from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
@@ -90,7 +89,7 @@ class Worker:
             if connection == LOCAL:
                 executor.receive(now, self._name, orders)
             else:
-                self._guests[connection].write(framed(_encode(Orders(orders))))
+                self._guests[connection].write(_encode(Orders(orders)))
         for request in executor.take_requests(now):
             if isinstance(request, Send):
                 self._send(request.attempt)
@@ -146,7 +145,7 @@ class Worker:
             self.leader.receive(self.process.now, LOCAL, notices)
             self.process.settle()
         elif node is not None:
-            self._outgoing[int(node)].write(framed(_encode(Notices(notices))))
+            self._outgoing[int(node)].write(_encode(Notices(notices)))
 
     def _serve(self, encoded):
         if isinstance(request := _decode_request(encoded), ReadArchive):
@@ -225,9 +224,9 @@ class _End:
         self.other = None
         self.closed = False
 
-    def write(self, framed):
+    def write(self, message):
         if not self.closed:
-            self.send(self.other.read, _decode(framed[4:]))
+            self.send(self.other.read, _decode(message))
 
     def send(self, action, argument):
         sender, target = self.worker.process, self.other.worker.process

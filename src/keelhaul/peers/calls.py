@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from keelhaul.jobs.problem import Problem
-from keelhaul.peers.link import Link, framed
+from keelhaul.peers.link import Link
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -60,10 +60,10 @@ class Calls:
 
         def abandon(_: object) -> None:
             if waiting.pop(number, None) is not None:
-                link.write(framed(_encode(Abandon(number))))
+                link.write(_encode(Abandon(number)))
 
         reply.add_done_callback(abandon)
-        link.write(framed(_encode(Call(number, msgspec.Raw(_encode(request))))))
+        link.write(_encode(Call(number, msgspec.Raw(_encode(request)))))
         return reply
 
     def received(self, link: Link, message: CallMessage) -> None:
@@ -96,4 +96,4 @@ class Calls:
             )
         finally:
             serving.pop(call.number, None)
-        link.write(framed(_encode(answer)))
+        link.write(_encode(answer))

@@ -11,7 +11,7 @@ import msgspec
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
 from keelhaul.membership.identity import ClusterLayout
-from keelhaul.peers.link import Link, framed
+from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Unwelcome
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -36,7 +36,7 @@ class Members(msgspec.Struct, array_like=True, tag=33):
 def read_guest(greeting: bytes) -> Guest | None:
     try:
         return msgspec.msgpack.decode(greeting, type=Guest)
-    except msgspec.ValidationError:
+    except msgspec.DecodeError:
         return None
 
 
@@ -58,7 +58,6 @@ class Guests:
         self._now = now
         self._pump = pump
         self._numbers = itertools.count(-1, -1)
-        self._greeted: dict[int, Guest] = {}
         self._by_number: dict[int, Link] = {}
         self._members = Members({})
 
@@ -66,14 +65,12 @@ class Guests:
         self._layout.require_same(guest.layout or self._layout)
         if guest.partition != self._partition:
             raise Unwelcome(f"it is looking for partition {guest.partition}")
-        number = next(self._numbers)
-        self._greeted[number] = guest
-        return number
+        return next(self._numbers)
 
     def connected(self, number: int, link: Link) -> None:
-        self.links[link] = guest = self._greeted.pop(number)
+        self.links[link] = guest = msgspec.msgpack.decode(link.greeting, type=Guest)
         self._by_number[number] = link
-        link.write(framed(_encode(self._members)))
+        link.write(_encode(self._members))
         if guest.has_executor:
             self._leader.executors.connected(number)
             self._pump()
@@ -89,13 +86,13 @@ class Guests:
 
     def send(self, number: int, orders: list[Order]) -> None:
         if (link := self._by_number.get(number)) is not None:
-            link.write(framed(_encode(Orders(orders))))
+            link.write(_encode(Orders(orders)))
 
     def tell_members(self, peers: dict[str, str]) -> None:
         if peers != self._members.peers:
             self._members = Members(peers)
             for link in self.links:
-                link.write(framed(_encode(self._members)))
+                link.write(_encode(self._members))
 
     def executors(self, machine: str | None) -> list[Link]:
         """Those of one machine, or of all."""

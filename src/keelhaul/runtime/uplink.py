@@ -9,7 +9,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.gateway.relay import Relay
 from keelhaul.leader.protocol import Notice, Notices, Orders
 from keelhaul.membership.address_book import AddressBook
-from keelhaul.membership.identity import ClusterLayout, Greeting, peer_security
+from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Mesh, Unwelcome
@@ -47,7 +47,7 @@ class Uplink:
         self.relay = Relay(self._calls, self._serving_links, absent)
 
     def identify(self, greeting: bytes) -> int:
-        hello = msgspec.msgpack.decode(greeting, type=Greeting)
+        hello = read_greeting(greeting)
         name, layout = hello.identity.name, hello.identity.layout
         if layout is None:
             raise Unwelcome("")

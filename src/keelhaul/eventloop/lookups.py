@@ -1,0 +1,81 @@
+"""Host name lookups, of which one that gets no answer holds up neither the others nor the exit.
+
+A lookup cannot be cancelled. On the loop's few threads, those of one silent name would queue
+without end, in front of every other name.
+"""
+
+import asyncio
+import ipaddress
+import socket
+import ssl
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from typing import TypeVar
+
+_P = TypeVar("_P", bound=asyncio.Protocol)
+_T = TypeVar("_T")
+_in_flight: dict[str, Future[list[str]]] = {}
+
+
+def on_own_thread(work: Callable[[], _T]) -> Future[_T]:
+    """Runs a call that may block for long, on a thread that the exit does not wait for."""
+    outcome: Future[_T] = Future()
+    outcome.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    try:
+        threading.Thread(target=run, daemon=True).start()
+    except RuntimeError as error:
+        outcome.set_exception(OSError(str(error)))
+    return outcome
+
+
+def resolve(host: str) -> list[str]:
+    """The host's IP addresses, in the order to try them. This blocks, and raises OSError."""
+    try:
+        answers = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    except UnicodeError:
+        raise socket.gaierror(socket.EAI_NONAME, "Not a valid host name") from None
+    return list(dict.fromkeys(str(answer[4][0]) for answer in answers))
+
+
+async def look_up(host: str) -> list[str]:
+    """As `resolve`. Callers share the lookup that is under way for their name."""
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        if (lookup := _in_flight.get(host)) is None:
+            lookup = _in_flight[host] = on_own_thread(lambda: resolve(host))
+            lookup.add_done_callback(lambda _: _in_flight.pop(host, None))
+        return await asyncio.wrap_future(lookup)
+    return [host]
+
+
+async def connect_to_any(
+    protocol: Callable[[], _P],
+    addresses: Sequence[str],
+    port: int,
+    *,
+    host: str,
+    tls: ssl.SSLContext | None,
+) -> tuple[asyncio.Transport, _P]:
+    """Connects to the first of the host's addresses that accepts. Raises OSError."""
+    loop, name = asyncio.get_running_loop(), host if tls else None
+    for address in addresses[:-1]:
+        try:
+            return await loop.create_connection(
+                protocol, address, port, ssl=tls, server_hostname=name
+            )
+        except ssl.SSLError:
+            raise
+        except OSError:
+            continue
+    return await loop.create_connection(
+        protocol, addresses[-1], port, ssl=tls, server_hostname=name
+    )
