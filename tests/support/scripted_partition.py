@@ -40,6 +40,8 @@ class ScriptedPartition:
         self.bugs, self.sent, self.listeners = [], [], []
         # By connection. A paused executor's orders wait for it.
         self.executors, self.paused = {}, {}
+        # By connection: orders and notices that are held up, while the executor works on.
+        self.late, self.stalled = {}, {}
         self._random = Random(0)
         self._new_leader()
         while not self.leader.shards:
@@ -60,15 +62,35 @@ class ScriptedPartition:
         return executor
 
     def kill(self, executor):
-        del self.executors[connection := self._connection(executor)]
+        del self.executors[connection := self.connection(executor)]
         self.leader.executors.disconnected(connection)
         self.pump()
 
     def pause(self, executor):
-        self.paused[self._connection(executor)] = []
+        self.paused[self.connection(executor)] = []
 
     def resume(self, executor):
-        executor.receive(self.now, "node", self.paused.pop(self._connection(executor)))
+        executor.receive(self.now, "node", self.paused.pop(self.connection(executor)))
+        self.pump()
+
+    def delay_orders(self, executor):
+        self.late[self.connection(executor)] = []
+
+    def deliver_orders(self, executor, count=None):
+        """The first `count` of those that were delayed, or all, which also ends the delay."""
+        connection = self.connection(executor)
+        orders = self.late.pop(connection)
+        if count is not None:
+            self.late[connection] = orders[count:]
+        executor.receive(self.now, "node", orders[:count])
+        self.pump()
+
+    def stall_notices(self, executor):
+        self.stalled[self.connection(executor)] = []
+
+    def deliver_notices(self, executor):
+        connection = self.connection(executor)
+        self.leader.receive(self.now, connection, self.stalled.pop(connection))
         self.pump()
 
     def resign(self):
@@ -136,6 +158,8 @@ class ScriptedPartition:
         for connection, orders in (sent := self.leader.take_orders(self.now)):
             if connection in self.paused:
                 self.paused[connection] += orders
+            elif connection in self.late:
+                self.late[connection] += orders
             else:
                 self.executors[connection].receive(self.now, "node", orders)
         return bool(events or sent)
@@ -148,13 +172,17 @@ class ScriptedPartition:
                 self.sent.append(request.attempt)
             elif isinstance(request, Probe):
                 executor.probed(self.now, request, True)
-        self.leader.receive(self.now, connection, notices := executor.take_notices())
+        notices = executor.take_notices()
+        if connection in self.stalled:
+            self.stalled[connection] += notices
+        else:
+            self.leader.receive(self.now, connection, notices)
         return bool(requests or notices)
 
     def _awake(self):
         return {c: executor for c, executor in self.executors.items() if c not in self.paused}
 
-    def _connection(self, executor):
+    def connection(self, executor):
         return next(c for c, other in self.executors.items() if other is executor)
 
     def _new_leader(self):

@@ -11,7 +11,7 @@ from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.records import Entry, StepDone, Summary
 from keelhaul.jobs.result import StepResult
-from keelhaul.leader.protocol import Claim, Output
+from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Task
 
 # A step that has a draft would lose it in a move, so the router gets this long to commit it.
@@ -23,6 +23,7 @@ class RunningJob(Task):
     key_hash: bytes = b""
     nonce: str = ""
     tenant: str = ""
+    handout: int = 0
     # Its committed records, still packed.
     history: list[Entry] = field(default_factory=list)
     # False until the job's acceptance is known to be committed.
@@ -69,7 +70,8 @@ class RunningJob(Task):
 
     def claim(self) -> Claim:
         attempt = 0 if self.pending is None else self.pending[1].record.attempt
-        return Claim(self.key_hash, self.nonce, len(self.results), attempt)
+        records = fingerprints(self.history)
+        return Claim(self.key_hash, self.nonce, len(self.results), attempt, self.handout, records)
 
     def output(self, result: StepResult, attempt: int) -> Output:
         """The message that carries the current step's result, which is pending from now on."""
@@ -81,8 +83,9 @@ class RunningJob(Task):
             repacked = repack_history([*self.history, Entry(0, 0.0, record)])
             outputs = [(each.model, each.output_tokens) for each in (*self.results, result)]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
-        self.pending = result, Output(record, result.model, result.output_tokens, summary)
-        return self.pending[1]
+        output = Output(record, result.model, result.output_tokens, self.handout, summary)
+        self.pending = result, output
+        return output
 
     def commit(self, result: StepResult, output: Output) -> StepDone:
         self.results.append(result)

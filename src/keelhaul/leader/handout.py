@@ -9,7 +9,7 @@ from keelhaul.jobs.records import Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import JobStage, LiveJob
-from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch
+from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch, fingerprints
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
 # behind the thousands of a fail-over.
@@ -37,6 +37,7 @@ class Handout:
         # needs an executor.
         self._waiting: list[tuple[float, int, LiveJob]] = []
         self._order = itertools.count()
+        self._last_handout = 0
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
 
     def offer(self, job: LiveJob) -> bool:
@@ -57,20 +58,17 @@ class Handout:
 
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
         """Leaves a job with the executor that claims it, if that is up to date with the log."""
-        outbox = self.executors.outbox[executor.connection]
-        if job is None or job.executor is not None or job.stage is JobStage.OFFERED:
-            outbox.append(Drop(claim.key_hash, claim.nonce))
-        elif claim.steps == job.steps:
-            self._give(job, executor)
-            self.tell_watched(job)
-            if job.stage is JobStage.ACCEPTED and not job.steps:
-                self.tell_committed(job, 0)
-        elif claim.steps + 1 == job.steps and claim.attempt == self._last_attempt(job) != 0:
-            self._give(job, executor)
-            self.tell_watched(job)
+        self._last_handout = max(self._last_handout, claim.handout)
+        if job is None or not self._is_current(claim, job):
+            self.executors.outbox[executor.connection].append(Drop(claim.key_hash, claim.nonce))
+            return
+        self._give(job, executor)
+        job.handout = claim.handout
+        self.tell_watched(job)
+        if claim.steps < job.steps:
             self.tell_committed(job, claim.attempt)
-        else:
-            outbox.append(Drop(claim.key_hash, claim.nonce))
+        elif job.stage is JobStage.ACCEPTED and not job.steps:
+            self.tell_committed(job, 0)
 
     def tell_watched(self, job: LiveJob) -> None:
         if job.drafting is not None and job.executor is not None:
@@ -142,7 +140,9 @@ class Handout:
     def _assign(self, now: float, job: LiveJob, executor: Attached) -> None:
         history = list(self._history(job))
         self._give(job, executor)
-        self.executors.outbox[executor.connection].append(Assign(history, now - job.accepted_at))
+        self._last_handout = job.handout = self._last_handout + 1
+        assign = Assign(history, now - job.accepted_at, job.handout)
+        self.executors.outbox[executor.connection].append(assign)
         self.tell_watched(job)
         self._jobs_left -= 1
         self._bytes_left -= job.request_bytes + sum([entry.size for entry in history])
@@ -158,6 +158,20 @@ class Handout:
 
     def _history(self, job: LiveJob) -> list[Entry]:
         return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
+
+    def _is_current(self, claim: Claim, job: LiveJob) -> bool:
+        """Whether the log holds all that the claim builds on, and no other executor's output."""
+        if job.executor is not None or job.stage is JobStage.OFFERED:
+            return False
+        if job.ending if job.output is None else job.output.record.attempt != claim.attempt:
+            return False
+        history = self._history(job) if job.stage is JobStage.ACCEPTED else []
+        # Its own last output may have been committed after an append that it has not heard of.
+        if claim.records and not set(claim.records) <= set(fingerprints(history)):
+            return False
+        if claim.steps + 1 == job.steps:
+            return claim.attempt == self._last_attempt(job) != 0
+        return claim.steps == job.steps
 
     def _last_attempt(self, job: LiveJob) -> int:
         records = (entry.record for entry in reversed(self._history(job)))

@@ -35,6 +35,7 @@ class LiveJob:
     refusal: Refusal | None = None
     # The connection of the executor that has it.
     executor: int | None = None
+    handout: int = 0
     # That executor was not asked, and hears of the job only once it is committed.
     is_unasked: bool = False
     # The one that had it last. An open job goes back there, to the servers that have it cached.

@@ -1,0 +1,145 @@
+"""Orders and notices that cross on a slow link, or outlive the log that they came from."""
+
+import copy
+
+import pytest
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.jobs.records import Failed
+from keelhaul.leader.job import JobStage
+from keelhaul.leader.protocol import Drop, Release
+from keelhaul.routing.interface import Failure, Fault, Refusal
+
+
+@pytest.fixture
+def partition():
+    scripted = ScriptedPartition(pool((1, 16)))
+    yield scripted
+    assert not scripted.bugs
+
+
+def outputs(partition, job):
+    return [result.output for result in partition.state(job).results]
+
+
+def move_away_and_back(partition, job, slow):
+    """Another executor commits a step, while `slow` goes on with its own attempt at it."""
+    other = partition.add_executor()
+    partition.delay_orders(slow)
+    partition.leader.receive(partition.now, job.executor, [Release(job.record.key_hash, job.nonce)])
+    partition.leader.executors.attached[partition.connection(slow)].is_suspect = True
+    partition.pump()
+    partition.answer(other, "first")
+    partition.kill(other)
+    partition.run(0.6)
+    assert job.executor == partition.connection(slow)
+
+
+def test_a_discarded_attempts_failure_does_not_fail_its_job(partition):
+    slow = partition.add_executor()
+    job = partition.submit(steps=2)
+    move_away_and_back(partition, job, slow)
+    while slow.runs:
+        for attempt in list(slow.attempts):
+            slow.failed(partition.now, attempt, Failure(Fault.UNUSABLE, "filtered"))
+        partition.run(0.1)
+    partition.deliver_orders(slow)
+    partition.run(1, answering=True)
+    assert outputs(partition, job) == ["first", "Because."]
+
+
+def test_an_old_refusal_of_a_job_that_was_offered_again_leaves_nothing_behind(partition):
+    first, second = partition.add_executor(), partition.add_executor()
+    for executor in first, second:
+        executor._reporter.refused_at = partition.now
+    partition.run(0.6)
+    verdicts = {first: [Refusal("No.", 1.0)], second: [Refusal("No.", 1.0)]}
+    for executor, left in verdicts.items():
+        admit = executor.router.admit
+        executor.router.admit = lambda *job, left=left, admit=admit: (
+            left.pop() if left else admit(*job)
+        )
+        partition.delay_orders(executor)
+    job = partition.submit()
+    asked = partition.executors[job.executor]
+    partition.run(0.6)
+    while partition.executors[job.executor] is not asked:
+        partition.run(0.1)
+    for executor in first, second:
+        partition.deliver_orders(executor)
+    assert job.stage is JobStage.REFUSED
+    assert not first.runs and not second.runs
+
+
+def test_a_job_that_is_cancelled_as_its_executor_attaches_is_dropped(partition):
+    executor = partition.add_executor()
+    job = partition.submit()
+    partition.resign()
+    partition.stall_notices(executor)
+    partition.elect()
+    inherited = partition.leader.jobs[job.record.key_hash]
+    partition.leader.fail(partition.now, inherited, "cancelled", "No.")
+    partition.deliver_notices(executor)
+    assert not executor.runs and not executor.attempts
+
+
+def test_a_job_that_an_earlier_leaders_record_ends_is_dropped(partition):
+    executor = partition.add_executor()
+    job = partition.submit()
+    partition.replica.propose(
+        partition.now, 0, Failed(job.record.key_hash, "cancelled", "No.", job.nonce)
+    )
+    partition.pump()
+    assert not executor.runs and not executor.attempts
+
+
+@pytest.mark.parametrize("ends_before_it_hears", [False, True])
+def test_nothing_is_built_on_a_step_that_a_restore_has_lost(partition, ends_before_it_hears):
+    survivor = partition.add_executor()
+    job = partition.submit(steps=2)
+    backup = copy.deepcopy(partition.replica)
+    partition.answer(survivor, "lost")
+    (stale,) = survivor.attempts
+    connection = partition.connection(survivor)
+    survivor.disconnected(partition.now, "node")
+    del partition.executors[connection]
+
+    partition.replica = backup
+    partition.elect()
+    other = partition.add_executor()
+    partition.run(1.2)
+    partition.answer(other, "kept")
+    partition.kill(other)
+    partition.executors[connection] = survivor
+    partition.delay_orders(survivor)
+    partition.leader.executors.connected(connection)
+    partition.pump()
+    partition.deliver_orders(survivor, 1)
+    assert Drop(job.record.key_hash, job.nonce) in partition.late[connection]
+    partition.run(0.5)
+    if ends_before_it_hears:
+        partition.answer(survivor, "built on the lost one")
+    partition.deliver_orders(survivor)
+    assert stale not in survivor.attempts
+    partition.run(1, answering=True)
+    assert outputs(partition, job) == ["kept", "Because."]
+
+
+def test_an_executor_whose_orders_are_late_loses_its_slots_until_they_are_on_time(partition):
+    node = partition.add_executor(is_runner=False)
+    runner = partition.add_executor()
+    partition.run(1)
+    assert not node.assignment.hold.slots
+    partition.delay_orders(runner)
+    job = partition.submit()
+    partition.run(8, answering=True)
+    assert partition.state(job).status == "completed"
+
+    partition.run(8)
+    late = partition.late[partition.connection(runner)]
+    partition.deliver_orders(runner, len(late))
+    partition.run(1)
+    assert sum(node.assignment.hold.slots.values()) == 16
+    partition.deliver_orders(runner)
+    partition.run(1)
+    assert sum(runner.assignment.hold.slots.values()) == 16
