@@ -42,9 +42,9 @@ class Alone(ScriptedPartition):
         self.requests.review()
         self.read_barrier.review()
 
-    async def accept(self, text, tenant="tenant", may_exist=False, **options):
+    async def accept(self, text, tenant="tenant", keyed=False, **options):
         record = self.record(text, 1, tenant, **options)
-        return 0, record.key_hash, await self.requests.serve(Accept(0, record, may_exist))
+        return 0, record.key_hash, await self.requests.serve(Accept(0, record, keyed))
 
 
 @pytest.fixture
@@ -82,7 +82,7 @@ async def test_an_owner_that_cannot_confirm_a_refusal_sends_the_caller_on(alone)
     await alone.accept("This shows the executor to have no room.")
     alone.trouble = "No majority."
     with pytest.raises(Problem) as refusal:
-        await alone.accept("Why?", may_exist=True)
+        await alone.accept("Why?", keyed=True)
     assert refusal.value.code == leader_requests.NOT_LEADER
 
 

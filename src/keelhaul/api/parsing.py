@@ -3,7 +3,7 @@
 import codecs
 import difflib
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,12 +11,30 @@ import msgspec.inspect
 
 from keelhaul.api import limits
 from keelhaul.jobs.problem import Problem, invalid
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.steps import Objection, first_objection
 
 T = TypeVar("T")
 
 _NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
 _UNKNOWN = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MISSING = re.compile(r"Object missing required field `(\w+)`")
+
+
+def check_size(size: int) -> None:
+    if size > limits.BODY_BYTES:
+        limit = f"{limits.BODY_BYTES // 2**20} MiB ({limits.BODY_BYTES} bytes)"
+        raise Problem(413, "too_large", f"The body passes the size limit of {limit}.")
+
+
+def check_steps(steps: Sequence[StepRequest]) -> None:
+    """The checks that need no settings."""
+    if found := first_objection(steps):
+        raise step_refusal(*found)
+
+
+def step_refusal(index: int, objection: Objection) -> Problem:
+    return invalid(f"`steps[{index}].{objection.field}` {objection.cause}.")
 
 
 def decode_body(body: bytes, shape: type[T]) -> T:

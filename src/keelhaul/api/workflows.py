@@ -3,10 +3,16 @@
 from typing import Any
 
 from keelhaul.config.schema import Config, Workflow
+from keelhaul.jobs.request import StepRequest
 
 
 def find_workflow(config: Config, name: object) -> Workflow | None:
     return next((workflow for workflow in config.workflows if workflow.name == name), None)
+
+
+def stand_in(name: str) -> Workflow:
+    """For a workflow that has been removed. A repeat is compared without its workflow's steps."""
+    return Workflow(name, (StepRequest(),))
 
 
 def job_fields(workflow: Workflow) -> dict[str, Any]:

@@ -6,9 +6,10 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
-import msgspec
-
-from keelhaul.api.parsing import explain
+from keelhaul.api.parsing import check_size, check_steps, decode_body
+from keelhaul.client import InvalidRequest
+from keelhaul.client._transport import encode_body
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobBody
 
 _NOT_SPACE = re.compile(r"\S")
@@ -67,9 +68,11 @@ def _checked(job: Any, place: str) -> dict[str, Any]:
     if not isinstance(job, dict):
         raise ValueError(f"{place} must be a JSON object")
     try:
-        msgspec.json.decode(msgspec.json.encode(job), type=JobBody)
-    except msgspec.ValidationError as error:
-        raise ValueError(f"{place}: {explain(error, JobBody)}") from None
+        body = encode_body(job)
+        check_size(len(body))
+        check_steps(decode_body(body, JobBody).steps)
+    except (Problem, InvalidRequest) as error:
+        raise ValueError(f"{place}: {error.detail}") from None
     except UnicodeEncodeError:
         raise ValueError(f"{place} holds half of a surrogate pair") from None
     if ("input" in job) == (job.get("messages") is not None):

@@ -1,3 +1,7 @@
+import asyncio
+import signal
+import sys
+
 import click
 
 from keelhaul.cli._remote import headline, print_json, remote
@@ -15,6 +19,8 @@ async def command(
     client: AsyncClient, tenant: str | None, cursor: str | None, follow: bool, as_json: bool
 ) -> None:
     """Print every ended job that is still kept, one a line. With --json, each is whole."""
+    # The cursor is printed after SIGTERM too. A signal is seen only between two pages.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, sys.exit, 128 + signal.SIGTERM)
     try:
         while True:
             wait_s = _FOLLOW_WAIT_S if follow else 0.0

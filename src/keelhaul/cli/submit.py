@@ -1,4 +1,6 @@
 import asyncio
+import secrets
+import shlex
 import sys
 from collections.abc import Awaitable, Callable
 from typing import Any, BinaryIO
@@ -11,8 +13,12 @@ from keelhaul.cli._job_files import read_jobs
 from keelhaul.cli._remote import headline, one_line, print_job, print_json, remote
 from keelhaul.client import AsyncClient, Denied, Job, KeelhaulError, OutcomeUnknown, Unavailable
 
-# After one of these errors the remaining jobs are not sent, since they would get the same.
-_HOPELESS = (Denied, Unavailable, OutcomeUnknown)
+
+class _Hopeless(KeelhaulError):
+    """After such an error the remaining jobs are not sent, since they would get the same."""
+
+
+_HOPELESS = (Denied, Unavailable, _Hopeless)
 
 
 @click.command()
@@ -41,23 +47,31 @@ async def command(
 ) -> None:
     """Run the jobs in FILE: JSON or JSON Lines, or - for standard input.
 
-    Prints one job's answer, or a line for each of many in the file's order. Exits 1 unless every
-    job completes.
+    Prints one job's answer, or a line for each of many in the file's order. Exits 1 if a job
+    fails or is refused.
     """
     try:
         requests = read_jobs(file.read())
     except ValueError as error:
         raise ValueError(f"{getattr(file, 'name', '-')}: {error}") from None
 
+    name = secrets.token_hex(16) if idempotency_key is None else idempotency_key
+
     async def run(number: int) -> Job:
-        key = None if idempotency_key is None else f"{idempotency_key}:{number}"
-        job = await client.submit(**requests[number - 1], idempotency_key=key)
+        try:
+            job = await client.submit(**requests[number - 1], idempotency_key=f"{name}:{number}")
+        except OutcomeUnknown as error:
+            advice = f"Repeat the command with --idempotency-key {shlex.quote(name)}"
+            raise _Hopeless(
+                f"The job may or may not have been saved. {advice} to be sure. {error.cause}"
+            ) from None
         if wait and len(requests) == 1:
             click.echo(f"Waiting for {job.id}", err=True)
         try:
             return await client.wait(job.id) if wait else job
-        except Unavailable as error:
-            raise Unavailable(f"{job.id} was accepted and goes on. {error}") from None
+        except KeelhaulError as error:
+            kind = _Hopeless if isinstance(error, _HOPELESS) else KeelhaulError
+            raise kind(f"{job.id} was accepted, but waiting for it failed. {error}") from None
 
     if len(requests) == 1:
         job = await run(1)

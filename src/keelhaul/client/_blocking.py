@@ -5,6 +5,7 @@ import functools
 import ssl
 import threading
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from keelhaul.client._async import AsyncClient
@@ -40,6 +41,9 @@ class Client:
         tls: ssl.SSLContext | None = None,
     ) -> None:
         self._client = AsyncClient(urls, key=key, patience_s=patience_s, tls=tls)
+        # Held while work is handed to the loop, so that none arrives after it has wound down.
+        self._lock = threading.Lock()
+        self._is_closed = False
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="keelhaul", daemon=True)
         self._thread.start()
@@ -52,8 +56,8 @@ class Client:
 
     def close(self) -> None:
         """Calls under way in other threads are cancelled. Their jobs go on."""
-        if self._thread.is_alive():
-            self._finish(self._wind_down())
+        if (winding_down := self._begin(self._wind_down(), is_last=True)) is not None:
+            winding_down.result()
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()
             self._loop.close()
@@ -95,14 +99,22 @@ class Client:
             yield event
 
     def _finish(self, work: Coroutine[Any, Any, T]) -> T:
-        if not self._thread.is_alive():
-            work.close()
+        if (future := self._begin(work)) is None:
             raise KeelhaulError("This client is closed, or was made before this process forked.")
-        future = asyncio.run_coroutine_threadsafe(work, self._loop)
         try:
             return future.result()
         finally:
             future.cancel()  # Matters only after Ctrl-C.
+
+    def _begin(self, work: Coroutine[Any, Any, T], *, is_last: bool = False) -> Future[T] | None:
+        # A forked process has no such thread, and its copy of the lock may be held for good.
+        if self._thread.is_alive():
+            with self._lock:
+                if not self._is_closed:
+                    self._is_closed = is_last
+                    return asyncio.run_coroutine_threadsafe(work, self._loop)
+        work.close()
+        return None
 
     async def _wind_down(self) -> None:
         others = asyncio.all_tasks() - {asyncio.current_task()}

@@ -16,7 +16,8 @@ from keelhaul.jobs.view import Job
 
 
 class KeelhaulError(Exception):
-    pass
+    # Set by `run` if its job was accepted before the error. That job goes on.
+    job_id: str | None = None
 
 
 class ApiError(KeelhaulError):
@@ -48,18 +49,18 @@ class Busy(ApiError):
 
 
 class Unavailable(KeelhaulError):
-    # Set by `run` if its job was accepted first. That job goes on.
-    job_id: str | None = None
+    pass
 
 
 class OutcomeUnknown(KeelhaulError):
     def __init__(self, cause: str, idempotency_key: str | None) -> None:
         super().__init__(cause, idempotency_key)
+        self.cause = cause
         self.idempotency_key = idempotency_key
 
     def __str__(self) -> str:
         key = f" with idempotency key {self.idempotency_key!r}" if self.idempotency_key else ""
-        return f"The request may or may not have been saved. Repeat it{key}. {self.args[0]}"
+        return f"The request may or may not have been saved. Repeat it{key}. {self.cause}"
 
 
 class _AboutJob(KeelhaulError):

@@ -10,8 +10,11 @@ import re
 
 import msgspec
 
+from keelhaul.jobs.row import Row
+
 _KEY_HASH_BYTES = 16
 _NONCE_BYTES = 4
+_DELETION_BYTES = 6
 _JOB_ID = re.compile(r"job_([0-9a-f]{32})[0-9a-f]{8}")
 
 
@@ -28,6 +31,12 @@ def random_key_hash() -> bytes:
 def verdict_key_hash(key_hash: bytes, job_id: str) -> bytes:
     """The key hash of a job's verdict, which falls in the job's own partition and shard."""
     return key_hash[:8] + hashlib.blake2b(job_id.encode(), digest_size=_KEY_HASH_BYTES - 8).digest()
+
+
+def deletion_name(row: Row) -> int:
+    """A positive number for a deletion. Its index would tell a tenant how busy the others are."""
+    place = msgspec.msgpack.encode((row.index, float(row.ended_s)))
+    return 1 + int.from_bytes(hashlib.blake2b(place, digest_size=_DELETION_BYTES).digest())
 
 
 def new_job_id(key_hash: bytes) -> str:

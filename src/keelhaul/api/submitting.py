@@ -1,0 +1,67 @@
+"""Submitting a job so that a try which was given up, however late it arrives, creates nothing.
+
+Each try names its key's last deletion. A caller that sends that name also renews it. For any
+other, the process that holds its connection does, and only while the caller still waits.
+"""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+from keelhaul.api.call import Call
+from keelhaul.jobs.problem import Problem, deletion_in, outcome_unknown
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.view import Rendered
+
+# For all the rounds of one request. The rest of 10 s is slack for a busy process.
+_ROUNDS_S = 9.0
+_DELETION_NAME = re.compile("[0-9]{1,15}")
+# No deletion has this name, so a try that gives it can only find a job.
+_FIND_ONLY = -1
+
+
+@asynccontextmanager
+async def all_rounds() -> AsyncIterator[None]:
+    """One time limit for a change that may have to be sent more than once."""
+    try:
+        async with asyncio.timeout(_ROUNDS_S):
+            yield
+    except TimeoutError:
+        raise outcome_unknown() from None
+
+
+async def submit_keyed(
+    call: Call, request: JobRequest, key: str, refusal: Problem | None
+) -> tuple[Rendered, bool]:
+    """The job of the caller's own key, and whether this call created it.
+
+    `refusal` is why the settings now allow no such job. They may have allowed it at an earlier try.
+    """
+    if refusal is not None:
+        return await _find(call, request, key, refusal)
+    named = call.http.headers.get("Keelhaul-Follows")
+    if named is not None and not _DELETION_NAME.fullmatch(named):
+        detail = "Keelhaul-Follows must be 0, or the number that a `key_ended` reply gave."
+        raise Problem(400, "invalid_request", detail)
+    follows = int(named or 0)
+    while True:
+        call.need_caller()
+        try:
+            return await call.service.submit(request, key, follows)
+        except Problem as problem:
+            if named is not None or problem.code != "key_ended":
+                raise
+            follows = deletion_in(problem.detail)
+
+
+async def _find(
+    call: Call, request: JobRequest, key: str, refusal: Problem
+) -> tuple[Rendered, bool]:
+    try:
+        return await call.service.submit(request, key, _FIND_ONLY)
+    except Problem as problem:
+        # Both say that no job has the key.
+        if problem.code in ("key_ended", "busy"):
+            raise refusal from None
+        raise
