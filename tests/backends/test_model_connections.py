@@ -55,6 +55,33 @@ async def test_a_stale_connection_is_retried_on_a_fresh_one(harness, monkeypatch
         assert server.accepted == 2
 
 
+async def test_a_request_that_got_408_takes_no_tokens_from_its_old_connection(harness, monkeypatch):
+    """It reconnects, and that fails only once another request is streaming."""
+    monkeypatch.setattr(exchange, "STALE_WITHIN_S", 60)
+    may_fail, may_end = asyncio.Event(), asyncio.Event()
+    private = [HEAD, framed(delta("Private. ")), may_end, *answering("Done.")[1:]]
+    async with ScriptedServer(answering("one"), reply(408), private) as server:
+        await harness.run(server.url)
+        connect, connects = harness.client._pool.connect, []
+
+        async def refuse_the_first(origin):
+            connects.append(origin)
+            if len(connects) > 1:
+                return await connect(origin)
+            await may_fail.wait()
+            raise ConnectionRefusedError
+
+        monkeypatch.setattr(harness.client._pool, "connect", refuse_the_first)
+        first = harness.send(server.url)
+        await until(lambda: connects)
+        second = harness.send(server.url)
+        await until(lambda: second.streamed_chars)
+        may_fail.set()
+        assert await harness.outcome(first) == (Fault.BROKEN, "HTTP 408")
+        may_end.set()
+        assert (await harness.outcome(second)).text == "Private. Done."
+
+
 @pytest.mark.parametrize(
     ("failure", "within_s", "requests"),
     [([RESET], 60, 3), ([HEAD, 0.01, RESET], 60, 2), ([0.1, RESET], 0.01, 2), (reply(503), 60, 2)],

@@ -261,8 +261,10 @@ async def test_a_reference_to_elsewhere_is_never_fetched(harness):
 
 async def test_a_schema_that_asks_for_endless_work_is_given_up(harness):
     levels = {f"d{n}": {"allOf": [{"$ref": f"#/$defs/d{n + 1}"}] * 2} for n in range(40)}
-    endless = schema({"$defs": levels | {"d40": {}}, "$ref": "#/$defs/d0"})
-    assert "too long" in (await harness.play(said("1"), task=task(response_format=endless)))[1]
+    forks = {"$defs": levels | {"d40": {}}, "$ref": "#/$defs/d0"}
+    assert (await harness.play(said("{}"), task=task(response_format=schema(forks)))).text == "{}"
+    endless = schema(forks | {"unevaluatedProperties": False})
+    assert "too long" in (await harness.play(said("{}"), task=task(response_format=endless)))[1]
 
 
 async def test_a_large_output_is_checked_to_its_end(harness):

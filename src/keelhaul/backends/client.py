@@ -14,7 +14,7 @@ from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError
-from keelhaul.backends.formats import require_format
+from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
 from keelhaul.backends.prompt import Prompt, system_positions
 from keelhaul.backends.scoring import fetch_score, scoring_body
@@ -45,6 +45,7 @@ class ModelClient:
         self._probe_failures: dict[str, str] = {}
         # By server, for those that need an unusual one. It holds while the model's settings do.
         self._dialects: dict[str, tuple[Model, Dialect]] = {}
+        self._formats = FormatChecker()
         self._batching = Batching(self._streams)
         self._next_scoring_warning_at = 0.0
 
@@ -102,6 +103,7 @@ class ModelClient:
     async def aclose(self) -> None:
         self.close_all()
         self._pool.close()
+        await self._formats.aclose()
         await asyncio.sleep(0.01)  # Transports close on later turns of the loop.
 
     def _on_outcome(self, stream: Stream, outcome: Outcome) -> None:
@@ -156,7 +158,8 @@ class ModelClient:
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 if completion.tool_calls is None:
-                    await require_format(completion.text, prompt.step.response_format)
+                    wanted = prompt.step.response_format
+                    await self._formats.require(completion.text, wanted, prompt.request.tenant)
                 outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)

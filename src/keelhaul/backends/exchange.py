@@ -69,16 +69,17 @@ class Exchange(abc.ABC):
     def on_end(self, *, reusable: bool, cause: str | None) -> None:
         connection, self.connection = self.connection, None
         assert connection is not None
-        if reusable:
-            self.on_left_open(connection)
-        else:
-            connection.close()
         unheard = not connection.heard_at or connection.status == 408
+        if not (reusable := reusable and not unheard):
+            connection.close()
         if unheard and self._pool.loop.time() < self._stale_until:
             self._stale_until, self._broken = 0.0, (connection, cause)
             self._connecting = self._pool.loop.create_task(self._connect())
-        else:
-            self.on_response(connection, cause)
+            return
+        self.on_response(connection, cause)
+        # Only now, since a connection in the pool may carry another tenant's reply at any moment.
+        if reusable:
+            self.on_left_open(connection)
 
     async def _connect(self) -> None:
         try:

@@ -1,134 +1,161 @@
 """Check an output against its step's `response_format`.
 
-The schema is a tenant's, and a short one can ask for exponential work or a download. So no regular
-expression of it is run, no reference leaves it, and every keyword looks at the clock.
+The schema is a tenant's, and a short one can ask for any amount of time and memory. So schemas are
+checked in other processes (`schema_process.py`), at which tenants take turns.
 """
 
 import asyncio
 import contextlib
-import functools
 import json
-import re
-import time
-from collections.abc import Callable, Iterator
-from contextvars import ContextVar
-from typing import Any, NoReturn
+import signal
+import sys
+from collections import deque
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from subprocess import PIPE
+from typing import Any
 
-import jsonschema
-import referencing
+import msgspec
 
 from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.schema_limits import BATCH_CHARS, IDLE_S, MOST_PROCESSES
 from keelhaul.routing.interface import Fault
 
-# A format is checked at once if that takes less CPU than this, and otherwise on a thread.
-QUICK_CHECK_S = 0.002
-# On the thread, a check gets several times the CPU that an ordinary schema needs for an output of
-# that length.
-LONG_CHECK_S = 0.25
-LONG_CHECK_S_PER_CHAR = 20e-6
-
-_UNCHECKED = ("pattern", "format", "$dynamicRef", "$recursiveRef")
-_HAS_UNCHECKED = re.compile(r'"(pattern|format)": "|"patternProperties": |"\$ref": "[^#]')
-# Unchecked keywords always pass, so under one of these they could wrongly reject a valid output.
-_NEGATIONS = ("not", "if", "contains", "unevaluatedProperties", "unevaluatedItems")
-
-_deadline: ContextVar[float] = ContextVar("deadline")
-Keyword = Callable[[Any, Any, Any, Any], Any]
+_COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
+# A process may be killed from outside, or fail to start, which says nothing of the output.
+_MOST_MISHAPS = 5
+_MISHAP_PAUSE_S = 0.2
 
 
-class _OutOfTimeError(Exception):
-    pass
+@dataclass(slots=True)
+class _Check:
+    text: str
+    schema: str
+    cause: asyncio.Future[str | None]
+    mishaps: int = 0
+
+    def settle(self, cause: str | None) -> None:
+        if not self.cause.done():
+            self.cause.set_result(cause)
 
 
-async def require_format(text: str, response_format: dict[str, Any] | None) -> None:
-    """Raises AttemptError unless the text is valid."""
-    if response_format is None:
-        return None
-    with contextlib.suppress(_OutOfTimeError):
-        return _check(text, response_format, QUICK_CHECK_S)
-    cpu_s = LONG_CHECK_S + LONG_CHECK_S_PER_CHAR * len(text)
+class FormatChecker:
+    def __init__(self) -> None:
+        self._waiting: dict[str | None, deque[_Check]] = {}
+        self._turns = asyncio.Semaphore(MOST_PROCESSES)
+        self._idle: dict[asyncio.subprocess.Process, asyncio.Task[None]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def require(
+        self, text: str, response_format: dict[str, Any] | None, tenant: str | None
+    ) -> None:
+        """Raises AttemptError unless the text is valid."""
+        if not response_format or response_format.get("type") not in ("json_object", "json_schema"):
+            return
+        # llama.cpp also takes a schema beside `type`.
+        wrapper = response_format.get("json_schema")
+        schema = (wrapper if isinstance(wrapper, dict) else response_format).get("schema")
+        if isinstance(schema, dict):
+            cause = await self._check(text, schema, tenant)
+        else:
+            cause = _check_plain(text, is_object=response_format["type"] == "json_object")
+        if cause is not None:
+            message = f"the output is invalid for response_format, as it {cause}"
+            raise AttemptError(Fault.UNUSABLE, message)
+
+    async def aclose(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        for process in list(self._idle):
+            await _end(process)
+
+    def _check(self, text: str, schema: object, tenant: str | None) -> asyncio.Future[str | None]:
+        if tenant not in self._waiting:
+            self._waiting[tenant] = deque()
+            self._keep(asyncio.create_task(self._serve(tenant)))
+        cause = asyncio.get_running_loop().create_future()
+        self._waiting[tenant].append(_Check(text, msgspec.json.encode(schema).decode(), cause))
+        return cause
+
+    def _keep(self, task: asyncio.Task[None]) -> asyncio.Task[None]:
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def _serve(self, tenant: str | None) -> None:
+        waiting = self._waiting[tenant]
+        while waiting:
+            async with self._turns:
+                batch = _take_batch(waiting)
+                try:
+                    if batch:
+                        async with self._process() as process:
+                            await _run_batch(process, batch)
+                except OSError:
+                    if batch:
+                        batch[0].mishaps += 1
+                        if batch[0].mishaps >= _MOST_MISHAPS:
+                            batch.popleft().settle("could not be checked, since the checker failed")
+                    await asyncio.sleep(_MISHAP_PAUSE_S)
+                waiting.extendleft(reversed(batch))
+        del self._waiting[tenant]
+
+    @contextlib.asynccontextmanager
+    async def _process(self) -> AsyncIterator[asyncio.subprocess.Process]:
+        if self._idle:
+            process, expiry = self._idle.popitem()
+            expiry.cancel()
+        else:
+            process = await asyncio.create_subprocess_exec(*_COMMAND, stdin=PIPE, stdout=PIPE)
+        try:
+            yield process
+        except BaseException:
+            await _end(process)
+            raise
+        if process.returncode is None:
+            self._idle[process] = self._keep(asyncio.create_task(self._expire(process)))
+
+    async def _expire(self, process: asyncio.subprocess.Process) -> None:
+        await asyncio.sleep(IDLE_S)
+        del self._idle[process]
+        await _end(process)
+
+
+def _take_batch(waiting: deque[_Check]) -> deque[_Check]:
+    batch: deque[_Check] = deque()
+    chars = 0
+    while waiting and chars < BATCH_CHARS:
+        if not (check := waiting.popleft()).cause.done():
+            batch.append(check)
+            chars += len(check.text) + len(check.schema)
+    return batch
+
+
+async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) -> None:
+    """Settles checks from the front, and leaves the rest. Raises OSError if the process fails."""
+    assert process.stdin is not None and process.stdout is not None
+    if not process.stdin.is_closing():
+        process.stdin.write(msgspec.json.encode([(c.text, c.schema) for c in batch]) + b"\n")
+    while (line := await process.stdout.readline()).endswith(b"\n"):
+        if line == b"\n":
+            return
+        batch.popleft().settle(json.loads(line))
+    if await process.wait() != -signal.SIGPROF:
+        raise ChildProcessError
+    batch.popleft().settle("took too long to check against the schema")
+
+
+async def _end(process: asyncio.subprocess.Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.wait()
+
+
+def _check_plain(text: str, *, is_object: bool) -> str | None:
+    """Takes linear time, so it may run on the event loop."""
     try:
-        await asyncio.to_thread(_check, text, response_format, cpu_s)
-    except _OutOfTimeError:
-        raise _invalid("took too long to check against the schema") from None
-
-
-def _check(text: str, response_format: dict[str, Any], cpu_s: float) -> None:
-    kind, wrapper = response_format.get("type"), response_format.get("json_schema")
-    if kind not in ("json_object", "json_schema"):
-        return
-    _deadline.set(time.thread_time() + cpu_s)
-    try:
-        value = json.loads(text, parse_constant=_refuse_constant)
+        value = json.loads(text, parse_int=len, parse_constant=int)
     except (ValueError, RecursionError):
-        raise _invalid("is not JSON") from None
-    # llama.cpp also takes a schema beside `type`.
-    schema = (wrapper if isinstance(wrapper, dict) else response_format).get("schema")
-    if isinstance(schema, dict):
-        if (error := _first_error(value, schema)) is not None:
-            raise _invalid(f"breaks the schema's `{error.validator}` at {error.json_path}")
-    elif kind == "json_object" and not isinstance(value, dict):
-        raise _invalid("is not a JSON object")
-
-
-def _invalid(cause: str) -> AttemptError:
-    return AttemptError(Fault.UNUSABLE, f"the output is invalid for response_format, as it {cause}")
-
-
-def _refuse_constant(name: str) -> NoReturn:
-    raise ValueError(name)
-
-
-def _first_error(value: object, schema: dict[str, Any]) -> jsonschema.ValidationError | None:
-    try:
-        source = json.dumps(schema)
-        draft = jsonschema.validators.validator_for(schema, jsonschema.Draft202012Validator)
-        validator = _validator_class(draft, lenient=bool(_HAS_UNCHECKED.search(source)))
-        safe = json.loads(source, object_hook=_without_escapes)
-        return next(validator(safe, registry=referencing.Registry()).iter_errors(value), None)
-    except _OutOfTimeError:
-        raise
-    except Exception:
-        # The library may raise anything for a malformed schema, which says nothing of the output.
-        return None
-
-
-def _without_escapes(members: dict[str, Any]) -> dict[str, Any]:
-    """Drops the schema members that would make the library bypass the guarded keywords below."""
-    if isinstance(members.get("$schema"), str):
-        del members["$schema"]  # it would switch to the library's own validator
-    if members.pop("patternProperties", None) is not None:
-        members.pop("additionalProperties", None)
-    return members
-
-
-@functools.cache
-def _validator_class(draft: Any, *, lenient: bool) -> Any:
-    keywords: dict[str, Keyword] = dict(draft.VALIDATORS)
-    follow = keywords["$ref"]
-
-    def local_ref(validator: Any, ref: str, value: object, schema: object) -> Any:
-        return follow(validator, ref, value, schema) if ref.startswith("#") else None
-
-    keywords |= {"$ref": local_ref, "uniqueItems": _unique_items}
-    keywords |= dict.fromkeys(_UNCHECKED + _NEGATIONS * lenient, lambda *_: None)
-    if lenient and "anyOf" in keywords:
-        keywords["oneOf"] = keywords["anyOf"]
-    timed = {name: functools.partial(_timed, keyword) for name, keyword in keywords.items()}
-    return jsonschema.validators.extend(draft, timed)  # type: ignore[no-untyped-call]
-
-
-def _timed(keyword: Keyword, *arguments: Any) -> Any:
-    if time.thread_time() > _deadline.get():
-        raise _OutOfTimeError
-    return keyword(*arguments)
-
-
-def _unique_items(
-    validator: Any, wanted: bool, value: object, schema: object
-) -> Iterator[jsonschema.ValidationError]:
-    """Takes linear time, where the library's own check compares every pair of objects."""
-    if wanted and isinstance(value, list):
-        distinct = {json.dumps(item, sort_keys=True) for item in value}
-        if len(distinct) < len(value):
-            yield jsonschema.ValidationError("has repeated items")
+        return "is not JSON"
+    return "is not a JSON object" if is_object and not isinstance(value, dict) else None

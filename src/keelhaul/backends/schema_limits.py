@@ -1,0 +1,16 @@
+"""What checking outputs against schemas may cost."""
+
+# A check gets several times the CPU that an ordinary schema needs, for each character of the
+# output and of the schema.
+CHECK_S = 0.25
+CHECK_S_PER_CHAR = 20e-6
+CHECK_BYTES = 512 << 20
+
+# A tenant's waiting checks go to a process together, so that they do not wait for a turn of the
+# event loop each. Its turn ends with the check that passes this much CPU.
+BATCH_S = 0.05
+BATCH_CHARS = 256 << 10
+
+# Each works for one tenant at a time, and no tenant has two.
+MOST_PROCESSES = 8
+IDLE_S = 30.0

@@ -1,0 +1,60 @@
+"""The program that checks outputs against schemas, under limits that the kernel enforces.
+
+It reads a batch as one line of JSON, and answers each check with a line: a cause, or null for a
+valid output. An empty line ends the batch. A check that runs out of time ends the process.
+"""
+
+import json
+import resource
+import signal
+import sys
+import time
+
+from keelhaul.backends import schemas
+from keelhaul.backends.schema_limits import BATCH_S, CHECK_BYTES, CHECK_S, CHECK_S_PER_CHAR
+
+# Each level of a value takes about ten frames, and the usual 8 MiB of stack holds this many.
+_MOST_FRAMES = 8_000
+
+
+def main() -> None:
+    # A signal to the node's whole group must not fail the checks of the steps that it finishes.
+    # This process ends when its input closes.
+    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    _, most = resource.getrlimit(resource.RLIMIT_DATA)
+    if most == resource.RLIM_INFINITY or most > CHECK_BYTES:
+        resource.setrlimit(resource.RLIMIT_DATA, (CHECK_BYTES, most))
+    sys.setrecursionlimit(_MOST_FRAMES)
+    sys.set_int_max_str_digits(0)
+    for line in sys.stdin.buffer:
+        ends_at = time.process_time() + BATCH_S
+        for text, schema in json.loads(line):
+            signal.setitimer(
+                signal.ITIMER_PROF, CHECK_S + CHECK_S_PER_CHAR * (len(text) + len(schema))
+            )
+            cause = _cause(text, schema)
+            signal.setitimer(signal.ITIMER_PROF, 0)
+            print(json.dumps(cause), flush=True)
+            if time.process_time() > ends_at:
+                break
+        print(flush=True)
+
+
+def _cause(text: str, schema: str) -> str | None:
+    try:
+        try:
+            value = schemas.parse(text)
+        except ValueError:
+            return "is not JSON"
+        breach = schemas.first_breach(value, schemas.parse(schema))
+    except RecursionError:
+        return "is nested too deeply to check against the schema"
+    except MemoryError:
+        return "took too much memory to check against the schema"
+    return breach and f"breaks the schema's {breach[:150]}"
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,270 @@
+"""Find where a JSON value certainly breaks a schema.
+
+Some keywords are not checked, so a subschema can pass in doubt. A failure is always certain. Under
+`not`, `if`, `oneOf` and the like, a pass in doubt gets the benefit of that doubt.
+
+A short schema can ask for any amount of work, so this runs only in a process with limits.
+"""
+
+import functools
+import json
+from collections.abc import Callable, Iterable
+from fractions import Fraction
+from typing import Any, NamedTuple
+
+import jsonschema
+import referencing
+from jsonschema import ValidationError
+
+Errors = Iterable[ValidationError] | None
+Keyword = Callable[[Any, Any, Any, Any], Errors]
+
+_EXACT_FLOATS = 2**53
+
+
+class _Verdict(NamedTuple):
+    error: ValidationError | None = None
+    is_in_doubt: bool = False
+
+    @property
+    def surely_passes(self) -> bool:
+        return self.error is None and not self.is_in_doubt
+
+
+def parse(text: str | bytes) -> Any:
+    """Strict JSON, in which 1.0 is 1 as it is to a schema. Raises ValueError."""
+    return json.loads(text, parse_float=_number, parse_constant=int)
+
+
+def _number(text: str) -> float | int:
+    number = float(text)
+    return int(number) if number.is_integer() and abs(number) < _EXACT_FLOATS else number
+
+
+def first_breach(value: object, schema: dict[str, Any]) -> str | None:
+    """The keyword that the value breaks, and where. It quotes nothing of the value."""
+    draft: Any = jsonschema.Draft202012Validator
+    if isinstance(schema.get("$schema"), str):
+        draft = jsonschema.validators.validator_for(schema, draft)
+    check, validator_class = _check_for(draft)
+    try:
+        check.begin(schema)
+        validator = validator_class(schema, registry=referencing.Registry())
+        error = next(validator.iter_errors(value), None)
+    except (RecursionError, MemoryError):
+        raise
+    except Exception:
+        # The library may raise anything for a malformed `$id`, which says nothing of the output.
+        return None
+    return error and f"`{error.validator or 'false'}` at {_place(error)}"
+
+
+def _place(error: ValidationError) -> str:
+    """A member is named only if the schema names it, since other names are the output's text."""
+    named = set(error.absolute_schema_path)
+    parts = (
+        f"[{part}]" if isinstance(part, int) else f".{part}" if part in named else ".*"
+        for part in error.absolute_path
+    )
+    return "$" + "".join(parts)
+
+
+@functools.cache
+def _check_for(draft: Any) -> tuple["_Check", Any]:
+    check = _Check(draft)
+    return check, jsonschema.validators.extend(draft, check.keywords())  # type: ignore[no-untyped-call]
+
+
+def _canonical(value: object) -> str:
+    return json.dumps(value, sort_keys=True)
+
+
+def _breach(is_breach: bool) -> Errors:
+    return [ValidationError("")] if is_breach else None
+
+
+class _Check:
+    """One draft's keywords, and what they have found out about the present value."""
+
+    def __init__(self, draft: Any) -> None:
+        self._library: dict[str, Keyword] = dict(draft.VALIDATORS)
+        self._doubts = 0
+        self._has_conditions = False
+        # By the ids of a subschema and a value. Without this a recursive union, such as an
+        # expression tree, takes time exponential in the value's depth.
+        self._verdicts: dict[tuple[int, int], _Verdict] = {}
+        self._enums: dict[int, set[str]] = {}
+
+    def begin(self, schema: dict[str, Any]) -> None:
+        self._verdicts, self._enums, self._has_conditions = {}, {}, False
+        self._prepare(schema)
+
+    def _prepare(self, part: object) -> None:
+        if isinstance(part, list):
+            for item in part:
+                self._prepare(item)
+        elif isinstance(part, dict):
+            self._has_conditions |= "if" in part
+            if isinstance(part.get("$schema"), str):
+                del part["$schema"]  # It would switch to the library's own keywords.
+            for name, member in part.items():
+                if name not in ("const", "enum"):
+                    self._prepare(member)
+
+    def keywords(self) -> dict[str, Keyword]:
+        own: dict[str, Keyword] = {
+            "pattern": self._unchecked(str),
+            "format": self._unchecked(str),
+            "patternProperties": self._unchecked(dict),
+            "$dynamicRef": self._unchecked(object),
+            "$recursiveRef": self._unchecked(object),
+            "$ref": self._ref,
+            "additionalProperties": self._additional_properties,
+            "anyOf": self._any_of,
+            "contains": self._contains,
+            "enum": self._enum,
+            "if": self._if,
+            "items": self._items,
+            "multipleOf": self._multiple_of,
+            "not": self._not,
+            "oneOf": self._one_of,
+            "uniqueItems": self._unique_items,
+        }
+        for name in ("unevaluatedItems", "unevaluatedProperties"):
+            own[name] = functools.partial(self._unevaluated, name)
+        for name in ("exclusiveMinimum", "exclusiveMaximum"):
+            own[name] = functools.partial(self._exclusive_bound, name)
+        return {
+            name: functools.partial(self._first_error, own.get(name, keyword))
+            for name, keyword in self._library.items()
+        }
+
+    def _first_error(self, keyword: Keyword, *arguments: Any) -> Errors:
+        try:
+            for error in keyword(*arguments) or ():
+                return [error]
+        except (RecursionError, MemoryError):
+            raise
+        except Exception:
+            # The library may raise anything for a malformed keyword. The others still hold.
+            self._doubts += 1
+        return None
+
+    def _judge(self, validator: Any, value: object, schema: object) -> _Verdict:
+        """Whether doubt in it counts is for the caller to say."""
+        return self._remembered(schema, value, lambda: validator.descend(value, schema))
+
+    def _remembered(self, schema: object, value: object, find: Callable[[], Errors]) -> _Verdict:
+        key = id(schema), id(value)
+        if (verdict := self._verdicts.get(key)) is None:
+            # A schema that comes back to itself for the same value says nothing of it.
+            self._verdicts[key] = _Verdict(is_in_doubt=True)
+            before = self._doubts
+            error = next(iter(find() or ()), None)
+            verdict = self._verdicts[key] = _Verdict(error, not error and self._doubts > before)
+            self._doubts = before
+        return verdict
+
+    def _passed_on(self, verdict: _Verdict) -> Errors:
+        self._doubts += verdict.is_in_doubt
+        if (error := verdict.error) is None:
+            return None
+        # A copy, since the library adds to an error's paths on the way up.
+        keyword: Any = error.validator
+        return [ValidationError("", keyword, error.path, schema_path=error.schema_path)]
+
+    def _unchecked(self, applies_to: type) -> Keyword:
+        def keyword(validator: Any, wanted: object, value: object, schema: object) -> None:
+            self._doubts += isinstance(value, applies_to)
+
+        return keyword
+
+    def _ref(self, validator: Any, ref: str, value: object, schema: object) -> Errors:
+        if not ref.startswith("#"):
+            return self._passed_on(_Verdict(is_in_doubt=True))
+        follow = functools.partial(self._library["$ref"], validator, ref, value, schema)
+        # Keyed by the reference, since the schema that holds it may have a verdict of its own.
+        return self._passed_on(self._remembered(ref, value, follow))
+
+    def _additional_properties(
+        self, validator: Any, wanted: Any, value: Any, schema: Any
+    ) -> Errors:
+        if "patternProperties" in schema:
+            return None
+        return self._library["additionalProperties"](validator, wanted, value, schema)
+
+    def _any_of(self, validator: Any, choices: Any, value: object, schema: object) -> Errors:
+        is_in_doubt = False
+        for choice in choices:
+            verdict = self._judge(validator, value, choice)
+            if verdict.surely_passes:
+                return None
+            is_in_doubt |= verdict.is_in_doubt
+        self._doubts += is_in_doubt
+        return _breach(not is_in_doubt)
+
+    def _one_of(self, validator: Any, choices: Any, value: object, schema: object) -> Errors:
+        return self._count([self._judge(validator, value, each) for each in choices], 1, 1)
+
+    def _not(self, validator: Any, other: object, value: object, schema: object) -> Errors:
+        return self._count([self._judge(validator, value, other)], 0, 0)
+
+    def _contains(self, validator: Any, wanted: object, value: object, schema: Any) -> Errors:
+        if not isinstance(value, list):
+            return None
+        verdicts = [self._judge(validator, item, wanted) for item in value]
+        least, most = schema.get("minContains", 1), schema.get("maxContains", len(value))
+        return self._count(verdicts, least, most)
+
+    def _count(self, verdicts: list[_Verdict], least: int, most: int) -> Errors:
+        """A breach if the number that pass cannot be in this range."""
+        surely = sum(verdict.surely_passes for verdict in verdicts)
+        possibly = sum(verdict.error is None for verdict in verdicts)
+        is_breach = possibly < least or surely > most
+        self._doubts += not is_breach and (surely < least or possibly > most)
+        return _breach(is_breach)
+
+    def _if(self, validator: Any, condition: object, value: object, schema: Any) -> Errors:
+        verdict = self._judge(validator, value, condition)
+        branches = [schema.get("then", True), schema.get("else", True)]
+        if not verdict.is_in_doubt:
+            branch = branches[verdict.error is not None]
+            return self._passed_on(self._judge(validator, value, branch))
+        self._doubts += 1
+        return self._any_of(validator, branches, value, schema)
+
+    def _unevaluated(self, name: str, *arguments: Any) -> Errors:
+        before = self._doubts
+        errors = list(self._library[name](*arguments) or ())
+        # The library takes an `if` in doubt as met, and so overlooks what `else` evaluates.
+        return None if self._has_conditions and self._doubts > before else errors
+
+    def _items(self, validator: Any, wanted: Any, value: object, schema: object) -> Errors:
+        # Schemas that name no draft often give a tuple in the form of the older ones.
+        is_older_form = isinstance(wanted, list) and "prefixItems" in self._library
+        return self._library["prefixItems" if is_older_form else "items"](
+            validator, wanted, value, schema
+        )
+
+    def _exclusive_bound(self, name: str, validator: Any, bound: Any, *rest: Any) -> Errors:
+        # In draft 4 this is a flag, which the library would take for 0 or 1.
+        if isinstance(bound, bool):
+            return self._passed_on(_Verdict(is_in_doubt=True))
+        return self._library[name](validator, bound, *rest)
+
+    def _enum(self, validator: Any, allowed: Any, value: object, schema: object) -> Errors:
+        """Takes constant time, where the library's own check goes through the list."""
+        if id(allowed) not in self._enums:
+            self._enums[id(allowed)] = set(map(_canonical, allowed))
+        return _breach(_canonical(value) not in self._enums[id(allowed)])
+
+    def _multiple_of(self, validator: Any, unit: Any, value: object, schema: object) -> Errors:
+        """In decimal, as the numbers were written. In binary 19.99 is no multiple of 0.01."""
+        is_number = validator.is_type(value, "number")
+        return _breach(is_number and Fraction(repr(value)) % Fraction(repr(unit)) != 0)
+
+    def _unique_items(self, validator: Any, wanted: bool, value: object, schema: object) -> Errors:
+        """Takes linear time, where the library's own check compares every pair of objects."""
+        if wanted and isinstance(value, list):
+            return _breach(len(set(map(_canonical, value))) < len(value))
+        return None

@@ -1,0 +1,252 @@
+"""A schema check is right both ways, and whatever the schema, it costs others next to nothing."""
+
+import asyncio
+import json
+import random
+import time
+
+import jsonschema
+import psutil
+import pytest
+from support.machines import machines_in
+from support.scripted_server import answering
+from support.waiting import repeating, within
+
+from keelhaul.backends import schemas
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.formats import FormatChecker
+from keelhaul.config.schema import Cluster, Key
+
+DATE = {"type": "string", "format": "date"}
+TERM = {"$ref": "#/$defs/term"}
+FAILED = {"properties": {"verdict": {"const": "fail"}}}
+OUTPUT = json.dumps([n + 0.5 for n in range(4000)])
+
+
+def wanted(schema):
+    return {"type": "json_schema", "json_schema": {"name": "answer", "schema": schema}}
+
+
+def forking(levels=40):
+    refs = [f"#/$defs/d{n + 1}" for n in range(levels)]
+    defs = {f"d{n}": {"$ref": ref, "$dynamicRef": ref} for n, ref in enumerate(refs)}
+    defs[f"d{levels}"] = {"type": "object"}
+    return {"unevaluatedProperties": False, "$ref": "#/$defs/d0", "$defs": defs}
+
+
+@pytest.fixture
+async def checker():
+    checker = FormatChecker()
+    yield checker
+    await checker.aclose()
+
+
+async def cause(checker, text, schema, tenant="acme"):
+    try:
+        await checker.require(text, wanted(schema), tenant)
+    except AttemptError as error:
+        return str(error)
+    return None
+
+
+def checker_processes():
+    children = psutil.Process().children()
+    return [c for c in children if "keelhaul.backends.schema_process" in c.cmdline()]
+
+
+@pytest.mark.parametrize(
+    ("schema", "valid", "invalid"),
+    [
+        ({"multipleOf": 0.01}, "19.99", "19.991"),
+        ({"multipleOf": 0.1}, "0.3", "0.35"),
+        ({"multipleOf": 1e-8}, "1e30", "1e-9"),
+        ({"type": "integer", "enum": [1, "a"]}, "1.0", "true"),
+        ({"enum": [{"a": 1, "b": [2]}]}, '{"b": [2.0], "a": 1}', '{"a": true, "b": [2]}'),
+        ({"uniqueItems": True}, "[1, true]", "[1, 1.0]"),
+        ({"minimum": 0, "exclusiveMinimum": True}, "0.5", "-1"),
+        ({"items": [{"type": "integer"}]}, '[1, "a"]', '["a"]'),
+        ({"properties": {"a": {"type": "strng"}}, "required": ["b"]}, '{"b": 1}', '{"a": 1}'),
+        ({"properties": {"patternProperties": False}}, "{}", '{"patternProperties": 1}'),
+        ({"const": {"$schema": "x"}}, '{"$schema": "x"}', "{}"),
+        (
+            {"properties": {"day": DATE}, "if": FAILED, "then": {"required": ["mistakes"]}},
+            '{"day": "soon", "verdict": "pass"}',
+            '{"day": "2026-01-05", "verdict": "fail"}',
+        ),
+        (
+            {"if": FAILED, "then": {"properties": {"day": DATE}, "required": ["mistakes"]}},
+            '{"day": "soon", "mistakes": []}',
+            '{"day": "2026-01-05"}',
+        ),
+        ({"if": DATE, "then": {"minLength": 9}, "else": {"maxLength": 2}}, '"ab"', '"abcd"'),
+        ({"not": DATE}, '"soon"', "oops"),
+        ({"not": {"not": DATE}}, '"2026-01-05"', "1"),
+        ({"items": DATE, "not": {"maxItems": 1}}, '["a", "b"]', '["a"]'),
+        ({"items": DATE, "contains": {"const": "a"}}, '["a"]', '["b"]'),
+        ({"contains": {"pattern": "^a"}, "maxContains": 1}, '["a", "b"]', "[1, 2]"),
+        ({"oneOf": [DATE, {"type": "string"}, {"minimum": 1}, {"maximum": 5}]}, "9", "3"),
+        (
+            {"allOf": [{"properties": {"day": DATE}}], "unevaluatedProperties": False},
+            '{"day": "soon"}',
+            '{"day": "soon", "more": 1}',
+        ),
+        (
+            {
+                "if": {"properties": {"day": DATE}},
+                "else": {"properties": {"day": {}, "note": {}}},
+                "unevaluatedProperties": False,
+            },
+            '{"day": "soon", "note": 1}',
+            '{"day": 1, "more": 1}',
+        ),
+        (
+            {"$schema": "http://json-schema.org/draft-07/schema#", "items": {"$ref": "#"}}
+            | {"pattern": "^a", "maxLength": 1},
+            '[["b"]]',
+            '[["bb"]]',
+        ),
+    ],
+    ids=lambda value: str(value)[:40],
+)
+def test_each_keyword_is_judged_by_itself(schema, valid, invalid):
+    def is_valid(text):
+        try:
+            value = schemas.parse(text)
+        except ValueError:
+            return False
+        return schemas.first_breach(value, schemas.parse(json.dumps(schema))) is None
+
+    assert (is_valid(valid), is_valid(invalid)) == (True, False)
+
+
+def random_schema(rng, depth, leaves):
+    if depth == 0:
+        return rng.choice(leaves)
+
+    def part():
+        return random_schema(rng, rng.randrange(depth), leaves)
+
+    makers = [
+        lambda: {rng.choice(["allOf", "anyOf", "oneOf"]): [part(), part(), part()]},
+        lambda: {rng.choice(["not", "items", "contains", "additionalProperties"]): part()},
+        lambda: {"if": part(), "then": part(), "else": part()},
+        lambda: {"properties": {"a": part()}},
+        lambda: {"contains": part(), "maxContains": 1},
+        lambda: {"unevaluatedProperties": part()},
+        lambda: {"$ref": "#/$defs/leaf"},
+    ]
+    return rng.choice(makers)() | rng.choice(makers)()
+
+
+@pytest.mark.parametrize("has_patterns", [False, True])
+def test_verdicts_agree_with_the_library_except_where_a_pattern_decides(has_patterns):
+    rng = random.Random(1)
+    leaves = [True, False, {"type": "string"}, {"minimum": 2}, {"enum": ["a", 1]}, {"maxItems": 1}]
+    leaves += [{"required": ["a"]}, *[{"pattern": "^a"}] * 3 * has_patterns]
+    values = [1, 3, "a", "b", [], ["a", "b"], [1, 3, "b"], {"a": "b"}, {"a": 1, "b": "a"}]
+    refusals = 0
+    for _ in range(400):
+        schema = random_schema(rng, 3, leaves) | {"$defs": {"leaf": rng.choice(leaves)}}
+        for value in values:
+            is_valid = jsonschema.Draft202012Validator(schema).is_valid(value)
+            is_refused = schemas.first_breach(value, schemas.parse(json.dumps(schema))) is not None
+            refusals += is_refused
+            assert is_refused != is_valid or (has_patterns and not is_valid), (schema, value)
+    assert refusals > 500
+
+
+@pytest.mark.parametrize("union", ["anyOf", "oneOf"])
+@pytest.mark.parametrize("order", [1, -1], ids=["name first", "name last"])
+async def test_a_deep_expression_tree_is_checked_in_time(checker, union, order):
+    def operation(name):
+        members = dict([("op", {"const": name}), ("left", TERM), ("right", TERM)][::order])
+        return {"type": "object", "properties": members, "required": [*members]}
+
+    kinds = [{"type": "number"}, *map(operation, ["add", "sub", "mul", "div"])]
+    schema = {"properties": {"term": TERM}, "$defs": {"term": {union: kinds}}}
+    for innermost in (1, "one"):
+        term = innermost
+        for number in range(100):
+            term = {"op": "div" if number % 2 else "mul", "left": term, "right": number}
+        found = await cause(checker, json.dumps({"term": term}), schema)
+        assert found is None if innermost == 1 else f"`{union}` at $.term" in found
+
+
+async def test_a_long_list_of_choices_is_checked_in_time(checker):
+    schema = {"items": {"enum": list(range(1000))}}
+    assert await cause(checker, json.dumps([999] * 6000), schema) is None
+
+
+async def test_a_number_of_any_length_is_json(checker):
+    assert await cause(checker, "9" * 5000, {"minimum": 0}) is None
+    assert await checker.require(f'{{"a": {"9" * 5000}}}', {"type": "json_object"}, "acme") is None
+
+
+async def test_a_breach_is_placed_without_the_outputs_own_words(checker):
+    schema = {"properties": {"marks": {"additionalProperties": {"items": {"type": "integer"}}}}}
+    found = await cause(checker, '{"marks": {"Ada Lovelace": [1, "x"]}}', schema)
+    assert found.endswith("`type` at $.marks.*[1]")
+
+
+@pytest.mark.parametrize(
+    ("text", "schema", "expected"),
+    [
+        ("{}", forking(), "took too long"),
+        (OUTPUT, {"anyOf": [{"maxItems": n} for n in range(3000)]}, "took too long"),
+        (json.dumps({"a" * 60 + "!": 1}), forking(0) | {"patternProperties": {"^(a+)+$": {}}}, ""),
+        ("[" * 5000 + "]" * 5000, {"items": {"$ref": "#"}}, "too deeply"),
+    ],
+    ids=["forks", "long union", "regular expression", "deep value"],
+)
+async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, schema, expected):
+    def spent_s():
+        return sum(sum(p.cpu_times()[:2]) for p in checker_processes()) + sum(
+            psutil.Process().cpu_times()[2:4]
+        )
+
+    assert await cause(checker, "1", {}) is None
+    own_s, others_s = time.process_time(), spent_s()
+    assert expected in await cause(checker, text, schema)
+    assert time.process_time() - own_s < 0.2
+    assert spent_s() - others_s < 0.5 + 20e-6 * (len(text) + len(json.dumps(schema)))
+    assert await cause(checker, "1", {}) is None
+
+
+async def test_one_tenants_slow_checks_do_not_hold_up_anothers(checker):
+    slow = [asyncio.create_task(cause(checker, "{}", forking())) for _ in range(200)]
+    quick = [cause(checker, str(n), {"maximum": 499}, "zenith") for n in range(1000)]
+    assert [found is None for found in await asyncio.gather(*quick)] == [True] * 500 + [False] * 500
+    assert sum(task.done() for task in slow) < 20
+    for task in slow:
+        task.cancel()
+
+
+async def test_a_checker_that_is_killed_costs_no_answer(checker):
+    assert await cause(checker, "1", {}) is None
+    (process,) = checker_processes()
+    process.kill()
+    assert await cause(checker, "1", {}) is None
+    await checker.aclose()
+    assert checker_processes() == []
+
+
+def test_one_tenants_schemas_leave_a_cluster_serving_and_reloading(tmp_path):
+    keys = Key("acme-token", "acme"), Key("zenith-token", "zenith")
+    settings = {"cluster": Cluster("a-secret-of-enough-length", workers=1), "keys": keys}
+    acme = {"Authorization": "Bearer acme-token"}
+    with machines_in(tmp_path, 3, answer=lambda body: answering("{}"), **settings) as machines:
+        machines.token = "zenith-token"
+        hostile = {"input": "Why?", "steps": [{"response_format": wanted(forking())}]}
+        for node in machines.founders * 30:
+            assert machines.call(node, "/v1/jobs", hostile, headers=acme)[0] == 202
+        plain = {"input": "Why?", "steps": [{"response_format": wanted({"type": "object"})}]}
+        with repeating(lambda: machines.call("n2", "/v1/jobs", plain), pause_s=0.1) as submits:
+            machines.file(machines.founders, keys=keys[1:])
+            machines.reload(*machines.founders)
+            assert within(15, lambda: machines.call("n1", "/v1/models", headers=acme)[0] == 401)
+            assert within(30, lambda: len(submits) >= 30)
+        assert {status for _, _, (status, _) in submits} == {202}
+        assert max(end - start for start, end, _ in submits) < 2
+        for _, _, (_, job) in submits:
+            ended = machines.call("n3", f"/v1/jobs/{job['id']}?wait=10")[1]
+            assert ended["status"] == "completed"
