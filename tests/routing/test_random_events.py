@@ -44,6 +44,7 @@ class Storm:
                     self.open[attempt] = None
                     assert attempt.task in self.tasks
                     assert attempt.max_tokens >= 1
+                    assert attempt.task.request.steps[0].min_model != "gone"
                     running = sum(other.server == attempt.server for other in self.open)
                     assert running <= self.slots[attempt.server]
                 case Close(attempt):
@@ -134,6 +135,10 @@ class Storm:
 
     def settle(self):
         self.hold(self.all_models)
+        for task in [task for task in self.tasks if task.request.steps[0].min_model == "gone"]:
+            # Only its time-out ends it.
+            self.tasks.remove(task)
+            self.router.drop(self.now, task)
         for _ in range(20_000):
             if not self.tasks:
                 return

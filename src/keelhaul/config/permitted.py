@@ -11,19 +11,16 @@ from keelhaul.jobs.steps import Objection
 def permitted_ranks(step: StepRequest, models: Sequence[Model]) -> list[int]:
     """Positions in `models`, which are weakest first.
 
-    A reload may have changed the models since the step was accepted. If its `min_model` is gone,
-    only the strongest is sure to be as good; if its `max_model` is gone, only the weakest is sure
-    to be as modest. Where the two then cross, `min_model` wins. An option that no model takes any
-    more leaves no model at all.
+    These may not be the models that the step was accepted with, after a reload or on a machine that
+    missed one. A bound that they lack leaves none, since nothing says where it lies among them.
     """
     ranks = {model.name: rank for rank, model in enumerate(models)}
-    last = len(models) - 1
-    lowest = 0 if step.min_model is None else ranks.get(step.min_model, last)
-    highest = last if step.max_model is None else ranks.get(step.max_model, 0)
+    lowest = 0 if step.min_model is None else ranks.get(step.min_model, len(models))
+    highest = len(models) - 1 if step.max_model is None else ranks.get(step.max_model, -1)
     extras = extra_options(step.sampling)
     return [
         rank
-        for rank in range(lowest, max(lowest, highest) + 1)
+        for rank in range(lowest, highest + 1)
         if all(option in models[rank].extra_sampling for option in extras)
     ]
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
@@ -12,6 +12,10 @@ from keelhaul.routing.interface import Probe, Router, ServerLoad
 # If no server shows life for this long, the fault is more likely this machine's than theirs.
 _BLIND_S = 4.0
 _SURVEY_S = 1.0
+# Machines read `servers_file` at different moments, so theirs may differ for this long.
+_DISCOVERY_S = 6.0
+# An executor that cannot use more than this part of a model's servers leaves the work to others.
+_MOST_UNLISTED = 0.2
 _TAKES_NO_WORK = ("down", "failing", "degraded")
 
 
@@ -22,6 +26,11 @@ class SlotAssignment:
         # Open requests by server.
         self.running = Counter[str]()
         self.down: list[str] = []
+        self.lacks_models = 0
+        # The leader's servers by model, and since when some have not been that model's here.
+        self._pool: Mapping[str, Sequence[str]] = {}
+        self._unlisted: dict[str, float] = {}
+        self._usable: Slots = {}
         # Servers that have left or regained `up`, for the driver to log and clear.
         self.changes: list[ServerLoad] = []
         self._states: dict[str, str] = {}
@@ -35,13 +44,21 @@ class SlotAssignment:
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         self.models = models
-        self._router.hold(now, models, self.hold.slots)
+        self._find_unlisted(now)
+        self._usable = self._usable_slots()
+        self._router.hold(now, models, self._usable)
         self._occupy()
 
+    def compare(self, now: float, pool: Mapping[str, Sequence[str]]) -> None:
+        self._pool = pool
+        self._find_unlisted(now)
+        self.take(now, self.hold)
+
     def take(self, now: float, hold: Hold) -> None:
-        last, self.hold = self.hold, hold
-        if hold.slots != last.slots:
-            self._router.hold(now, self.models, hold.slots)
+        self.hold = hold
+        if (usable := self._usable_slots()) != self._usable:
+            self._usable = usable
+            self._router.hold(now, self.models, usable)
         self._occupy()
 
     def pause(self, on: bool) -> None:
@@ -75,6 +92,8 @@ class SlotAssignment:
         self._surveyed_at, slots = now, self.hold.slots
         loads = self._router.server_loads(now)
         self.down = [s.url for s in loads if s.state in _TAKES_NO_WORK and s.url in slots]
+        self.down += [url for url in self._long_unlisted(now) if url in slots]
+        self._count_lacking(now)
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
         self._states = {server.url: server.state for server in loads}
         if now - self.reached_at < _SURVEY_S:
@@ -84,6 +103,32 @@ class SlotAssignment:
             return [known]
         every = [Probe(model.name, url) for model in self.models for url in model.servers]
         return self._random.sample(every, min(2, len(every)))
+
+    def _usable_slots(self) -> Slots:
+        """A server that the two files give to different models gets no step from here."""
+        return {url: count for url, count in self.hold.slots.items() if url not in self._unlisted}
+
+    def _find_unlisted(self, now: float) -> None:
+        own = {model.name: set(model.servers) for model in self.models}
+        self._unlisted = {
+            url: self._unlisted.get(url, now)
+            for name, urls in self._pool.items()
+            for url in urls
+            if url not in own.get(name, ())
+        }
+        self._count_lacking(now)
+
+    def _long_unlisted(self, now: float) -> set[str]:
+        return {url for url, since in self._unlisted.items() if now - since > _DISCOVERY_S}
+
+    def _count_lacking(self, now: float) -> None:
+        lasting = self._long_unlisted(now)
+        self.lacks_models = sum(
+            all(url in self._unlisted for url in urls)
+            or len(lasting.intersection(urls)) > _MOST_UNLISTED * len(urls)
+            for urls in self._pool.values()
+            if urls
+        )
 
     def _occupy(self) -> None:
         self._router.occupy(self.hold.slots if self._is_paused else self.hold.occupied)

@@ -10,6 +10,7 @@ from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import JobStage, LiveJob
 from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch, fingerprints
+from keelhaul.routing.model_ids import ModelIds
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
 # behind the thousands of a fail-over.
@@ -25,11 +26,12 @@ class Handout:
         partitions: int,
         jobs: dict[bytes, LiveJob],
         find: Callable[[bytes], LiveJob | None],
+        model_ids: ModelIds | None,
     ) -> None:
         """A background job is taken out of `jobs` while it waits, and `find` puts it back."""
         self.background = BackgroundQueue()
         self._jobs, self._find = jobs, find
-        self.executors = Executors(partition, partitions, self._take_back_all)
+        self.executors = Executors(partition, partitions, self._take_back_all, model_ids)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
         self._replica = replica

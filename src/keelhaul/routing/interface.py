@@ -17,6 +17,7 @@ from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.routing.model_ids import ModelIds
 
 TICK_S = 0.1
 
@@ -218,6 +219,9 @@ class Router(Protocol):
         A server with 0 slots is probed and reported but gets nothing new. Attempts on a server
         that is no longer named run to their end.
         """
+
+    def use_model_ids(self, model_ids: ModelIds) -> None:
+        """Check replies against this table, and add to it. Call it before any job comes."""
 
     def occupy(self, slots: Mapping[str, int]) -> None:
         """Set how many held slots still run their last holder's requests.

@@ -24,6 +24,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
+from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
@@ -32,17 +33,15 @@ from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
+from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
-from keelhaul.routing.server_health.model_ids import Ids, ModelIds
 from keelhaul.routing.state import RouterState
 from keelhaul.routing.statistics.forecast import Forecast
 
 # Where no cache has been found, this share of steps still looks for one.
 FOLLOWED_WITHOUT_CACHES = 0.03
 
-_decode_shared = msgspec.msgpack.Decoder(
-    tuple[bytes | None, Ids, Levels, dict[str, Speed], Overload]
-).decode
+_decode_shared = msgspec.msgpack.Decoder(tuple[bytes, Levels, dict[str, Speed], Overload]).decode
 
 
 class PolicyRouter:
@@ -53,21 +52,22 @@ class PolicyRouter:
         self.policy = make_policy(state)
         self._dispatcher = Dispatcher(state, self.policy)
         self._skips = Skips()
-        self._model_ids = ModelIds(state.models)
         self._retries = Retries(state, self._dispatcher)
         self._watch = Watchdog(state, self._dispatcher, self._retries)
         # This is true until the router first hears from another that has slots.
         self._is_new = True
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
-        before = self.state.models[:]
+        before = [(model, model.config) for model in self.state.models]
         self.state.hold(now, models, slots)
         self._watch.regroup()
         self.state.backlog.gauge()
-        for model in before:
-            if model not in self.state.models:
-                for step in list(model.waiting):
-                    self._dispatcher.route(now, step)
+        if [config for _, config in before] != list(models):
+            for step in [step for model, _ in before for step in model.waiting]:
+                self._recheck(now, step)
+
+    def use_model_ids(self, model_ids: ModelIds) -> None:
+        self.state.model_ids = model_ids
 
     def occupy(self, slots: Mapping[str, int]) -> None:
         for url, server in self.state.servers.items():
@@ -135,7 +135,7 @@ class PolicyRouter:
             # It was sent while the other was silent, and that one's text has gone out since.
             requests.close(self.state, now, attempt)
             return
-        if failure := vetting.check(attempt, completion, self.state.models):
+        if failure := vetting.check(attempt, completion, self.state):
             self.failed(now, attempt, failure)
             return
         run, step, model = attempt, attempt.step, attempt.choice.model
@@ -203,7 +203,7 @@ class PolicyRouter:
                 len(s.runs),
                 s.reserve(now),
                 s.cause or s.breaker.recent_trouble(now),
-                s.model.profiles[s.url].changed_id,
+                self.state.model_ids.change(s.model.config, s.url),
             )
             for s in (*self.state.servers.values(), *leaving)
         ]
@@ -229,17 +229,16 @@ class PolicyRouter:
         ]
 
     def share(self, now: float) -> bytes | None:
-        learned, ids = self.state.predictor.share(), self._model_ids.share(now)
-        if not (learned or ids):
+        if not (learned := self.state.predictor.share()):
             return None
         speeds = {model.name: model.speed for model in self.state.models if model.slots}
         levels = self.policy.price_levels() if speeds else {}
-        return msgspec.msgpack.encode((learned, ids, levels, speeds, self.policy.overload()))
+        return msgspec.msgpack.encode((learned, levels, speeds, self.policy.overload()))
 
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, ids, levels, speeds, overload = _decode_shared(shared)
+            learned, levels, speeds, overload = _decode_shared(shared)
             self.policy.adopt_overload(overload)
             if not self.state.servers or self._is_new:
                 # It has no measures of its own, and may be handed a full pool at any time.
@@ -247,9 +246,7 @@ class PolicyRouter:
                 self.policy.adopt_prices(levels)
                 for model in self.state.models:
                     model.speed = speeds.get(model.name, model.speed)
-            self._model_ids.absorb(ids)
-            if learned is not None:
-                self.state.predictor.absorb(learned)
+            self.state.predictor.absorb(learned)
 
     def save(self) -> bytes:
         return self.state.predictor.save()
@@ -260,6 +257,15 @@ class PolicyRouter:
         except ValueError:
             return False
         return True
+
+    def _recheck(self, now: float, step: Step) -> None:
+        """The models have changed since this waiting step chose one."""
+        assert step.ticket is not None and step.ticket.choice is not None
+        allowed = fitting.allowed_models(step, self.state.models)
+        step.companions = tuple(each for each in step.companions if each[0].model in allowed)
+        if step.ticket.choice.model not in allowed:
+            # It is routed at the next tick, when the router for the other priority knows too.
+            self._dispatcher.postpone(step, now)
 
     def _revise(self, step: Step, model: ModelState, output_tokens: int) -> None:
         """An output shows how long another attempt would be, and hints at the later steps."""

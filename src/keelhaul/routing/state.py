@@ -7,6 +7,7 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Action
+from keelhaul.routing.model_ids import ModelIds, asked_for
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.step_queue import StepQueue
@@ -25,6 +26,9 @@ class RouterState:
         self.servers: dict[str, Server] = {}
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
+        self.model_ids = ModelIds()
+        # The names of models that were configured here once, and are no longer.
+        self.removed: set[str] = set()
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.
         self.shared_queue = StepQueue()
@@ -44,7 +48,7 @@ class RouterState:
                 config, self.predictor.position(config.name)
             )
             if model.config is not config:
-                # A reload is how the operator says that servers have changed.
+                # The servers may have been given other limits.
                 model.profiles.clear()
                 model.most_accepted_tokens = model.most_accepted_chars = 0
             model.config, model.rank, model.servers = config, rank, []
@@ -66,7 +70,31 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
+        self._note_removals(list(old_models.values()))
         for server in old_servers.values():
             server.slots = 0
             server.model.recount(server)
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
+
+    def _note_removals(self, before: list[ModelState]) -> None:
+        """Steps may name a model that has gone. Only its old place says what else would do."""
+        for place, gone in enumerate(before):
+            if gone in self.models:
+                continue
+            self.removed.add(gone.name)
+            same = [
+                m
+                for m in self.models
+                if m not in before and asked_for(m.config) == asked_for(gone.config)
+            ]
+            stronger = [m for m in before[place:] if m in self.models]
+            weaker = [m for m in reversed(before[:place]) if m in self.models]
+            for heir in (same or stronger)[:1]:
+                heir.floor_for |= {gone.name, *gone.floor_for}
+            for heir in (same or weaker)[:1]:
+                heir.ceiling_for |= {gone.name, *gone.ceiling_for}
+        for name in self.removed & {model.name for model in self.models}:
+            self.removed.remove(name)
+            for model in self.models:
+                model.floor_for.discard(name)
+                model.ceiling_for.discard(name)

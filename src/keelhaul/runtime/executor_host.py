@@ -21,6 +21,7 @@ from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
+from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
 from keelhaul.runtime.output_batching import OutputBatching
@@ -37,6 +38,7 @@ class ExecutorHost:
         counters: Counters,
         load: LoadSignal,
         on_busy: Callable[[float], None],
+        model_ids: ModelIds,
     ) -> None:
         """`on_busy` is called with the time whenever there was work to do."""
         self._loop = asyncio.get_running_loop()
@@ -47,6 +49,7 @@ class ExecutorHost:
             create_router,
             Random(),
             on_bug=log_job_bug,
+            model_ids=model_ids,
         )
         # By node: how to send to it.
         self.senders: dict[str, Callable[[list[Notice]], None]] = {}
@@ -68,10 +71,6 @@ class ExecutorHost:
         self._models |= {model.name: model for model in config.models}
         self.core.configure(self._now(), config.models)
         self.core.weigh(config.weights)
-
-    def restore(self, learned: bytes | None) -> None:
-        if learned and not self.core.restore(learned):
-            _log.info("the router's saved learning cannot be read, so it will learn afresh")
 
     def receive(self, node: str, orders: Iterable[Order]) -> None:
         self.core.receive(self._now(), node, orders)

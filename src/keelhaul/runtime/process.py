@@ -162,6 +162,8 @@ class Process(ABC):
         while await self._reload_wanted.wait():
             self._reload_wanted.clear()
             if await self._reload():
+                if self.service.worker is not None:
+                    self.service.worker.model_ids.note_reload()
                 _log.info("reloaded the settings")
 
     async def _reload(self) -> bool:

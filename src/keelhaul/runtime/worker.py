@@ -29,6 +29,7 @@ from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.peers.requests import LearnMembership, Request
+from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.partition import Partition
@@ -69,8 +70,9 @@ class Worker:
         self._vitals = VitalsRecorder(counters)
         self._batching = EventBatching()
         self._load = LoadSignal()
+        self.model_ids = ModelIds()
         self.executors = {
-            number: ExecutorHost(profile, config(), counters, self._load, self.stir)
+            number: ExecutorHost(profile, config(), counters, self._load, self.stir, self.model_ids)
             for number in own or [profile.worker % layout.partitions]
         }
         self.uplinks = {number: self._uplink(number) for number in range(layout.partitions)}

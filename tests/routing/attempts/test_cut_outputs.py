@@ -164,12 +164,12 @@ def test_a_router_that_takes_over_knows_what_each_server_answered_as(reloads, ou
     holder, heir = Pool(one_model(), naming(ids)), Pool(one_model(), naming(ids))
     heir.router.hold(heir.now, heir.models, {})
     assert {holder.result().output for _ in range(20)} == {"same"}
-    holder.router.share(holder.now)  # The first report is lost.
-    heir.router.absorb(heir.now, holder.router.share(holder.now + 5))
+    table = holder.router.state.model_ids
+    heir.router.state.model_ids.merge(table.news())
     ids["only-0"] = "other"
     if reloads:
-        holder.router.hold(holder.now, one_model(), dict.fromkeys(ids, 4))
-        heir.router.absorb(heir.now, holder.router.share(holder.now + 6))
+        table.note_reload()
+        heir.router.state.model_ids.merge(table.news())
     heir.router.hold(heir.now, heir.models, dict.fromkeys(ids, 4))
     assert {heir.result().output for _ in range(20)} == outputs
 
@@ -183,6 +183,9 @@ def test_a_server_that_changes_its_model_is_not_believed_until_a_reload():
     assert {pool.result().output for _ in range(20)} == {"alias-2"}
     assert pool.load("only-0").changed_id == ("alias-1", "other")
     pool.router.hold(pool.now, one_model(), dict.fromkeys(ids, 4))
+    pool.run(10)
+    assert {pool.result().output for _ in range(20)} == {"alias-2"}
+    pool.router.state.model_ids.note_reload()
     pool.run(10)
     assert "other" in {pool.result().output for _ in range(40)}
     assert pool.load("only-0").changed_id is None

@@ -3,6 +3,8 @@
 import heapq
 import itertools
 
+from keelhaul.config.permitted import step_objection
+from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.interface import Commit, Fail
@@ -80,7 +82,7 @@ class Dispatcher:
             return
         allowed = fitting.suitable(step, self._state.models)
         if not allowed:
-            self.give_up(now, step, *(step.problem or TOO_LONG))
+            self._go_without_model(now, step)
             return
         if step.job.task.request.trial is not None:
             allowed = _drawn_from_split(now, step, allowed)
@@ -93,12 +95,28 @@ class Dispatcher:
             (canary,) = self.choices(step, {server.model: allowed[server.model]})
             requests.send(self._state, now, step, canary, server)
         elif choice is None:
-            self._state.stranded[step] = None
-            self._park(step)
+            self._strand(step)
             if not step.setbacks:
                 step.job.task.obstacle = _lack_of_servers(allowed)
         else:
             self._place(now, step, choice)
+
+    def _go_without_model(self, now: float, step: Step) -> None:
+        state, request = self._state, step.request
+        if fitting.permitted_models(request, state.models):
+            self.give_up(now, step, *(step.problem or TOO_LONG))
+            return
+        cause = _lack_of_models(request, state.models)
+        if state.removed & {request.min_model, request.max_model}:
+            self.give_up(now, step, "rejected", cause)
+        else:
+            # This machine's file may be older than the one that the step was accepted with.
+            self._strand(step)
+            step.job.task.obstacle = f"{cause} Has every machine been reloaded?"
+
+    def _strand(self, step: Step) -> None:
+        self._state.stranded[step] = None
+        self._park(step)
 
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
@@ -325,6 +343,12 @@ def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
     failed = [server.model for server in step.avoided]
     models = [model for model in models if failed.count(model) < TRIES_PER_MODEL] or models
     return {model: usable[model] for model in models}
+
+
+def _lack_of_models(request: StepRequest, models: list[ModelState]) -> str:
+    objection = step_objection(request, [model.config for model in models])
+    assert objection is not None
+    return f"No configured model may run it: `{objection.field}` {objection.cause}."
 
 
 def _lack_of_servers(allowed: MaxTokens) -> str:

@@ -64,15 +64,16 @@ class Retries:
             return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._state, now, run, failure)
-        _note_setback(now, run, is_considered=fault in _CONSIDERED)
+        is_considered = fault in _CONSIDERED and not self._may_get_other_servers(now, run, fault)
+        _note_setback(now, run, is_considered=is_considered)
         if fault is Fault.LOOPING:
             step.stop_loops = False
-        elif fault in _CONSIDERED:
+        elif is_considered:
             _doubt_model(step, run.choice.model)
-        has_grace = fault not in _CONSIDERED and now - step.first_setback_at < OUTAGE_GRACE_S
+        has_grace = not is_considered and now - step.first_setback_at < OUTAGE_GRACE_S
         is_excused = has_grace and was_failing
         if fault is Fault.WRONG_MODEL:
-            is_excused = _has_untried_server(step, run.choice.model)
+            is_excused = not is_considered or _has_untried_server(step, run.choice.model)
         if fault in _CODES and not is_excused:
             step.spent += 1
             step.problem = (_code(failure), f"Gave up after {step.spent} failed attempts. {said}")
@@ -97,6 +98,13 @@ class Retries:
         for step in blame.note_crash(now, server, probed_at):
             if is_poison(step.crashes):
                 self._stop(now, step)
+
+    def _may_get_other_servers(self, now: float, run: Run, fault: Fault) -> bool:
+        """Servers that answer as another model soon count as failing, and others are dealt out."""
+        if fault is not Fault.WRONG_MODEL or now - run.step.first_setback_at >= OUTAGE_GRACE_S:
+            return False
+        config = run.choice.model.config
+        return bool(set(config.servers) - set(config.draining) - self._state.servers.keys())
 
     def _stop(self, now: float, step: Step) -> None:
         for run in step.runs[:]:

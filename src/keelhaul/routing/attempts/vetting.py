@@ -1,11 +1,9 @@
 """The parts of the output check that need more than one reply. The rest is in the backends."""
 
-from collections.abc import Sequence
-
 from keelhaul.routing.interface import Completion, Failure, Fault
-from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Draft, Run, Step
 from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.state import RouterState
 
 # An output has reached a limit if it has this part of the tokens, by the server's count.
 COUNTED_SHARE = 0.98
@@ -13,9 +11,9 @@ COUNTED_SHARE = 0.98
 ESTIMATED_SHARE = 0.2
 
 
-def check(run: Run, completion: Completion, models: Sequence[ModelState]) -> Failure | None:
+def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
     """Why the output is no answer, or None. Also records what it shows of its server."""
-    if completion.model_id is not None and not _accepts_id(run, completion.model_id, models):
+    if completion.model_id is not None and not _accepts_id(run, completion.model_id, state):
         return Failure(Fault.WRONG_MODEL, "the reply is from another model than before")
     fitting.note_accepted(run, completion)
     return _check_cut(run, completion) if completion.finish_reason == "length" else None
@@ -48,20 +46,11 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
     return Failure(Fault.CONTEXT, message, prompt_tokens=prompt_tokens, cut_tokens=cut_tokens)
 
 
-def _accepts_id(run: Run, model_id: str, models: Sequence[ModelState]) -> bool:
+def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
-    model = run.choice.model
-    profile = model.profiles[run.server]
-    profile.latest_id = model_id
-    if profile.first_id is None:
-        profile.first_id = profile.accepted_id = model_id
-    if model_id in (profile.first_id, profile.accepted_id):
+    model, ids = run.choice.model, state.model_ids
+    if ids.accepts(model.config, run.server, model_id):
         return True
-    other_ids = {other.config.model or other.name for other in models}
-    other_ids.remove(model.config.model or model.name)
-    live = [server for server in model.servers if server.slots and server.down_at is None]
-    if model_id in other_ids or any(model.profiles[s.url].latest_id != model_id for s in live):
-        return False
-    for each in (profile, *[model.profiles[server.url] for server in live]):
-        each.accepted_id = model_id
-    return True
+    others = [other.config for other in state.models if other is not model]
+    is_down = {s.url: s.down_at is not None and s is not run.host for s in model.servers}
+    return ids.accept_if_unanimous(model.config, run.server, others, is_down)

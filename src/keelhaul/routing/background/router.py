@@ -52,6 +52,7 @@ class BackgroundRouter(PolicyRouter):
         self.used_at = self._ticked_at = -math.inf
         self.has_spare_cpu = True
         self._normal = normal
+        self.use_model_ids(normal.model_ids)
         # These queue again at the next tick, so that the normal router's call only frees slots.
         self._preempted: list[Step] = []
         self._within_quota_at: dict[str, float] = {}
@@ -169,12 +170,7 @@ class PriorityRouter(PolicyRouter):
         self._held: tuple[Sequence[Model], Mapping[str, int]] = (), {}
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
-        self._held, names = (models, slots), {model.name for model in models}
-        # A removed model's steps must not be routed until both routers know the new servers.
-        for router in (self, self._background) if self._background else ():
-            for model in router.state.models:
-                for step in () if model.name in names else list(model.waiting):
-                    router._dispatcher.postpone(step, now)
+        self._held = models, slots
         super().hold(now, models, slots)
         if self._background is not None:
             self._background.hold(now, models, slots)
@@ -284,6 +280,9 @@ class PriorityRouter(PolicyRouter):
         """It starts from what normal jobs have taught, and what it learns stays with it."""
         self._background = background = BackgroundRouter(self.state.rng.getrandbits(32), self.state)
         background.hold(now, *self._held)
+        for own, model in zip(background.state.models, self.state.models, strict=True):
+            own.floor_for, own.ceiling_for = set(model.floor_for), set(model.ceiling_for)
+        background.state.removed = set(self.state.removed)
         background.restore(self.save())
         background.used_at = now
         self._dispatcher.sides.preempt_background = background.make_way

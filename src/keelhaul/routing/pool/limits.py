@@ -1,4 +1,4 @@
-"""What replies have shown of a server's limits and model, and of the room that a step needs."""
+"""What replies have shown of a server's limits, and of the room that a step needs."""
 
 import math
 from dataclasses import dataclass, field
@@ -14,16 +14,6 @@ class ServerProfile:
     most_output_tokens: float = math.inf
     # When its cache was last full while it ran several requests.
     crowded_at: float = -math.inf
-    # The model id in its first reply, the one that is accepted from it, and the latest.
-    first_id: str | None = None
-    accepted_id: str | None = None
-    latest_id: str | None = None
-
-    @property
-    def changed_id(self) -> tuple[str, str] | None:
-        if self.first_id and self.latest_id and self.first_id != self.latest_id:
-            return self.first_id, self.latest_id
-        return None
 
     def room(self, prompt_tokens: float) -> float:
         return min(self.context_tokens - prompt_tokens, self.most_output_tokens)

@@ -7,6 +7,8 @@ refusal or its count of the prompt corrects.
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from keelhaul.config.permitted import permitted_ranks
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion, Failure
@@ -60,6 +62,11 @@ def permitted_models(request: StepRequest, models: Sequence[ModelState]) -> Sequ
     """The models that the step's own fields leave it."""
     if not request.is_restricted:
         return models
+    for model in models:
+        if request.min_model in model.floor_for:
+            request = replace(request, min_model=model.name)
+        if request.max_model in model.ceiling_for:
+            request = replace(request, max_model=model.name)
     return [models[rank] for rank in permitted_ranks(request, [model.config for model in models])]
 
 
@@ -184,7 +191,7 @@ def is_momentary(now: float, run: Run, failure: Failure) -> bool:
         # All the requests on the server fail together, so retrying with as many would fail for
         # ever.
         profile.crowded_at, run.host.most_running = now, len(run.host.runs)
-        model.recount(run.host)
+        run.host.model.recount(run.host)
     step.first_full_cache_at = min(step.first_full_cache_at, now)
     return now - max(step.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
 

@@ -1,0 +1,143 @@
+"""The model id that each server answers with: one table for the whole cluster.
+
+Every process has a copy, which all its routers use. Copies merge in any order, so they are simply
+passed on: between leaders and executors, between a node's partitions, and through the disk.
+"""
+
+import itertools
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Model
+
+# Of the servers that have left the pool, this many are remembered, since an address may return.
+_MOST_FORMER_SERVERS = 10_000
+
+# The id that is asked for, and the server's URL.
+_Key = tuple[str, str]
+
+
+class _Seen(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """What one server has answered as. Of two versions, the greater stands."""
+
+    # The table's count of reloads when `first` was taken.
+    reloads: int
+    version: int = 0
+    # These are empty until it has answered.
+    first: str = ""
+    accepted: str = ""
+    latest: str = ""
+    is_down: bool = False
+
+
+class IdNews(msgspec.Struct, frozen=True, array_like=True):
+    reloads: int = 0
+    servers: list[tuple[_Key, _Seen]] = []
+
+
+class ModelIds:
+    def __init__(self) -> None:
+        # Rises with each change to this copy.
+        self.revision = 0
+        self._reloads = 0
+        # Each with the revision of its last change, and in that order.
+        self._servers: dict[_Key, tuple[int, _Seen]] = {}
+
+    def note_reload(self) -> None:
+        """The operator says that servers may have changed, so each one's next id is its name."""
+        self._reloads += 1
+        self.revision += 1
+
+    def accepts(self, model: Model, url: str, model_id: str) -> bool:
+        """Notes the id of a reply. False if the server gave another before."""
+        seen = self._seen(model, url)
+        if not seen.first:
+            self._update(model, url, first=model_id, accepted=model_id, latest=model_id)
+            return True
+        if seen.latest != model_id or seen.is_down:
+            self._update(model, url, latest=model_id)
+        return model_id in (seen.first, seen.accepted)
+
+    def accept_if_unanimous(
+        self, model: Model, url: str, others: Sequence[Model], is_down: Mapping[str, bool]
+    ) -> bool:
+        """Accepts the server's latest id if all the model's live servers give it.
+
+        `is_down` is for the servers that the caller watches. The rest are as their routers said.
+        """
+        for each, down in is_down.items():
+            if self._seen(model, each).is_down != down:
+                self._update(model, each, is_down=down)
+        model_id = self._seen(model, url).latest
+        serving = set(model.servers) - set(model.draining)
+        live = {url, *[each for each in serving if not self._seen(model, each).is_down]}
+        if model_id in [asked_for(other) for other in others]:
+            return False
+        if any(self._seen(model, each).latest != model_id for each in live):
+            return False
+        for each in sorted(live):
+            self._update(model, each, accepted=model_id)
+        return True
+
+    def change(self, model: Model, url: str) -> tuple[str, str] | None:
+        """The id that the server gave at first and the one that it gives now, if they differ."""
+        seen = self._seen(model, url)
+        return None if seen.first == seen.latest else (seen.first, seen.latest)
+
+    def news(self, after: int = 0) -> IdNews:
+        """What has changed since this copy had that revision."""
+        newest_first = reversed(self._servers.items())
+        changed = itertools.takewhile(lambda item: item[1][0] > after, newest_first)
+        return IdNews(self._reloads, [(key, seen) for key, (_, seen) in changed][::-1])
+
+    def merge(self, news: IdNews) -> None:
+        if news.reloads > self._reloads:
+            self._reloads = news.reloads
+            self.revision += 1
+        for key, seen in news.servers:
+            if key not in self._servers or seen > self._servers[key][1]:
+                self._put(key, seen)
+
+    def prune(self, models: Collection[Model]) -> None:
+        if len(self._servers) > _MOST_FORMER_SERVERS:
+            present = {(asked_for(model), url) for model in models for url in model.servers}
+            former = [key for key in self._servers if key not in present]
+            for key in former[:-_MOST_FORMER_SERVERS]:
+                del self._servers[key]
+
+    def _seen(self, model: Model, url: str) -> _Seen:
+        known = self._servers.get((asked_for(model), url))
+        is_current = known is not None and known[1].reloads == self._reloads
+        return known[1] if known and is_current else _Seen(self._reloads)
+
+    def _update(self, model: Model, url: str, *, is_down: bool = False, **ids: str) -> None:
+        seen = self._seen(model, url)
+        seen = replace(seen, version=seen.version + 1, is_down=is_down, **ids)
+        self._put((asked_for(model), url), seen)
+
+    def _put(self, key: _Key, seen: _Seen) -> None:
+        self.revision += 1
+        self._servers.pop(key, None)
+        self._servers[key] = self.revision, seen
+
+
+class IdFeed:
+    """Tells one listener what it has not yet been told of a table."""
+
+    def __init__(self, table: ModelIds) -> None:
+        self._table = table
+        self._told = 0
+
+    @property
+    def has_news(self) -> bool:
+        return self._told != self._table.revision
+
+    def take(self) -> IdNews:
+        after, self._told = self._told, self._table.revision
+        return self._table.news(after)
+
+
+def asked_for(model: Model) -> str:
+    return model.model or model.name
