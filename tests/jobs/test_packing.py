@@ -2,16 +2,18 @@ import hashlib
 import json
 import math
 import os
+from concurrent.futures import ThreadPoolExecutor
 from importlib import resources
 from random import Random
 
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 from keelhaul.jobs import packing
 from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.records import Accepted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, Option, StepResult
 
@@ -83,10 +85,29 @@ def test_a_large_job_is_left_as_it_is(text):
     assert row_of(records, by_a_leader=True) == row_of(records, by_a_leader=False)
 
 
-def test_a_job_with_an_unreadable_record_can_still_be_failed():
+def test_a_job_with_an_unreadable_record_can_still_be_failed_and_counted(caplog):
     accepted, *_ = job("x")
     failure = Failed(SLOT, "internal", "No.", accepted.nonce)
-    assert row_of([replace(accepted, body=accepted.body[:-3]), failure], by_a_leader=True).failed
+    row = row_of([replace(accepted, body=accepted.body[:-3]), failure], by_a_leader=True)
+    assert row.failed and row.facts == Facts("", 10_000, False, {})
+    assert "cannot be read" in caplog.text
+
+
+def test_many_threads_can_pack_and_unpack_at_once():
+    """A worker replays its partitions' logs on threads."""
+
+    def round_trips(seed):
+        words = [f"word{n}" for n in range(3000)]
+        text = " ".join(Random(seed).choices(words, k=2000))
+        in_format_1 = zstandard.compress(text.encode())
+        return all(
+            packing.expand(in_format_1) == text.encode()
+            and state_of(row_of(job(text), by_a_leader=True))[0].input == text
+            for _ in range(100)
+        )
+
+    with ThreadPoolExecutor(8) as threads:
+        assert all(threads.map(round_trips, range(8)))
 
 
 def test_the_dictionary_never_changes():

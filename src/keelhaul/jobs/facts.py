@@ -1,5 +1,6 @@
 """Works out what reports count of a job, once, as it ends."""
 
+import logging
 from collections.abc import Iterable
 
 import msgspec
@@ -8,17 +9,22 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.packing import model_and_tokens, unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Entry, Facts, Failed, StepDone
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
+
+_log = logging.getLogger(__name__)
 
 
-def facts_of(accepted: Accepted, history: list[Entry]) -> Facts | None:
-    """None for a job that is being failed because its records cannot be read."""
+def facts_of(accepted: Accepted, history: list[Entry]) -> Facts:
     steps = [entry.record for entry in history if isinstance(entry.record, StepDone)]
     try:
         outputs = [model_and_tokens(step.body) for step in steps]
         return timed(untimed_facts(unpack_request(accepted.body), outputs), accepted, history)
-    except (zstandard.ZstdError, msgspec.DecodeError):
-        return None
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        # The job is being failed for this very record. That must work, and reports must count it.
+        cause = type(error).__name__
+        _log.error("a job's record cannot be read", extra={"job": accepted.job_id, "cause": cause})
+        known = replace(accepted, deadline_s=accepted.deadline_s or DEFAULT_DEADLINE_S)
+        return timed(Facts(accepted.workflow or "", 0, False, {}), known, history)
 
 
 def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:

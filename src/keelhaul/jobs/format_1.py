@@ -3,7 +3,6 @@
 import struct
 
 import msgspec
-import zstandard
 
 from keelhaul.jobs.result import StepResult
 
@@ -13,15 +12,6 @@ _DIGEST_HEADER = struct.pack("<II", 0x184D2A50, _DIGEST_BYTES)
 
 # A result is a MessagePack map.
 decode_result = msgspec.msgpack.Decoder(StepResult).decode
-decompress = zstandard.ZstdDecompressor().decompress
-
-
-def names_a_dictionary(frame: bytes) -> bool:
-    """Whether a Zstandard frame names a dictionary (RFC 8878, 3.1.1.1.1.6).
-
-    None in format 1 does.
-    """
-    return frame[4:5] > b"" and frame[4] & 0b11 != 0
 
 
 def digest_after(body: bytes) -> bytes | None:

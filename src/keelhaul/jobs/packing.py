@@ -6,7 +6,6 @@ which is about a third smaller, and every replica archives that.
 """
 
 import struct
-from importlib import resources
 from itertools import starmap
 from typing import Any
 
@@ -15,6 +14,7 @@ import zstandard
 from msgspec.structs import astuple, replace
 
 from keelhaul.jobs import format_1
+from keelhaul.jobs.compression import compress, compress_harder, decompress
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -25,13 +25,6 @@ _MOST_REPACKED_BYTES = 64 << 10
 # These precede a repacked job: a mark, and when it was accepted and ended. Only its leader knows.
 _TIMES, _TIMES_MARK = struct.Struct("<cdd"), b"t"
 
-# Stored jobs cannot be read without it, so it never changes. A better one would get another id.
-_DICTIONARY = zstandard.ZstdCompressionDict(
-    resources.files("keelhaul.jobs").joinpath("dictionary_1.zstd").read_bytes()
-)
-compress = zstandard.ZstdCompressor(level=1, dict_data=_DICTIONARY).compress
-_compress_harder = zstandard.ZstdCompressor(level=3, dict_data=_DICTIONARY).compress
-_decompress = zstandard.ZstdDecompressor(dict_data=_DICTIONARY).decompress
 # JSON, because metadata may hold numbers that MessagePack cannot, and because the routing records'
 # rounded numbers take half as much room in decimal.
 _to_json = msgspec.json.Encoder().encode
@@ -55,9 +48,7 @@ _decode_start = msgspec.json.Decoder(_ResultStart).decode
 
 def expand(body: bytes) -> bytes:
     """The bodies in a history that was compressed as a whole are not compressed themselves."""
-    if not body.startswith(zstandard.FRAME_HEADER):
-        return body
-    return _decompress(body) if format_1.names_a_dictionary(body) else format_1.decompress(body)
+    return decompress(body) if body.startswith(zstandard.FRAME_HEADER) else body
 
 
 def expanded_bytes(body: bytes) -> int:
@@ -142,7 +133,7 @@ def repack_history(history: list[Entry]) -> bytes | None:
     except zstandard.ZstdError:
         # The job is being failed for this very record, and that must still work.
         return None
-    return _compress_harder(_encode_history(entries))
+    return compress_harder(_encode_history(entries))
 
 
 def with_times(repacked: bytes, accepted_s: float, ended_s: float) -> bytes:
@@ -153,7 +144,7 @@ def unpack_history(packed: bytes) -> list[Entry]:
     if not packed.startswith(_TIMES_MARK):
         return _decode_history(expand(packed))
     _, accepted_s, ended_s = _TIMES.unpack_from(packed)
-    history = _decode_history(_decompress(packed[_TIMES.size :]))
+    history = _decode_history(decompress(packed[_TIMES.size :]))
     history[0] = Entry(0, accepted_s, history[0].record)
     history[-1] = Entry(0, ended_s, history[-1].record)
     return history
