@@ -49,25 +49,19 @@ def test_a_log_from_another_history_stops_the_node_and_is_not_joined_to_its_own(
     assert shard.log.position == (3, 2)
 
 
-def test_a_shard_that_was_dropped_with_its_archive_stays_dropped_at_the_next_replay():
-    abandoned, winning = Entry(3, 2.0), [Entry(3, 1.0), Entry(4, 3.0), Entry(4, 4.0)]
-    checkpoint = Transfer(0, 1, 3, 1.0, [abandoned], LedgerImage({}, [], 1, -1.0, -1.0))
-    rest = [0] * 4
-    durable = DurableState(False, False, (1, 9), {}, {}, [3, *rest], [3, *rest], [2, *rest])
-    payloads = [msgspec.msgpack.encode(Batch([checkpoint], durable, [1, *rest], [0.0] * 5, ""))]
-
-    def start_without_archive():
-        replica = Replica(FIVE, 0, 5, archived={}, random=Random(0))
+def test_a_log_outlives_the_archive_that_it_counts_on():
+    tail = [Entry(3, 2.0)]
+    checkpoint = Transfer(0, 1, 3, 1.0, tail, LedgerImage({}, [], 1, -1.0, -1.0))
+    durable = DurableState(False, False, (1, 9), {}, {}, [3], [3], [2])
+    payloads = [msgspec.msgpack.encode(Batch([checkpoint], durable, [1], [0.0], ""))]
+    for _ in range(2):
+        replica = Replica(FIVE, 0, 1, archived={}, random=Random(0))
         replica.load(0.0, payloads, "boot")
         replica.start()
-        return replica
-
-    replica = start_without_archive()
-    replica.shards[0].extend(0, winning[:2])
-    replica.shards[0].extend(2, winning[2:])
-    replica.shards[0].commit_through(3)
-    payloads.append(replica.take_write().payload)
-    assert start_without_archive().shards[0].log.after(0) == winning
+        assert replica.has_serial
+        assert replica.shards[0].log.after(1) == tail
+        assert replica.shards[0].gaps == ((0, 1),)
+        payloads.append(replica.take_write().payload)
 
 
 def test_large_jobs_that_end_together_do_not_congest_a_node_once_they_are_archived():

@@ -10,16 +10,27 @@ from keelhaul.jobs.records import Expired
 @pytest.mark.parametrize("retention_s", [0.5, 100, 3600])
 def test_jobs_expire_after_their_commit_and_not_long_after(retention_s):
     rng, period_s = random.Random(0), expiry_period_s(retention_s) + 0.5
-    last, clock_s, kept = Ledger().last_expiry, 0.0, []
+    last, clock_s, kept, grace_ends_s = Ledger().last_expiry, 0.0, [], 0.0
     for _ in range(2000):
         stamped_s = clock_s + rng.uniform(0, period_s)
         outage_s = rng.uniform(0, 3 * retention_s) if rng.random() < 0.02 else 0.0
         clock_s += period_s + outage_s
+        if outage_s:
+            grace_ends_s = max(grace_ends_s, clock_s + min(period_s + outage_s, retention_s))
         kept.append((stamped_s, clock_s if outage_s else stamped_s))
         last = next_expiry(last, clock_s, clock_s, retention_s)
         assert all(clock_s - end >= retention_s for stamp, end in kept if stamp <= last.through_s)
         kept = [(stamp, end) for stamp, end in kept if stamp > last.through_s]
-        assert clock_s - kept[0][1] < retention_s + 2 * period_s
+        assert clock_s <= grace_ends_s or clock_s - kept[0][1] < retention_s + 2 * period_s
+
+
+@pytest.mark.parametrize(("outage_s", "grace_s"), [(600, 600), (10_000, 3600)])
+def test_after_an_outage_nothing_expires_for_as_long_again_or_the_retention(outage_s, grace_s):
+    before = last = next_expiry(Expired(0.0, 9970.0), 10_000.0, 10_000.0, 3600.0)
+    for passed_s in range(0, grace_s + 60, 30):
+        clock_s = 10_000.0 + outage_s + passed_s
+        last = next_expiry(last, clock_s, clock_s, 3600.0)
+        assert (last.through_s == before.through_s) == (passed_s < grace_s)
 
 
 def test_a_record_that_is_not_yet_committed_does_not_expire():

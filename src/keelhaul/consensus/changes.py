@@ -86,6 +86,8 @@ class Changes:
             return Progress(version, self._learners_lack(membership), is_hopeless)
         if membership.stage is Stage.RETIRING and not self._rows_are_copied(membership):
             return Progress(version, "a majority of the remaining nodes to copy the ended jobs")
+        if membership.stage is Stage.STABLE and not membership.is_quorum(self._whole()):
+            return Progress(version, "a majority of the nodes to copy the ended jobs")
         return Progress(version, "")
 
     def begin(
@@ -168,11 +170,18 @@ class Changes:
             return "a majority of the new membership to recover"
         return ""
 
+    def _whole(self) -> set[int]:
+        """The nodes that are up and have every ended job."""
+        detector = self._detector
+        whole = {node for node, beat in detector.up_peers().items() if not beat.backfilling}
+        return whole if any(shard.lacks_rows for shard in self._shards) else {detector.me, *whole}
+
     def _rows_are_copied(self, membership: Membership) -> bool:
         """Whether the voters can do without the archives of the nodes that are leaving."""
         detector = self._detector
         for shard in self._shards:
-            archives = {node: f.archived[shard.number] for node, f in detector.up_peers().items()}
+            peers = detector.up_peers()
+            archives = {node: beat.archived[shard.number] for node, beat in peers.items()}
             archives[detector.me] = shard.archived.whole_through
             if membership.reached_by_quorum(archives, 0) < shard.memberships.newest_index:
                 return False

@@ -25,7 +25,6 @@ class _Batch(msgspec.Struct, array_like=True):
     commits: list[int]
     clock_offsets_s: list[float]
     clock_id: str
-    lacking_rows: list[int] = []
 
 
 _decode = msgspec.msgpack.Decoder(_Batch).decode
@@ -44,11 +43,4 @@ def read_batch(payload: bytes) -> Batch:
         old.last_terms,
         old.last_indexes,
     )
-    return Batch(
-        batch.changes,
-        durable,
-        batch.commits,
-        batch.clock_offsets_s,
-        batch.clock_id,
-        batch.lacking_rows,
-    )
+    return Batch(batch.changes, durable, batch.commits, batch.clock_offsets_s, batch.clock_id)

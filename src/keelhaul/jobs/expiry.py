@@ -3,6 +3,9 @@
 Retention counts from a job's end, which is the commit of its last record. But the record is stamped
 when it is proposed, and an outage can come in between. So each `Expired` record also says what was
 committed by then, and holds back the jobs whose commit may have come late.
+
+Nobody can read a job during an outage either. So afterwards nothing expires for as long as the
+outage lasted, though for no longer than the retention.
 """
 
 import math
@@ -20,7 +23,10 @@ def next_expiry(last: Expired, clock_s: float, settled_s: float, retention_s: fl
     # entry in `holds`.
     slack_s = 2 * expiry_period_s(retention_s) + 1.0
     holds = [hold for hold in last.holds if clock_s - hold[1] < retention_s]
-    if clock_s - last.settled_s > slack_s:
+    if (outage_s := clock_s - last.settled_s) > slack_s:
         holds.append((last.settled_s, clock_s))
+        # A hold lasts for `retention_s` from its second time.
+        held_from_s = last.settled_s - retention_s - slack_s
+        holds.append((held_from_s, clock_s - max(retention_s - outage_s, 0.0)))
     kept_from_s = min(clock_s - retention_s - slack_s, settled_s, *(hold[0] for hold in holds))
     return Expired(math.nextafter(kept_from_s, -math.inf), settled_s, tuple(holds))

@@ -1,0 +1,51 @@
+"""Keeps a replica away from the peers and memberships of another history. See `epochs.py`."""
+
+from keelhaul.consensus.epochs import Forks
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.messages import Heartbeat
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.shard import Shard
+
+
+class Histories:
+    def __init__(self, shards: list[Shard], detector: FailureDetector, outbox: Outbox) -> None:
+        self.apart: set[int] = set()
+        # The forks that travel with the detector's membership.
+        self.membership_forks: Forks = ()
+        self._shards = shards
+        self._detector = detector
+        self._outbox = outbox
+
+    def admits(self, node: int, heartbeat: Heartbeat) -> bool:
+        """Whether the heartbeat may be read. If not, all that its sender said is forgotten."""
+        for shard, copy in zip(self._shards, heartbeat.copies, strict=True):
+            theirs = copy.history
+            if (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs):
+                self.apart.add(node)
+                self._detector.forget(node)
+                return False
+        self.apart.discard(node)
+        return True
+
+    def review(self) -> None:
+        """Judge the peers again, since this node's history may have grown, and read its logs."""
+        for node, heartbeat in self._detector.last_heartbeats().items():
+            self.admits(node, heartbeat)
+        self.apart &= self._detector.peers.keys()
+        self.learn_from_logs()
+
+    def learn(self, membership: Membership, forks: Forks | None = None) -> None:
+        if membership.version > self._detector.membership.version:
+            self._detector.adopt(membership)
+            self._outbox.tell_all = True
+            if forks is not None:
+                self.membership_forks = forks
+
+    def learn_from_logs(self) -> None:
+        detector, first = self._detector, self._shards[0]
+        for shard in self._shards:
+            if shard.membership.version > detector.membership.version:
+                self.learn(shard.memberships.decided(shard.commit))
+        if first.forks and first.memberships.at(first.commit) == detector.membership:
+            self.membership_forks = tuple(f for f in first.forks if f.index <= first.commit)
