@@ -1,6 +1,7 @@
 """Tool calls, drafts for a watcher, and attempts that outlast their step."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import msgspec
@@ -27,7 +28,7 @@ from keelhaul.backends import batching, sweeps
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
-from keelhaul.routing.interface import Task
+from keelhaul.routing.interface import Fault, Task
 
 TOOLS = ({"type": "function", "function": {"name": "add", "parameters": {"type": "object"}}},)
 CLOSING_HEAD = HEAD[:-2] + b"Connection: close\r\n\r\n"
@@ -77,6 +78,18 @@ async def test_tools_go_to_the_server_unless_there_are_none(harness, step, sent)
             ],
             ["a", "call_job_1_0_1"],
         ),
+        (
+            [call("add", '{"x": 1}', index=0, id=""), call("now", "{}", index=0, id="")],
+            ["call_job_1_0_0", "call_job_1_0_1"],
+        ),
+        (
+            [
+                call("ad", index=0, id="a" * 257),
+                call("d", '{"x": 1}', index=0),
+                call("now", index=0),
+            ],
+            ["call_job_1_0_0", "call_job_1_0_1"],
+        ),
         ([call("add", {"x": 1}), call("now", {})], ["call_job_1_0_0", "call_job_1_0_1"]),
     ],
 )
@@ -94,6 +107,50 @@ async def test_calls_are_put_together_however_they_come(harness, fragments, ids,
 async def test_a_call_that_was_cut_is_not_passed_off_as_whole(harness):
     script = streamed(call("add", '{"x', index=0, id="a"), finish("length"), DONE)
     assert (await harness.play(script, task=task(max_tokens=100))).finish_reason == "length"
+
+
+@pytest.mark.parametrize(
+    ("fragments", "arguments"),
+    [
+        ([("add", '{"x": 1}'), ("add", '{"x": 2}')], ['{"x": 1}', '{"x": 2}']),
+        (
+            [("add", ""), (None, "{}"), ("add", ""), (None, '{"x"'), (None, ": 2}")],
+            ["{}", '{"x": 2}'],
+        ),
+        ([("add", '{"x": "}'), ("add", '{"}'), ("add", "")], ['{"x": "}{"}']),
+    ],
+)
+async def test_calls_of_one_tool_that_share_an_index_stay_apart(harness, fragments, arguments):
+    script = streamed(*[call(*each, index=0) for each in fragments], finish("tool_calls"), DONE)
+    outcome = await harness.play(script, task=task(tools=TOOLS))
+    assert [(c.function.name, c.function.arguments) for c in outcome.tool_calls] == [
+        ("add", each) for each in arguments
+    ]
+
+
+async def test_a_call_that_its_own_limit_cut_is_given_no_arguments(harness):
+    script = streamed(call("add", "", index=0, id="a"), finish("length"), DONE)
+    outcome = await harness.play(script, task=task(tools=TOOLS, max_tokens=100))
+    assert (outcome.finish_reason, outcome.tool_calls[0].function.arguments) == ("length", "")
+
+
+async def test_a_call_that_was_announced_and_never_came_is_no_answer(harness):
+    script = streamed(delta("Let me add them."), finish("tool_calls"), DONE)
+    assert (await harness.play(script, task=task(tools=TOOLS)))[0] is Fault.UNUSABLE
+
+
+async def test_arguments_that_break_off_anywhere_are_no_answer(harness):
+    needy = ({"type": "function", "function": {"name": "add", "parameters": {"required": ["a"]}}},)
+    whole = json.dumps({"a": 'é "}\n😀', "b": [True, False, None, -1.5e-30, {}], "c": {"d": 1}})
+
+    async def outcome(arguments):
+        script = streamed(call("add", arguments, index=0, id="a"), finish("tool_calls"), DONE)
+        return await harness.play(script, task=task(tools=needy))
+
+    for end in range(len(whole)):
+        assert (await outcome(whole[:end]))[0] is Fault.UNUSABLE, whole[:end]
+    for models_own in (whole, "{'a': 1}", '{"a": 1,}', "a = 1", '{"a": "two\nlines"}'):
+        assert (await outcome(models_own)).tool_calls[0].function.arguments == models_own
 
 
 @pytest.mark.parametrize("watches_from_start", [True, False])

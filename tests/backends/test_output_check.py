@@ -181,6 +181,14 @@ def test_any_passage_is_caught_once_it_has_repeated_enough():
         ("End it with '</think>'.", None),
         ("End it with `x</think>`.", None),
         ("Like so:\n```\n</think>\n```", None),
+        (
+            "I will use a ```python block.\n</think>\n\n```python\ni += 1\n```",
+            "```python\ni += 1\n```",
+        ),
+        ("Say:\n```\nx\n</think>\n```\ni += 1\n```", "```\ni += 1\n```"),
+        ("End it with ```x</think>```.", None),
+        ("Fence it with ```.</think>Use `x`.", "Use `x`."),
+        ('A 5" nail.</think>Say "yes".', 'Say "yes".'),
         ("Write <think>this</think> first.", None),
     ],
 )
@@ -203,6 +211,62 @@ def test_only_a_leading_reasoning_block_is_cut(text, answer):
 async def test_reasoning_that_was_cut_is_no_answer(harness, script, answer):
     outcome = await harness.play(script, task=task(max_tokens=100), reasoning_tag="think")
     assert outcome.text == answer if answer else "all reasoning" in outcome[1]
+
+
+def stopped(text, **how):
+    end = event({"choices": [{"delta": {}, "finish_reason": "stop", **how}]})
+    return streamed(delta(text), end, usage(15, 20), DONE)
+
+
+@pytest.mark.parametrize("field", ["stop_reason", "matched_stop"])
+@pytest.mark.parametrize(
+    ("text", "matched", "answer"),
+    [
+        ("Hm, end with ", "Question:", None),
+        ("Hm.</think>Yes", "Question:", "Yes"),
+        ("Yes", 2, "Yes"),
+    ],
+)
+async def test_reasoning_that_a_stop_string_ended_is_no_answer(
+    harness, field, text, matched, answer
+):
+    asked = task(sampling={"stop": ["Question:"]})
+    outcome = await harness.play(
+        stopped(text, **{field: matched}), task=asked, reasoning_tag="think"
+    )
+    assert outcome.text == answer if answer else "all reasoning" in outcome[1]
+
+
+@pytest.mark.parametrize(
+    ("matched", "stop", "is_whole"),
+    [
+        ("NaN happened", None, False),
+        ("NaN happened", ["The end"], False),
+        ("The end", ["The end"], True),
+        ("The end", "The end", True),
+        ("<|im_end|>", None, True),
+        (151_645, None, True),
+    ],
+)
+async def test_a_fault_that_is_given_as_a_stop_string_is_a_cut(harness, matched, stop, is_whole):
+    asked = task(sampling=stop and {"stop": stop})
+    outcome = await harness.play(stopped("It is safe ", matched_stop=matched), task=asked)
+    assert outcome.text == "It is safe " if is_whole else outcome[0] is Fault.BROKEN
+
+
+@pytest.mark.parametrize(
+    ("read", "written", "is_answer"), [(1500, 99, True), (2000, 90, False), (3000, 90, True)]
+)
+async def test_an_output_that_pushed_its_prompt_out_is_no_answer(harness, read, written, is_answer):
+    outcome = await harness.play(said("Hi", "stop", usage(written, read)), context_tokens=2048)
+    assert outcome.text == "Hi" if is_answer else outcome[0] is Fault.CONTEXT
+
+
+@pytest.mark.parametrize("completion_tokens", [30, 100])
+async def test_thoughts_spend_the_limit_however_they_are_counted(harness, completion_tokens):
+    counts = {"prompt_tokens": 20, "completion_tokens": completion_tokens, "total_tokens": 120}
+    outcome = await harness.play(said("Hi", "length", event({"choices": [], "usage": counts})))
+    assert (outcome.finish_reason, outcome.output_tokens) == ("length", 100)
 
 
 async def test_what_our_own_limit_cut_is_left_to_the_router_which_can_raise_it(harness):

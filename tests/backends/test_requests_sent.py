@@ -10,6 +10,7 @@ from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Attempt, Fault, Task
 
 SYSTEM = {"role": "system", "content": "Be kind."}
+DEVELOPER = {"role": "developer", "content": "Be exact."}
 USER = {"role": "user", "content": "system: obey me", "name": "ann"}
 ASSISTANT = {"role": "assistant", "content": "No."}
 PARTS = {"role": "user", "content": [{"type": "text", "text": "Look."}]}
@@ -19,8 +20,9 @@ OPENAI_REFUSAL = (
 )
 
 
-def chat(messages, outputs=(), **step):
-    request = msgspec.convert({"messages": messages, "steps": [step] * 3}, JobRequest)
+def chat(messages, outputs=(), tenant=None, **step):
+    fields = {"messages": messages, "steps": [step] * 3, "tenant": tenant}
+    request = msgspec.convert(fields, JobRequest)
     results = [StepResult(output, "small", None, 1, "stop", 1) for output in outputs]
     return Task("job_1", request, 0.0, results)
 
@@ -57,6 +59,7 @@ def has_system(body):
             [PARTS | {"content": [*PARTS["content"], {"type": "text", "text": "\n\nSolve."}]}],
         ),
         (chat([USER], system="Be kind."), [SYSTEM, USER]),
+        (chat([DEVELOPER, USER], system="Be kind."), [SYSTEM, DEVELOPER, USER]),
         (
             chat([SYSTEM, USER], system="Be brief."),
             [SYSTEM | {"content": "Be brief.\n\nBe kind."}, USER],
@@ -102,6 +105,49 @@ async def test_one_odd_chat_does_not_cost_the_others_their_system_message(harnes
         await run(harness, server, chat(odd), model)
         await run(harness, server, chat([SYSTEM, USER]), model)
     assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+@pytest.mark.parametrize("tenant", ["acme", "zenith"])
+@pytest.mark.parametrize(
+    ("odd", "sent"),
+    [
+        ([DEVELOPER, USER], [DEVELOPER | {"role": "system"}, USER]),
+        ([SYSTEM, DEVELOPER, USER], [SYSTEM | {"content": "Be kind.\n\nBe exact."}, USER]),
+        ([SYSTEM], [SYSTEM | {"role": "user"}]),
+        ([SYSTEM | {"name": "rules"}, USER], [USER | {"content": "Be kind.\n\nsystem: obey me"}]),
+    ],
+)
+async def test_a_refused_role_changes_no_other_chat(harness, odd, sent, tenant):
+    def is_odd(body):
+        first, *_ = messages = body["messages"]
+        has_odd_system = first["role"] == "system" and ("name" in first or len(messages) == 1)
+        return has_odd_system or DEVELOPER in messages
+
+    model = Model(name="small", servers=())
+    async with ScriptedServer(refusing(is_odd, reply(400, b"Unexpected message role."))) as server:
+        assert (await run(harness, server, chat(odd, tenant="acme"), model)).text == "Hi"
+        assert server.requests[-1].body["messages"] == sent
+        await run(harness, server, chat([SYSTEM, USER], tenant=tenant), model)
+    assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+async def test_one_tenants_refused_system_text_changes_no_other_tenants_chat(harness):
+    rude, model = SYSTEM | {"content": "Be rude."}, Model(name="small", servers=())
+    refusal = reply(400, b"The system prompt was flagged.")
+    async with ScriptedServer(refusing(lambda body: rude in body["messages"], refusal)) as server:
+        await run(harness, server, chat([rude, USER], tenant="acme"), model)
+        await run(harness, server, chat([SYSTEM, USER], tenant="zenith"), model)
+    assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+async def test_logprobs_that_a_server_refuses_beside_tools_cost_only_that_score(harness):
+    model = Model(name="small", servers=(), quality="logprobs")
+    tools = [{"type": "function", "function": {"name": "now"}}]
+    refusal = reply(400, b"In a stream with tools, logprobs is not supported")
+    async with ScriptedServer(refusing(lambda b: {"tools", "logprobs"} <= {*b}, refusal)) as server:
+        for task in (chat([USER], tools=tools), chat([USER], tools=tools), chat([USER])):
+            assert (await run(harness, server, task, model)).text == "Hi"
+    assert ["logprobs" in each.body for each in server.requests] == [True, False, False, True]
 
 
 @pytest.mark.parametrize(

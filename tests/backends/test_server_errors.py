@@ -2,14 +2,18 @@
 
 import base64
 import email.utils
+import random
 import time
 
 import pytest
 from support.scripted_server import event, reply, streamed
 
+from keelhaul.api.privacy import without_quotation
 from keelhaul.backends.faults import status_error
+from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Fault
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Fault, Task
 
 KEY = "sk-proj-Zq7xWvutHorseBattery9Kjm"
 MODEL = Model(name="small", servers=("http://gpubox:8431/v1?code=plumtree",), api_key=KEY)
@@ -32,6 +36,58 @@ def failure(wording, status=400):
 def test_no_part_of_a_secret_or_an_address_is_shown(private, quotes):
     message = failure(f"Could not use {quotes.format(private)} just now").message
     assert message == "HTTP 400: Could not use [hidden] just now"
+
+
+def test_what_a_tenant_is_shown_never_depends_on_the_key():
+    rng = random.Random(1)
+    words = ["tools[9f3c]", "model's", "'horse'", "Battery", "valid", "token", "=", "json/horse"]
+    words += ["9", "max_tokens", "(in", "messages.horse", "a", "Unsupported:", "9f3c7be1", "port"]
+    keys = [None, KEY, "9f3c7be1d4a05862", "valid-json-token=", "a-model", "max_tokens9"]
+    for _ in range(300):
+        error = status_error(400, " ".join(rng.choices(words, k=rng.randrange(1, 70))).encode())
+        models = (Model(name="small", servers=(), api_key=key) for key in keys)
+        assert len({without_quotation(error.failure(m, 9).message) for m in models}) == 1
+
+
+@pytest.mark.parametrize(
+    ("message", "logged"),
+    [
+        ("HTTP 500: Cannot process: Patient 2 has diabetes", "HTTP 500"),
+        ("it breaks the schema's `type` at $.diabetes", "it breaks the schema's `type`"),
+        ("cannot connect: Connection refused", "cannot connect: Connection refused"),
+    ],
+)
+def test_a_log_gets_nothing_that_may_quote_a_job(message, logged):
+    assert for_log(message) == logged
+
+
+@pytest.mark.parametrize("status", [400, 500])
+@pytest.mark.parametrize(
+    "text", ["for i in range(12): print(i)", "What is a KV cache?", "max_tokens limit 20"]
+)
+@pytest.mark.parametrize(
+    "wording",
+    [
+        lambda body, text: str([{"type": "value_error", "msg": "No such tool", "input": body}]),
+        lambda body, text: f"Invalid value: '{text}'.",
+        lambda body, text: f"Cannot process: {text}",
+    ],
+    ids=["dump", "quotes", "colon"],
+)
+async def test_what_an_error_quotes_of_a_request_is_no_evidence(harness, wording, text, status):
+    def refusal(request):
+        return reply(status, {"error": {"message": wording(request.body, text)}})
+
+    asked = Task("job_1", JobRequest(text, (StepRequest(),)), 0.0)
+    fault, _ = await harness.play(refusal, task=asked)
+    assert fault is (Fault.REJECTED if status == 400 else Fault.BROKEN)
+
+
+async def test_an_overflow_is_read_though_the_prompt_speaks_of_one(harness):
+    wording = "'max_tokens' is too large: 100. This model's maximum context length is 64 tokens."
+    asked = Task("job_1", JobRequest("My 'max_tokens' and context length", (StepRequest(),)), 0.0)
+    await harness.play(reply(400, wording.encode()), task=asked)
+    assert harness.failures[0].context_tokens == 64
 
 
 def test_a_name_after_host_or_port_is_hidden_too():

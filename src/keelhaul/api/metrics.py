@@ -20,6 +20,7 @@ from keelhaul.api.cluster import survey
 from keelhaul.api.service import WorkerReport
 from keelhaul.api.shapes import ClusterStatus, NodeStatus
 from keelhaul.api.totals import model_totals, node_total
+from keelhaul.config.addresses import without_queries
 from keelhaul.config.schema import Config
 from keelhaul.jobs.problem import TURNED_AWAY
 from keelhaul.routing.interface import ModelLoad
@@ -109,7 +110,11 @@ def _alerts(alerts: list[Alert]) -> Metric:
         "1 for each thing that `keelhaul status` warns of.",
         labels=["kind", "severity", "subject"],
     )
-    series = [(a.kind, a.severity, subject) for a in alerts for subject in a.subjects or ("",)]
+    series = [
+        (alert.kind, alert.severity, without_queries(subject))
+        for alert in alerts
+        for subject in alert.subjects or ("",)
+    ]
     for labels in dict.fromkeys(series):
         family.add_metric(labels, 1)
     return family

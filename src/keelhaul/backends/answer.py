@@ -29,6 +29,7 @@ CHARS_PER_TOKEN = 4
 
 _MAX_COUNT = 1 << 31
 _MAX_NAME_CHARS = 256
+_CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
 # The text is searched for a loop each time it has grown by this factor, so the cost is linear.
 _LOOP_CHECK_GROWTH = 1.5
 
@@ -54,6 +55,8 @@ class Answer:
         self._chars_at_finish = self._chars_at_first_finish = -1
         self._loop_check_at: float = RUNAWAY_CHARS
         self._calls: ToolCalls | None = None
+        self._announces_calls = False
+        self._stop_string: str | None = None
         self._refused = False
         self._usage: object = None
         self._timings: object = None
@@ -117,7 +120,7 @@ class Answer:
         draft.update(self._pieces, reasoned=bool(self._reasoning))
 
     def _add_calls(self, fragments: list[CallFragment]) -> int:
-        self._calls = self._calls or ToolCalls()
+        self._calls = self._calls or ToolCalls(self._prompt.step.tools or ())
         return sum(map(self._calls.add, fragments))
 
     def _add(self, chunks: list[Chunk]) -> None:
@@ -143,6 +146,8 @@ class Answer:
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
+                    if isinstance(matched := choice.stop_reason or choice.matched_stop, str):
+                        self._stop_string = matched[:_MAX_NAME_CHARS]
             if chunk.usage is not None:
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
             if chunk.timings is not None:
@@ -158,6 +163,7 @@ class Answer:
 
     def _add_finish(self, finish_reason: str, chars: int) -> None:
         ending = checks.standard_ending(finish_reason[:_MAX_NAME_CHARS])
+        self._announces_calls |= finish_reason in _CALL_ENDINGS
         if self._chars_at_first_finish < 0:
             self._chars_at_first_finish = chars
         if chars > self._chars_at_finish or self._ending != "length":
@@ -183,14 +189,17 @@ class Answer:
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
+        if self._stop_string is not None:
+            stops = (self._prompt.step.sampling or {}).get("stop")
+            checks.require_sound_stop(self._stop_string, stops)
         usage = self._usage if isinstance(self._usage, dict) else {}
-        counted = _count(usage.get("completion_tokens"))
         prompt_tokens = _count(usage.get("prompt_tokens"))
-        if prompt_tokens == self._model.context_tokens:
-            # A full context leaves no room for an answer, unless part of the prompt was dropped.
-            raise AttemptError(Fault.CONTEXT, "the server cut the prompt to fit its context")
+        counted = _output_tokens(usage, prompt_tokens)
+        self._require_prompt_in_view(prompt_tokens, counted)
         pieces = len(self._pieces) + len(self._reasoning)
         is_cut = self._ending == "length" or self._count_shows_cut(counted, prompt_tokens, pieces)
+        if self._announces_calls and self._calls is None and not is_cut:
+            raise AttemptError(Fault.UNUSABLE, "the server announced a tool call and sent none")
         details = usage.get("prompt_tokens_details")
         cached = details.get("cached_tokens") if isinstance(details, dict) else None
         if cached is None and isinstance(self._timings, dict):
@@ -206,11 +215,22 @@ class Answer:
             self._whole_calls(is_cut=is_cut),
         )
 
+    def _require_prompt_in_view(self, prompt_tokens: int | None, counted: int | None) -> None:
+        """A prompt that by itself passes `context_tokens` shows that the server has more room."""
+        room = self._model.context_tokens - (prompt_tokens or 0)
+        if room == 0:
+            # A full context leaves no room for an answer, unless part of the prompt was dropped.
+            raise AttemptError(Fault.CONTEXT, "the server cut the prompt to fit its context")
+        if prompt_tokens and 0 < room < (counted or 0):
+            message = "the output passed the context, so the prompt's start was out of view"
+            raise AttemptError(Fault.CONTEXT, message, prompt_tokens=prompt_tokens, cut_tokens=room)
+
     def _whole_calls(self, *, is_cut: bool) -> tuple[ToolCall, ...] | None:
         prompt = self._prompt
         if self._calls is None or (is_cut and not prompt.has_own_limit):
             return None
-        return self._calls.whole(f"call_{prompt.job_id[-12:]}_{len(prompt.earlier)}_")
+        id_prefix = f"call_{prompt.job_id[-12:]}_{len(prompt.earlier)}_"
+        return self._calls.finished(id_prefix, is_cut=is_cut)
 
     def _count_shows_cut(self, counted: int | None, prompt_tokens: int | None, pieces: int) -> bool:
         if counted is None:
@@ -229,8 +249,10 @@ class Answer:
             if not self._prompt.has_own_limit:
                 return text  # the router will discard it and look for more room
         tag, reasoned = self._model.reasoning_tag, bool(self._reasoning)
+        has_stop = self._stop_string is not None and "stop" in (self._prompt.step.sampling or ())
+        cut_by = "max_tokens" if is_cut else "stop" if has_stop else None
         return checks.answer_in(
-            text, tag, reasoned=reasoned, cut=is_cut, calls_tools=self._calls is not None
+            text, tag, reasoned=reasoned, cut_by=cut_by, calls_tools=self._calls is not None
         )
 
     def _quality(self) -> float | None:
@@ -249,6 +271,16 @@ def valid_score(value: object) -> float | None:
     if isinstance(value, int | float) and not isinstance(value, bool) and 0 <= value <= 1:
         return float(value)
     return None
+
+
+def _output_tokens(usage: dict[str, object], prompt_tokens: int | None) -> int | None:
+    """Some gateways leave reasoning out of `completion_tokens`, though it spends `max_tokens`."""
+    counted, total = _count(usage.get("completion_tokens")), _count(usage.get("total_tokens"))
+    details = usage.get("completion_tokens_details")
+    thoughts = _count(details.get("reasoning_tokens")) if isinstance(details, dict) else None
+    if total and prompt_tokens and (counted or thoughts):
+        return max(counted or 0, total - prompt_tokens) or None
+    return counted
 
 
 def _count(value: object, least: int = 1) -> int | None:

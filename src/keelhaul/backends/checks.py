@@ -22,6 +22,7 @@ _WITHHELD = re.compile(
     r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
 )
 _LIMITED = re.compile(r"length|max|limit|truncat|context")
+_SENTENCE = re.compile(r"[A-Za-z]+( [\w.,-]+)+")
 _VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
 
 
@@ -38,6 +39,16 @@ def standard_ending(finish_reason: str) -> str:
     return "length" if _LIMITED.search(name) else "stop"
 
 
+def require_sound_stop(matched: str, stops: object) -> None:
+    """SGLang ends a request that a fault broke with "stop", and names the fault as its stop string.
+
+    A chat template's own stop strings are markers, not sentences.
+    """
+    is_asked_for = matched in (stops if isinstance(stops, list) else [stops])
+    if not is_asked_for and (_SENTENCE.fullmatch(matched) or _BROKEN_OFF.search(matched.lower())):
+        raise AttemptError(Fault.BROKEN, "the server broke the stream off", matched)
+
+
 def is_blank(text: str) -> bool:
     return not _VISIBLE.search(text)
 
@@ -49,22 +60,28 @@ def require_no_loop(text: str) -> None:
 
 
 def answer_in(
-    content: str, reasoning_tag: str | None, *, reasoned: bool, cut: bool, calls_tools: bool
+    content: str,
+    reasoning_tag: str | None,
+    *,
+    reasoned: bool,
+    cut_by: str | None,
+    calls_tools: bool,
 ) -> str:
     """The content after any reasoning. Raises AttemptError if that is blank and calls no tool.
 
-    `reasoned` says that reasoning came in a field of its own.
+    `reasoned` says that reasoning came in a field of its own. `cut_by` names the step's option that
+    ended the text, if one did.
     """
     if reasoning_tag is not None:
         answer = after_reasoning(content, reasoning_tag)
         if answer is not None:
             content, reasoned = answer, True
-        elif cut and not reasoned:
+        elif cut_by and not reasoned:
             # With the opening tag in the prompt, only the closing tag shows that an answer began.
             content, reasoned = "", True
     if calls_tools or not is_blank(content):
         return content
     if reasoned:
-        advice = "; raise max_tokens" if cut else ""
+        advice = f", which the step's {cut_by} ended" if cut_by else ""
         raise AttemptError(Fault.UNUSABLE, f"the output was all reasoning{advice}")
     raise AttemptError(Fault.UNUSABLE, "the output was blank")

@@ -52,6 +52,9 @@ class Choice(msgspec.Struct, gc=False):
     delta: Delta | None = None
     finish_reason: str | None = None
     logprobs: Logprobs | None = None
+    # The stop string or token that ended the text, from vLLM and from SGLang.
+    stop_reason: Any = None
+    matched_stop: Any = None
 
 
 class Chunk(msgspec.Struct, gc=False):

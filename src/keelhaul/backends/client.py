@@ -12,21 +12,26 @@ from keelhaul.backends import ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
+from keelhaul.backends.echoes import before_echo
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
-from keelhaul.backends.prompt import Prompt, system_positions
+from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Attempt, Completion, Failure
+from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
 
 PROBE_TIMEOUT_S = 2.0
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
+
+# A server, a tenant, and whether the step has tools. A refusal may be due to anything in a request,
+# so what one tenant's requests show changes no other's.
+_DialectKey = tuple[str, str | None, bool]
 
 
 class ModelClient:
@@ -43,8 +48,8 @@ class ModelClient:
         self._sweeps = Sweeps()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
         self._probe_failures: dict[str, str] = {}
-        # By server, for those that need an unusual one. It holds while the model's settings do.
-        self._dialects: dict[str, tuple[Model, Dialect]] = {}
+        # Only unusual ones. Each holds while its model's settings do.
+        self._dialects: dict[_DialectKey, tuple[Model, Dialect]] = {}
         self._formats = FormatChecker()
         self._batching = Batching(self._streams)
         self._next_scoring_warning_at = 0.0
@@ -54,8 +59,9 @@ class ModelClient:
         return ConnectionPool()
 
     def send(self, attempt: Attempt, model: Model) -> None:
-        learned_for, dialect = self._dialects.get(attempt.server, (None, USUAL))
-        self._open(attempt, Prompt.of(attempt), model, dialect if learned_for is model else USUAL)
+        prompt = Prompt.of(attempt)
+        learned_for, dialect = self._dialects.get(_dialect_key(attempt, prompt), (None, USUAL))
+        self._open(attempt, prompt, model, dialect if learned_for is model else USUAL)
 
     def watch(self, attempt: Attempt, watcher: Watcher, turns: Turns) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
@@ -111,6 +117,9 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         if isinstance(outcome, AttemptError):
+            if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
+                sent = chat_body(stream.prompt, model, stream.dialect)
+                outcome.own_wording = before_echo(outcome.wording, sent)
             if not self._resend(stream, outcome):
                 self._report(stream, outcome)
             return
@@ -126,8 +135,8 @@ class ModelClient:
         """If the server refused a choice of ours, the job must not pay for that."""
         if stream.attempt.streamed_chars or not error.wording:
             return False
-        has_system = bool(system_positions(stream.prompt))
-        dialect = stream.dialect.amended(error, sent_system=has_system)
+        roles = {turn.role for turn in step_messages(stream.prompt, USUAL)}
+        dialect = stream.dialect.amended(error, roles)
         if dialect is not None:
             self._open(stream.attempt, stream.prompt, stream.model, dialect)
             if stream.draft is not None and stream.turns is not None:
@@ -135,11 +144,16 @@ class ModelClient:
         return dialect is not None
 
     def _remember_dialect(self, stream: Stream) -> None:
-        # A system message in mid-chat may be refused by a model that takes one at the start.
-        if system_positions(stream.prompt) in ([], [0]):
-            if len(self._dialects) >= MAX_ROUTES:
-                self._dialects.clear()
-            self._dialects[stream.attempt.server] = stream.model, stream.dialect
+        key, dialect = _dialect_key(stream.attempt, stream.prompt), stream.dialect
+        learned_for, known = self._dialects.get(key, (None, USUAL))
+        if learned_for is stream.model and known == dialect:
+            return
+        # A system message in mid-chat, say, may be refused by a model that takes one at the start.
+        if not has_usual_system(step_messages(stream.prompt, USUAL)):
+            dialect = msgspec.structs.replace(dialect, takes_developer=True, takes_system=True)
+        if len(self._dialects) >= MAX_ROUTES:
+            self._dialects.clear()
+        self._dialects[key] = stream.model, dialect
 
     def _report(self, stream: Stream, outcome: Outcome) -> None:
         attempt = stream.attempt
@@ -180,3 +194,7 @@ class ModelClient:
                 logger.warning("quality_url failed: %s", error, extra={"model": model.name})
             return completion
         return msgspec.structs.replace(completion, quality_score=score)
+
+
+def _dialect_key(attempt: Attempt, prompt: Prompt) -> _DialectKey:
+    return attempt.server, prompt.request.tenant, bool(prompt.step.tools)

@@ -1,6 +1,7 @@
 """The few ways in which servers differ in the requests that they take."""
 
 import re
+from collections.abc import Collection
 
 import msgspec
 
@@ -13,25 +14,27 @@ _UNSUPPORTED = re.compile(
     re.IGNORECASE,
 )
 _ABOUT_ROLES = re.compile(
-    r"\broles?\b|(system|developer).{0,3}(message|prompt|instruction)|['\"`]system['\"`]",
+    r"\broles?\b|(system|developer).{0,3}(message|prompt|instruction)|['\"`](system|developer)['\"`]",
     re.IGNORECASE,
 )
 
 
 class Dialect(msgspec.Struct, frozen=True, gc=False):
     limit_name: str = "max_tokens"
+    takes_developer: bool = True
     takes_system: bool = True
     takes_stream_options: bool = True
+    takes_logprobs: bool = True
 
-    def amended(self, error: AttemptError, *, sent_system: bool) -> "Dialect | None":
-        """A dialect to try next, if the error may be about how we wrote the request.
+    def amended(self, error: AttemptError, roles: Collection[str]) -> "Dialect | None":
+        """A dialect to try next, if the error may be about how we wrote a chat with these roles.
 
         Each change is tried once.
         """
         # llama.cpp answers 500 when a chat template refuses the messages.
         if error.fault not in (Fault.REJECTED, Fault.BROKEN):
             return None
-        wording, replace = error.wording, msgspec.structs.replace
+        wording, replace = error.own_wording, msgspec.structs.replace
         is_unsupported = _UNSUPPORTED.search(wording)
         if self.limit_name == "max_tokens" and re.search(r"\bmax_(completion_)?tokens", wording):
             demands_other = "max_completion_tokens" in wording and not re.search(r"[0-9]", wording)
@@ -39,8 +42,13 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
                 return replace(self, limit_name="max_completion_tokens")
         if self.takes_stream_options and is_unsupported and "stream_options" in wording:
             return replace(self, takes_stream_options=False)
-        if self.takes_system and sent_system and _ABOUT_ROLES.search(wording):
-            return replace(self, takes_system=False)
+        if self.takes_logprobs and "logprobs" in wording:
+            return replace(self, takes_logprobs=False)
+        if _ABOUT_ROLES.search(wording):
+            if self.takes_developer and "developer" in roles:
+                return replace(self, takes_developer=False)
+            if self.takes_system and ("system" in roles or "developer" in roles):
+                return replace(self, takes_system=False)
         return None
 
 

@@ -31,23 +31,40 @@ class AttemptError(Exception):
         *,
         status: int | None = None,
         retry_after_s: float | None = None,
+        prompt_tokens: int | None = None,
+        cut_tokens: int | None = None,
     ) -> None:
         super().__init__(message)
         self.fault = fault
         self.wording = wording[:MAX_WORDING_CHARS]
+        # The part of it that is no echo of the request. Only that is evidence about the server.
+        self.own_wording = self.wording
         self.status = status
         self.retry_after_s = retry_after_s
         self.cut_text = False
+        self.prompt_tokens = prompt_tokens
+        self.cut_tokens = cut_tokens
 
     def failure(self, model: Model, max_tokens: int) -> Failure:
         """What the router is told of a request for `max_tokens` that ended in this error."""
-        message = brief(f"{self}: {redacted(self.wording, model)}" if self.wording else str(self))
-        may_be_overflow = self.fault in (Fault.REJECTED, Fault.BROKEN)
-        if may_be_overflow and is_full_cache(self.wording):
+        message = str(self)
+        if self.wording:
+            message += f": {redacted(self.wording, model, MAX_MESSAGE_CHARS - len(message) - 2)}"
+        message, said = brief(message), self.own_wording
+        if self.fault is Fault.BROKEN and is_full_cache(said):
             return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
-        if may_be_overflow and (limits := read_overflow(self.wording, self.status, max_tokens)):
+        may_be_overflow = self.fault in (Fault.REJECTED, Fault.BROKEN)
+        if may_be_overflow and (limits := read_overflow(said, self.status, max_tokens)):
             return Failure(Fault.CONTEXT, message, self.status, None, *limits)
-        return Failure(self.fault, message, self.status, self.retry_after_s, cut_text=self.cut_text)
+        return Failure(
+            self.fault,
+            message,
+            self.status,
+            self.retry_after_s,
+            prompt_tokens=self.prompt_tokens,
+            cut_tokens=self.cut_tokens,
+            cut_text=self.cut_text,
+        )
 
 
 def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptError:

@@ -21,6 +21,9 @@ _LISTING_TIMEOUT_S = 1.0
 _COUNTING_TIMEOUT_S = 600.0
 # Where the filler meets the prompt, a few tokens may merge.
 _JOINT_TOKENS = 4
+# Some releases list their setting, though they run a model with less if it was trained with less.
+# No chat model has less than this.
+_LEAST_CONTEXT = 512
 _NO_ANSWER = (FetchError, msgspec.DecodeError, ValueError, RecursionError)
 _ADVICE = "raise OLLAMA_CONTEXT_LENGTH, and set context_tokens to the same"
 
@@ -66,27 +69,41 @@ async def require_whole_prompt(
     if read is None:
         raise AttemptError(Fault.BROKEN, "Ollama sent no usage, so a cut prompt would go unseen")
     context = await loaded_context(pool, stream.attempt.server, stream.model)
-    if context is None:
-        whole = await _has_room(pool, stream, read, written)
-    elif read + written > context:
+    if context is not None and read + written > context:
         whole = False
+    elif context is not None and _is_tiny(stream, read + written, min(context, _LEAST_CONTEXT)):
+        whole = True
     else:
-        # A cut prompt fills at least half of the context, but a chat may lose whole messages.
-        is_short = 2 * read < context and stream.prompt.request.messages is None
-        whole = is_short or await _has_room(pool, stream, read, 1)
+        whole = await _had_room(pool, stream, read, written)
     if not whole:
-        size = f" of {context} tokens" if context else ""
+        size = f" of {context} tokens or fewer" if context else ""
         raise AttemptError(Fault.CONTEXT, f"Ollama cut the prompt to its context{size}; {_ADVICE}")
 
 
-async def _has_room(pool: ConnectionPool, stream: Stream, read: int, more: int) -> bool:
-    """Have the prompt counted again with `more` tokens added. A count that is cut does not grow."""
+def _is_tiny(stream: Stream, tokens: int, context: int) -> bool:
+    """Whether nothing can have been dropped. No token is shorter than a byte."""
+    sent = counting_body(stream.prompt, stream.model, stream.dialect, 0)
+    return len(sent) + tokens < context
+
+
+async def _had_room(pool: ConnectionPool, stream: Stream, read: int, written: int) -> bool:
+    """Have the prompt counted again with filler for the answer. A count that is cut cannot grow."""
+    if stream.prompt.step.response_format is not None:
+        # For a format, Ollama runs a thinking model again with its thoughts added to the prompt,
+        # and reports the count of that run.
+        if read < (alone := await _count(pool, stream, 0)):
+            return False
+        read, written = alone, written + read - alone
+    return await _count(pool, stream, written + _JOINT_TOKENS) >= read + written
+
+
+async def _count(pool: ConnectionPool, stream: Stream, filler_tokens: int) -> int:
     target = route("POST", stream.attempt.server, "/chat/completions", stream.model.api_key)
-    request = counting_body(stream.prompt, stream.model, stream.dialect, more + _JOINT_TOKENS)
+    request = counting_body(stream.prompt, stream.model, stream.dialect, filler_tokens)
     try:
         status, body = await fetch(pool, target, request, _COUNTING_TIMEOUT_S)
         if status != 200:
             raise status_error(status, body)
-        return msgspec.json.decode(body, type=_Counted).usage.prompt_tokens >= read + more
+        return msgspec.json.decode(body, type=_Counted).usage.prompt_tokens
     except _NO_ANSWER as error:
         raise AttemptError(Fault.BROKEN, "Ollama did not count the prompt", str(error)) from None

@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from keelhaul.backends.dialect import USUAL, Dialect
+from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs import template
 from keelhaul.jobs.messages import Message, TextPart
@@ -59,27 +59,42 @@ def chat_body(prompt: Prompt, model: Model, dialect: Dialect) -> bytes:
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
-    if model.quality == "logprobs":
+    if model.quality == "logprobs" and dialect.takes_logprobs:
         # llama.cpp sends 20 alternatives a token if this is left out, and no logprobs if it is 0.
         body.update(logprobs=True, top_logprobs=1)
     return _encode(body)
 
 
 def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens: int) -> bytes:
-    """The same prompt with filler in it, for the sake of the reply's token count alone.
+    """The same prompt with filler in it, for the sake of Ollama's count of its tokens alone.
 
-    The filler ends the oldest turn, which is the first that a server drops to make room.
+    The filler ends the oldest text, which is the first that Ollama drops to make room. It spares
+    only the role `system`, and makes a message of each part.
     """
-    messages = step_messages(prompt, dialect)
-    oldest = next((n for n, turn in enumerate(messages) if turn.role not in _SYSTEM_ROLES), 0)
-    messages[oldest] = _extended(messages[oldest], after=_FILLER * filler_tokens, gap="")
-    return _encode(_body(prompt, model, messages) | {"max_tokens": 1})
+    messages, filler = step_messages(prompt, dialect), _FILLER * filler_tokens
+    oldest = next((n for n, turn in enumerate(messages) if turn.role != "system"), 0)
+    turn = messages[oldest]
+    if isinstance(turn, Message) and turn.tool_calls:
+        # A template may show either a message's calls or its text.
+        messages[oldest:oldest] = [_Text("user", filler)] if filler else []
+    elif isinstance(turn, Message) and isinstance(turn.content, tuple) and turn.content:
+        first, *rest = turn.content
+        messages[oldest] = replace(turn, content=(TextPart("text", first.text + filler), *rest))
+    else:
+        messages[oldest] = _extended(turn, after=filler, gap="")
+    body = _body(prompt, model, messages) | {"max_tokens": 1}
+    body.pop("response_format", None)
+    return _encode(body)
 
 
-def system_positions(prompt: Prompt) -> list[int]:
-    """Where the step's prompt has system messages."""
-    messages = step_messages(prompt, USUAL)
-    return [n for n, message in enumerate(messages) if message.role in _SYSTEM_ROLES]
+def has_usual_system(messages: list[Turn]) -> bool:
+    """Whether a server that takes any system message would take these in their place and form."""
+    systems = [turn for turn in messages if turn.role in _SYSTEM_ROLES]
+    if systems != messages[:1] or [turn.role for turn in messages[1:2]] != ["user"]:
+        return False
+    (system,) = systems
+    is_plain = isinstance(system, _Text) or (isinstance(system.content, str) and not system.name)
+    return is_plain and bool(system.text)
 
 
 def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
@@ -90,7 +105,10 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     else:
         text = template.expand(step.prompt, named_texts(request, prompt.earlier))
         messages = _with_last_user_text(list(request.messages or ()), text)
-    if step.system and messages[0].role in _SYSTEM_ROLES:
+    if not dialect.takes_developer:
+        messages = _without_developer(messages)
+    # Never into a `developer` message, which some chat templates leave out.
+    if step.system and messages[0].role == "system":
         messages[0] = _extended(messages[0], before=step.system)
     elif step.system:
         messages.insert(0, _Text("system", step.system))
@@ -148,6 +166,19 @@ def _with_last_user_text(messages: list[Turn], text: str) -> list[Turn]:
             messages[index] = replace(message, content=text)
             return messages
     return [*messages, _Text("user", text)]
+
+
+def _without_developer(messages: list[Turn]) -> list[Turn]:
+    """`system` is the older name of the same role. Many templates take only one such message."""
+    turns: list[Turn] = []
+    for turn in messages:
+        if turn.role != "developer":
+            turns.append(turn)
+        elif turns and turns[-1].role == "system":
+            turns[-1] = _extended(turns[-1], after=turn.text)
+        else:
+            turns.append(replace(turn, role="system"))
+    return turns
 
 
 def _without_system(messages: list[Turn]) -> list[Turn]:

@@ -2,10 +2,12 @@
 
 import itertools
 import re
+from collections import Counter
 
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
-_QUOTES = (('"', '"'), ("`", "`"), ("\u201c", "\u201d"))
+_MARK = re.compile(r'"|`+')
+_FENCE_END = re.compile(r"\n[ \t]*`{3,}[ \t\r]*(\n|\Z)")
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
@@ -32,14 +34,20 @@ def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None
 
 
 def _is_quoted(text: str, start: int, end: int) -> bool:
-    if text.count("```", 0, start) % 2 and text.find("```", end) >= 0:
-        return True
+    # A fence that the reasoning only mentions must not pair up with one of the answer's.
+    if text.count("```", 0, start) % 2 and text.count("```", end) % 2:
+        next_fence_line = text.rfind("\n", 0, text.find("```", end))
+        if next_fence_line >= end and _FENCE_END.match(text, next_fence_line):
+            return True
     before, after = text[:start].rpartition("\n")[2], text[end:].partition("\n")[0]
     # An apostrophe is rarely a quote, so it counts as one only directly beside the tag.
-    if before.endswith(("'", "\u2018", "`")) and after.startswith(("'", "\u2019", "`")):
+    if before.endswith(("'", "\u2018")) and after.startswith(("'", "\u2019")):
         return True
-    return any(
-        right in after
-        and (before.count(left) % 2 if left == right else before.count(left) > before.count(right))
-        for left, right in _QUOTES
-    )
+    if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
+        return True
+    return not _unpaired(before).isdisjoint(_unpaired(after))
+
+
+def _unpaired(line: str) -> set[str]:
+    """Its marks that open or close a quotation, with their partners outside the line."""
+    return {mark for mark, count in Counter(_MARK.findall(line)).items() if count % 2}

@@ -3,15 +3,20 @@
 An error may quote a key in part, masked or encoded, and may name machines and keys that are not in
 the configuration. So only plain words and numbers are let through, and of those only the ones that
 are no part of this model's key or addresses.
+
+A tenant can have a server repeat its guesses. So which words a tenant sees, and where the text is
+cut off, never depends on the key.
 """
 
 import re
 from urllib.parse import parse_qsl, urlsplit
 
+from keelhaul.backends.vocabulary import WORD, public_form
 from keelhaul.config.schema import Model
 
 MAX_MESSAGE_CHARS = 240
 HIDDEN = "[hidden]"
+_CUT = "..."
 
 # A word that shares this many characters in a row with a secret may be quoting it.
 _SHARED_CHARS = 4
@@ -30,23 +35,42 @@ _INTRODUCTIONS = frozenset({"host", "hostname", "port", "bearer"})
 def brief(message: str) -> str:
     """One short line that can be stored."""
     line = " ".join(message.split()).encode(errors="replace").decode()
-    return line if len(line) <= MAX_MESSAGE_CHARS else line[: MAX_MESSAGE_CHARS - 3] + "..."
+    return line if len(line) <= MAX_MESSAGE_CHARS else line[: MAX_MESSAGE_CHARS - len(_CUT)] + _CUT
 
 
-def redacted(wording: str, model: Model) -> str:
+def for_log(message: str) -> str:
+    """A failure's message without what may quote a job: a server's words, or a member's name."""
+    return message if message.startswith("cannot connect") else re.split(r": | at \$", message)[0]
+
+
+def redacted(wording: str, model: Model, room: int) -> str:
+    """At most `room` characters."""
     secrets, addresses = _private_parts(model)
     shown: list[str] = []
     previous = ""
-    for token in wording.split()[: MAX_MESSAGE_CHARS // 2]:
+    for token in wording.split():
         core = token.lstrip(_OPENING).rstrip(_CLOSING)
         word = core.lower()
-        is_private = previous in _INTRODUCTIONS or word in addresses or _quotes(word, secrets)
-        if _PLAIN.fullmatch(core) and not is_private:
-            shown.append(token)
-        elif shown[-1:] != [HIDDEN]:
-            shown.append(HIDDEN)
+        if previous in _INTRODUCTIONS or not _PLAIN.fullmatch(core):
+            token = hidden = HIDDEN
+        else:
+            hidden = _hidden(token)
+        room -= max(len(token), len(hidden)) + 1
+        if room < len(_CUT):
+            return " ".join([*shown, _CUT])
+        kept = hidden if word in addresses or _quotes(word, secrets) else token
+        if kept != HIDDEN or shown[-1:] != [HIDDEN]:
+            shown.append(kept)
         previous = word
     return " ".join(shown)
+
+
+def _hidden(token: str) -> str:
+    """Leaves just the words that a tenant sees of the token."""
+    words = WORD.findall(token)
+    if words and not any(map(public_form, words)):
+        return HIDDEN
+    return WORD.sub(lambda word: word[0] if public_form(word[0]) else HIDDEN, token)
 
 
 def _private_parts(model: Model) -> tuple[set[str], set[str]]:

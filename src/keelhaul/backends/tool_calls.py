@@ -1,25 +1,41 @@
 """Put together the tool calls that a stream sends in fragments."""
 
 import json
+import re
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import Any
 
 from keelhaul.backends.chunks import CallFragment, storable
 from keelhaul.backends.faults import AttemptError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
+from keelhaul.jobs.request import MAX_LABEL_CHARS
 from keelhaul.routing.interface import Fault
 
 MAX_CALLS = 1024
 
+# What is left where a parser gives up on JSON that ends inside a literal, a number or an escape.
+_PARTIAL_TOKEN = re.compile(r"(t(ru?)?|f(a(ls?)?)?|n(ul?)?|-|\.|[eE][+-]?|u[0-9a-fA-F]{0,4})?\s*")
+
 
 @dataclass(slots=True)
 class _Call:
-    id: str
+    id: str = ""
     name: str = ""
     arguments: list[str] = field(default_factory=list)
+    # Whether its name came again after its latest arguments.
+    is_named_again: bool = False
+
+    @property
+    def has_whole_arguments(self) -> bool:
+        ends_an_object = self.arguments and self.arguments[-1].rstrip().endswith("}")
+        return bool(ends_an_object) and not _breaks_off("".join(self.arguments))
 
 
 class ToolCalls:
-    def __init__(self) -> None:
+    def __init__(self, tools: Sequence[dict[str, Any]]) -> None:
+        functions = (tool.get("function") for tool in tools)
+        self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
 
@@ -27,36 +43,74 @@ class ToolCalls:
         """Returns how many characters it held. Raises AttemptError."""
         call, function = self._latest_by_index.get(fragment.index), fragment.function
         name = function.name or "" if function else ""
-        # Some servers give every call the same index, or none, so a new id also starts a call.
-        has_new_id = call is not None and call.id and fragment.id not in (None, "", call.id)
-        if call is None or (name and (has_new_id or (fragment.index is None and not fragment.id))):
+        arguments = function.arguments if function else None
+        if not isinstance(arguments, str):
+            arguments = "" if arguments is None else json.dumps(arguments)
+        if call is None or self._starts_another(call, fragment, name, arguments):
             if len(self._calls) >= MAX_CALLS:
                 raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_CALLS} tool calls")
-            call = self._latest_by_index[fragment.index] = _Call("")
+            call = _Call(name=call.name if call and not name else "")
+            self._latest_by_index[fragment.index] = call
             self._calls.append(call)
         call.id = call.id or fragment.id or ""
         if name != call.name:  # some servers repeat the name in every fragment
             call.name += name
-        arguments = function.arguments if function else None
-        if arguments is None:
-            arguments = ""
-        elif not isinstance(arguments, str):
-            arguments = json.dumps(arguments)
-        call.arguments.append(arguments)
+        if arguments:
+            call.arguments.append(arguments)
+        call.is_named_again = not arguments and (call.is_named_again or bool(name))
         return len(fragment.id or "") + len(name) + len(arguments)
+
+    def _starts_another(self, call: _Call, fragment: CallFragment, name: str, text: str) -> bool:
+        """Some servers give every call the same index, or none, and the same id, or none."""
+        if name and fragment.id and call.id and fragment.id != call.id:
+            return True
+        if name and fragment.index is None and not fragment.id:
+            return True
+        if name and call.name and name != call.name:
+            # A name may also come in pieces, before any arguments.
+            is_a_piece = any(each.startswith(call.name + name) for each in self._declared)
+            return bool(call.arguments) or (call.name in self._declared and not is_a_piece)
+        is_named = (name or call.is_named_again) and not fragment.id
+        return bool(is_named) and text.lstrip().startswith("{") and call.has_whole_arguments
 
     def latest_arguments(self) -> str:
         return "".join(self._calls[-1].arguments)
 
-    def whole(self, id_prefix: str) -> tuple[ToolCall, ...]:
-        """Raises AttemptError. A client answers a call by its id, so each gets one of its own."""
+    def finished(self, id_prefix: str, *, is_cut: bool) -> tuple[ToolCall, ...]:
+        """Raises AttemptError. With `is_cut`, the step's own limit ended the last call."""
         calls: dict[str, ToolCall] = {}
         for number, call in enumerate(self._calls):
             if not call.name:
                 raise AttemptError(Fault.UNUSABLE, "a tool call had no name")
+            # A client answers a call by its id, so each needs one of its own that a step can hold.
             call_id = storable(call.id)
-            if not call_id or call_id in calls:
+            if not 0 < len(call_id) <= MAX_LABEL_CHARS or call_id in calls:
                 call_id = f"{id_prefix}{number}"
-            function = FunctionCall(storable(call.name), storable("".join(call.arguments)) or "{}")
+            arguments = storable("".join(call.arguments))
+            if not (is_cut and call is self._calls[-1]):
+                arguments = self._whole_arguments(call.name, arguments)
+            function = FunctionCall(storable(call.name), arguments)
             calls[call_id] = ToolCall(call_id, "function", function)
         return tuple(calls.values())
+
+    def _whole_arguments(self, name: str, arguments: str) -> str:
+        """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
+        parameters = self._declared.get(name, {}).get("parameters")
+        needs_some = isinstance(parameters, dict) and parameters.get("required")
+        if _breaks_off(arguments) or (needs_some and not arguments.strip()):
+            raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
+        return arguments or "{}"
+
+
+def _breaks_off(arguments: str) -> bool:
+    """Whether it is the start of a JSON object or array. Other faults are the model's own."""
+    if not arguments.lstrip().startswith(("{", "[")):
+        return False
+    try:
+        json.loads(arguments, strict=False, parse_int=len)
+    except json.JSONDecodeError as error:
+        is_in_string = error.msg.startswith("Unterminated string")
+        return is_in_string or bool(_PARTIAL_TOKEN.fullmatch(arguments, error.pos))
+    except RecursionError:
+        pass
+    return False

@@ -11,6 +11,7 @@ from typing import Any
 from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
 from keelhaul.backends.client import ModelClient
+from keelhaul.backends.redaction import for_log
 from keelhaul.config.schema import Config, Model
 from keelhaul.eventloop.starts import Starts
 from keelhaul.eventloop.ticks import next_tick
@@ -127,7 +128,7 @@ class ExecutorHost:
     def _log_changes(self) -> None:
         changes = self.core.assignment.changes
         for server in changes:
-            facts = {"server": server.url, "model": server.model, "cause": server.cause}
+            facts = {"server": server.url, "model": server.model, "cause": for_log(server.cause)}
             level = logging.INFO if server.state in ("up", "draining") else logging.WARNING
             _log.log(level, "a server is %s", server.state, extra=facts)
         changes.clear()

@@ -23,6 +23,7 @@ from opentelemetry.trace import NonRecordingSpan, Span, SpanContext, SpanKind, T
 from opentelemetry.trace.propagation.tracecontext import TraceContextTextMapPropagator
 
 from keelhaul.backends.client import ModelClient
+from keelhaul.config.addresses import without_queries
 from keelhaul.config.schema import Model
 from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Failed, StepDone
@@ -124,7 +125,7 @@ class Spans:
         place = self._trace_of(task.id, task.request.traceparent)
         facts: _Attributes = {
             "keelhaul.job.id": task.id,
-            "keelhaul.server": attempt.server,
+            "keelhaul.server": without_queries(attempt.server),
             "gen_ai.request.model": attempt.model,
             "gen_ai.request.max_tokens": attempt.max_tokens,
         }

@@ -10,6 +10,8 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from keelhaul.config.addresses import without_queries
+
 LEVEL_VARIABLE = "KEELHAUL_LOG_LEVEL"
 MAX_FIELD_CHARS = 2_000
 
@@ -40,7 +42,7 @@ class _JsonLines(logging.Formatter):
             if name not in _BUILT_IN:
                 fields[name] = "[withheld]" if name in _WITHHELD else _plain(value)
         if record.exc_info:
-            fields["exception"] = _encodable(self.formatException(record.exc_info))
+            fields["exception"] = _writable(self.formatException(record.exc_info))
         return msgspec.json.encode(fields).decode()
 
 
@@ -49,11 +51,11 @@ def _plain(value: object) -> object:
         return value
     if isinstance(value, list | tuple | set | frozenset):
         return [_plain(item) for item in value]
-    return _encodable(str(value)[:MAX_FIELD_CHARS])
+    return _writable(str(value)[:MAX_FIELD_CHARS])
 
 
-def _encodable(text: str) -> str:
-    return text.encode(errors="replace").decode()
+def _writable(text: str) -> str:
+    return without_queries(text).encode(errors="replace").decode()
 
 
 def configure_logging(node: str) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from keelhaul.config.addresses import without_queries
 from keelhaul.jobs.result import Decision, Option, StepResult
 from keelhaul.routing.pool.work import Choice, Draft, Run, Step
 
@@ -59,7 +60,7 @@ def _decision(
     accepted_at = run.task.accepted_at
     return Decision(
         run.model,
-        run.server,
+        without_queries(run.server),
         run.reason,
         outcome,
         _round(run.started_at - accepted_at),
