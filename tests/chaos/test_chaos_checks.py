@@ -140,6 +140,56 @@ BREACHES = [
     ("never_lost", {"audit": call("audit", 300, **UNAVAILABLE)}),
     ("never_lost", {"audit": None}),
     ("never_lost", {"end": call("read", 104, view("x", error="oops", has_reason=False))}),
+    ("never_lost", failing_job("internal_error", 105)),
+    (
+        "busy_has_cause",
+        [Server("s1", "small", 8), *other_job(call("submit", 102, job="k", **BUSY))],
+    ),
+    (
+        "cancelling_ends",
+        [*cancelled_with_request(100.1, 120), Fault("kill", 100.5, 160, stopped=["c"])],
+    ),
+    (
+        "cancelling_ends",
+        [*cancelled_with_request(100.1, 120), Fault("pause", 100, 110, stopped=["c"])],
+    ),
+    (
+        "sees_only_committed",
+        [
+            call("submit", 90, status=504, code="outcome_unknown"),
+            call("delete", 105, status=204),
+            Attempt("j", "s1", 160, 161, ["z"]),
+        ],
+    ),
+    (
+        "retention_ends",
+        {"audit": call("audit", 1250, view("x", "y")), "": replace(CUT_OFF, start=110)},
+    ),
+    ("tenants_apart", [call("foreign_read", 102, status=500, code="internal")]),
+    (
+        "events_rise",
+        [
+            call("event", 101, view("x", "y"), took=3),
+            call("stream_end", 100.5, node="b"),
+            Fault("kill", 100, 160, stopped=["c"]),
+        ],
+    ),
+    (
+        "time_outs_on_time",
+        failing_job(
+            "timed_out",
+            200,
+            call("read", 195, view(id="job_2"), job="k"),
+            Fault("kill", 105, 160, stopped=["b", "c"]),
+            timeout_s=70,
+        ),
+    ),
+    (
+        "majority_serves",
+        [call("read", 158, node="c", **UNAVAILABLE), Fault("kill", 110, 111, stopped=["c"])],
+    ),
+    ("released_in_time", [PoolSample("a", 102, 102.1, 200, busy={"s1": (3, 80)})]),
+    ("released_in_time", [PoolSample("a", 102, 102.1, 200, busy={"s1": (0, 80)})]),
     ("needs_majority", [CUT_OFF]),
     ("needs_majority", [Fault("full-disk", 90, 160, no_durable_majority=True)]),
     (
@@ -256,7 +306,17 @@ ALLOWED = {
     "nothing": [],
     "a request that a cut held past its cancel": cancelled_with_request(112, 112.03, 100.1),
     "a slow read that began before a newer one ended": [call("read", 101, view(), took=2)],
-    "a refused job that never ran": other_job(call("submit", 100, job="k", **BUSY)),
+    "a refused job that never ran": [
+        Server("s1", "small", 2),
+        *other_job(call("submit", 102, job="k", **BUSY)),
+    ],
+    "a refusal for lack of CPU": other_job(
+        call("submit", 100, job="k", detail="The scheduler has no CPU.", **BUSY)
+    ),
+    "a request that a paused node held past its cancel": [
+        *cancelled_with_request(100.1, 160),
+        Fault("pause", 100.5, 160, stopped=["c"]),
+    ],
     "a job that an unanswered submit created": [
         call("submit", 98, status=UNANSWERED, node="c"),
         call("submit", 99, **BUSY),

@@ -132,3 +132,23 @@ def test_a_write_that_syncs_itself_meets_the_disks_error(machine, tmp_path):
     machine.set(write_error=errno.EIO)
     code = "os.pwritev(os.open('data/log', os.O_RDWR | os.O_DSYNC), [b'abcd'], 0)"
     assert "Input/output error" in run_on(machine, tmp_path, code).stderr
+
+
+async def test_a_slow_link_delivers_everything_in_order_and_ever_later():
+    config = lay_out(2, [Model(name="m", servers=("http://127.0.0.1:1/v1",))])
+    listener = await asyncio.start_server(echo, *split_address(config.nodes[1].peer))
+    with closing(Network(config)) as network, closing(listener):
+        await network.intercept_peers()
+        address = split_address(network.config_for("n1").nodes[1].peer)
+        reader, writer = await asyncio.open_connection(*address)
+        network.lag([("n1", "n2")], most_s=60)
+        await asyncio.sleep(0.2)
+        sent_at = time.monotonic()
+        writer.write(b"a")
+        assert await reader.read(1) == b"a"
+        assert time.monotonic() - sent_at >= 0.6
+        writer.write(b"b")
+        assert not await echoes((reader, writer))
+        network.mend([("n1", "n2")], reset=False)
+        assert await reader.read(1) == b"b"
+        writer.close()

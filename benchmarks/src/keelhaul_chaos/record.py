@@ -127,6 +127,8 @@ class Call(Line):
     last_event_id: int | None = None
     # How the reply departs from the documented shape.
     flaw: str = ""
+    # Why a job was refused as busy.
+    detail: str = ""
 
 
 class Listed(msgspec.Struct, gc=False):

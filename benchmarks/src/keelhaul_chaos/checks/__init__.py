@@ -19,6 +19,7 @@ PROMISES: tuple[Check, ...] = (
     submits.never_lost,
     submits.needs_majority,
     submits.refusal_creates_nothing,
+    submits.busy_has_cause,
     submits.one_job_a_key,
     submits.cancelling_ends,
     submits.tags_cover_their_jobs,

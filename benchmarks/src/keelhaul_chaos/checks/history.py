@@ -101,8 +101,10 @@ class Job:
         was_repeated = len(self.possible_creators) > 1
         if first and was_repeated and first.answered >= self.offer.at + retention_s:
             return True
+        # A request that was given up does nothing after a deletion. Retention leaves no trace.
         return self.may_be_erased(at, retention_s) and any(
-            call.status in (UNANSWERED, 504) or self.may_be_erased(call.answered, retention_s)
+            (call.status in (UNANSWERED, 504) and at >= self.offer.at + retention_s)
+            or self.may_be_erased(call.answered, retention_s)
             for call in self.possible_creators + self.made("submit_other_body")
         )
 

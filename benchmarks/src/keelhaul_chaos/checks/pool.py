@@ -1,9 +1,8 @@
 """Promises about what nodes say of the pool and of each other."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import accumulate
 
 from keelhaul_chaos.checks.history import CLOCK_SKEW_S, History, Violation
 
@@ -11,12 +10,12 @@ RELEASE_S = 5.0
 
 
 def released_in_time(history: History) -> Iterator[Violation]:
-    """Nothing is reserved on a server that has been silent, or had no request, for 5 s."""
+    """Nothing is reserved 5 s after a server falls silent or a request ends."""
     starts, ends = defaultdict(list), defaultdict(list)
     for attempt in history.attempts:
         starts[attempt.server].append(attempt.start)
         ends[attempt.server].append(attempt.end)
-    busy_until = {server: list(accumulate(times, max)) for server, times in ends.items()}
+    ended = {server: sorted(times) for server, times in ends.items()}
 
     for sample in history.samples:
         since = sample.sent - RELEASE_S
@@ -24,19 +23,21 @@ def released_in_time(history: History) -> Iterator[Violation]:
         # A request may fail to reach a faulty server's record, or die with it.
         unsure = history.timeline.touching(since, sample.answered + 60)
         unrecorded = {url for f in unsure for url in (*f.faulty_servers, *f.silent_servers)}
-        for url, (_, reserved) in sample.busy.items():
+        for url, (running, reserved) in sample.busy.items():
             server = history.server_behind.get(url, url)
             if reserved == 0:
                 continue
             # A request on its way to the server is a silent one, so it too may count for 5 s.
             begun = bisect_right(starts[server], sample.answered + RELEASE_S)
-            idle = not begun or busy_until[server][begun - 1] < since - CLOCK_SKEW_S
+            requests = begun - bisect_left(ended.get(server, ()), since - CLOCK_SKEW_S)
             if reserved < 0:
                 why = "which is negative"
             elif fault := next((f for f in silent if server in f.silent_servers), None):
                 why = f"{sample.sent - fault.start:.1f} s into {fault.kind}"
-            elif idle and server not in unrecorded:
-                why = "with no request there within 5 s"
+            elif not running:
+                why = "for no running request"
+            elif running > requests and server not in unrecorded:
+                why = f"for {running} requests, with {requests} there within 5 s"
             else:
                 continue
             yield Violation(sample.sent, server, f"{sample.node} showed {reserved} reserved, {why}")

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 
 from keelhaul_chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe, refused
-from keelhaul_chaos.checks.timing import ANSWER_S
+from keelhaul_chaos.checks.timing import ANSWER_S, SETTLE_S
 from keelhaul_chaos.record import Offer, View
 
 RANK = {"accepted": 0, "in_progress": 1, "completed": 2, "failed": 2}
@@ -82,14 +82,20 @@ def _held_open_until(job: Job, history: History) -> float:
 
 
 def retention_ends(history: History) -> Iterator[Violation]:
-    """With no node at fault, a job goes at most 15% and 2 s, or 92 s, after its retention."""
-    retention_s = history.run.retention_s
+    """A job goes at most 15% and 2 s, or 92 s, after its retention, which waits out an outage."""
+    retention_s, timeline = history.run.retention_s, history.timeline
     longest_s = retention_s + min(0.15 * retention_s + 2, 92) + _EXPIRY_SLACK_S
     for job in history.jobs:
         if job.ending:
             ended, last = job.ending[0].answered, max(call.sent for call, _ in job.sightings)
-            if last - ended > longest_s and not history.timeline.any_hindered(ended, last):
-                yield job.violation(last, f"was still served {last - ended:.1f} s after its end")
+            if last - ended > longest_s:
+                # Nothing expires during an outage, nor for as long again after it.
+                excused_s = 2 * timeline.outage_s(ended - retention_s, last)
+                excused_s += SETTLE_S * timeline.changed(ended, last)
+                if last - ended > longest_s + excused_s:
+                    yield job.violation(
+                        last, f"was still served {last - ended:.1f} s after its end"
+                    )
 
 
 def deletion_holds(history: History) -> Iterator[Violation]:
@@ -132,11 +138,8 @@ def tenants_apart(history: History) -> Iterator[Violation]:
     """Another tenant can neither read nor cancel a job, nor tell that it exists."""
     for job in history.jobs:
         for call in job.calls:
-            if (
-                call.operation.startswith("foreign")
-                and call.status != 404
-                and 0 < call.status < 500
-            ):
+            is_unsure = call.status <= 0 or call.code in ("unavailable", "outcome_unknown")
+            if call.operation.startswith("foreign") and call.status != 404 and not is_unsure:
                 yield job.violation(call.sent, describe(call))
 
 
@@ -155,7 +158,8 @@ def events_rise(history: History) -> Iterator[Violation]:
                 continue
             # The client hangs up on a long stream, which is no fault unless the end was overdue.
             overdue = job.ending and job.ending[0].answered < call.answered - ANSWER_S
-            calm = not history.timeline.any_hindered(call.sent, call.answered)
+            span, timeline = (call.sent, call.answered), history.timeline
+            calm = not timeline.hindered(call.node, *span) and not timeline.outage_s(*span)
             if calm and (overdue or call.code != "TimeoutError"):
                 yield job.violation(call.answered, f"{describe(call)} before the last event")
         if ends and job.ending and not job.abandoned and not any(view.ended for _, view in events):

@@ -1,13 +1,17 @@
 """Promises about acknowledgements, refusals and idempotency keys."""
 
 import math
-from collections import Counter
+from bisect import bisect_right
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from keelhaul_chaos.checks.history import CLOCK_SKEW_S, History, Job, Violation, describe, refused
+from keelhaul_chaos.record import Attempt
 
 _RUNNING_S = 5.0
 _CLOSE_S = 5.0
+# A refusal may rest on what was so this long before.
+_BUSY_MEMORY_S = 10.0
 # Well after the last fault, no step needs more requests than this in that time.
 _LIVELOCK_REQUESTS, _LIVELOCK_S = 8, 45.0
 
@@ -24,6 +28,8 @@ def never_lost(history: History) -> Iterator[Violation]:
                 yield job.violation(at, f"never seen to end; last: {describe(job.calls[-1])}")
         elif job.ending[1].status == "failed" and not job.ending[1].has_reason:
             yield job.violation(at, "failed without a code and a message")
+        elif job.ending[1].error_code == "internal_error":
+            yield job.violation(at, "failed on an error in the scheduler")
         elif job.abandoned and not _was_running(job, job.ending[0].sent):
             yield job.violation(at, f"was stuck at step {len(job.ending[1].outputs)} for good")
         elif not audits:
@@ -110,7 +116,6 @@ def tags_cover_their_jobs(history: History) -> Iterator[Violation]:
 
 def cancelling_ends(history: History) -> Iterator[Violation]:
     """Cancel returns an ended job and closes its request. Nothing else cancels a job."""
-    timeline = history.timeline
     for job in history.jobs:
         cancels = [call for call in job.made("cancel") + job.made("give_up") if not refused(call)]
         for call in cancels:
@@ -119,16 +124,55 @@ def cancelling_ends(history: History) -> Iterator[Violation]:
             if not call.view.ended:
                 yield job.violation(call.sent, f"{describe(call)} left it {call.view.status}")
             for attempt in job.attempts:
-                # Nobody can close a request while a cut holds it, so that one counts from arrival.
-                was_held = (attempt.held_since or math.inf) <= call.answered + _CLOSE_S
-                late_s = attempt.end - max(call.answered, attempt.start if was_held else 0)
-                # A node that was away learns of it only as it returns, and so does a frozen server.
-                span = attempt.start, attempt.end
-                if late_s > _CLOSE_S and not (
-                    timeline.any_hindered(*span) or timeline.touching(*span)
-                ):
+                late_s = attempt.end - _closable_at(attempt, call.answered, history)
+                if late_s > _CLOSE_S:
                     yield job.violation(call.sent, f"its request ran {late_s:.1f} s past cancel")
         if job.ending and job.ending[1].error_code == "cancelled":
             seen = job.ending[0].answered
             if not any(call.sent <= seen for call in cancels):
                 yield job.violation(seen, "was cancelled, but no cancel can have taken effect")
+
+
+def _closable_at(attempt: Attempt, cancelled: float, history: History) -> float:
+    """A paused or cut-off executor learns of a cancel only as it returns, as a frozen server does.
+
+    A node that was killed holds no request, and so excuses nothing.
+    """
+    # Nobody can close a request while a cut holds it, so that one counts from its arrival.
+    was_held = (attempt.held_since or math.inf) <= cancelled + _CLOSE_S
+    at = max(cancelled, attempt.start) if was_held else cancelled
+    for fault in history.timeline.faults:
+        hides_it = fault.kind.startswith("pause") or (fault.nodes and not fault.stopped)
+        is_in_the_way = hides_it or attempt.server in fault.silent_servers + fault.faulty_servers
+        if is_in_the_way and fault.start - fault.slack_s <= at + _CLOSE_S:
+            at = max(at, fault.end + fault.slack_s)
+    return at
+
+
+def busy_has_cause(history: History) -> Iterator[Violation]:
+    """On a sound cluster, no job is refused while every model has half of its slots free."""
+    timeline, slots = history.timeline, Counter[str]()
+    for server in history.servers.values():
+        slots[server.model] += server.slots
+    starts, ends = defaultdict(list), defaultdict(list)
+    for attempt in history.attempts:
+        if known := history.servers.get(attempt.server):
+            starts[known.model].append(attempt.start)
+            ends[known.model].append(attempt.end)
+    for times in ends.values():
+        times.sort()
+
+    def was_busy(model: str, at: float) -> bool:
+        running = bisect_right(starts[model], at) - bisect_right(ends[model], at)
+        return 2 * running >= slots[model]
+
+    for job in history.jobs:
+        for call in job.submits:
+            # The record does not show a lack of CPU, which is a documented cause.
+            if call.code != "busy" or call.detail.startswith("The scheduler has"):
+                continue
+            span = call.sent - _BUSY_MEMORY_S, call.answered
+            moments = [call.sent - ago_s / 2 for ago_s in range(2 * int(_BUSY_MEMORY_S))]
+            is_calm = not timeline.touching(*span) and not timeline.changed(*span)
+            if is_calm and not any(was_busy(model, at) for model in slots for at in moments):
+                yield job.violation(call.sent, f"{describe(call)}: {call.detail}")

@@ -11,6 +11,8 @@ Span = tuple[float, float]
 
 # A pooled connection to a machine that lost power can still fail this long after it is back.
 STALE_CONNECTION_S = 3.0
+# Allowed for a node to be ready after a fault.
+READY_S = 30.0
 
 
 class Timeline:
@@ -27,7 +29,8 @@ class Timeline:
         for fault in self.faults:
             start = fault.start - fault.slack_s
             for node in fault.nodes:
-                back = self.ready_again(node, fault)
+                # A slow recovery must not lengthen its own excuse.
+                back = min(self.ready_again(node, fault), self.ready_due(node, fault))
                 self._hindered[node].append((start, back))
                 if node in fault.stopped:
                     self._stopped[node].append((start, back + STALE_CONNECTION_S))
@@ -38,15 +41,22 @@ class Timeline:
         end = fault.end + fault.slack_s
         return next((p.answered for p in self._ready_times[node] if p.sent >= end), math.inf)
 
+    def ready_due(self, node: str, fault: Fault) -> float:
+        """A fault that follows in time takes over the duty to be ready."""
+        last_end = fault.end
+        for later in () if fault.recovers_regardless else self.faults:
+            if later.nodes and later.start <= min(
+                last_end + READY_S, self.ready_again(node, fault)
+            ):
+                last_end = max(last_end, later.end)
+        return last_end + READY_S
+
     def stopped(self, node: str, start: float, end: float) -> bool:
         """Whether the node's process may have been gone or frozen at some time in the span."""
         return _overlap_s(self._stopped[node], start, end) > 0
 
     def hindered(self, node: str, start: float, end: float) -> bool:
         return _overlap_s(self._hindered[node], start, end) > 0
-
-    def any_hindered(self, start: float, end: float) -> bool:
-        return any(_overlap_s(spans, start, end) > 0 for spans in self._hindered.values())
 
     def outage_s(self, start: float, end: float) -> float:
         """How much of the span had no majority of sound nodes."""

@@ -8,9 +8,9 @@ from keelhaul_chaos.record import Call, Listing, PoolSample
 
 ANSWER_S = 10.0
 TIME_OUT_LATE_S = 10.0
-# Allowed for a majority to serve again after a node fails or returns, and for a node to be ready.
+# Allowed for a majority to serve again after a node fails or returns.
 SETTLE_S = 10.0
-READY_S = 30.0
+EXIT_S = 30.0
 
 _REFUSALS = {
     (429, "busy"),
@@ -72,7 +72,7 @@ def time_outs_on_time(history: History) -> Iterator[Violation]:
         unfinished = max((c.sent for c, view in job.sightings if not view.ended), default=accepted)
         late_s = unfinished - accepted - job.offer.timeout_s
         if late_s > TIME_OUT_LATE_S:
-            late_s -= history.timeline.outage_s(accepted, unfinished)
+            late_s -= history.timeline.outage_s(accepted + job.offer.timeout_s, unfinished)
             if late_s > TIME_OUT_LATE_S:
                 yield job.violation(unfinished, f"still unfinished {late_s:.1f} s past time-out")
 
@@ -101,10 +101,7 @@ def recovers_unaided(history: History) -> Iterator[Violation]:
     for fault in timeline.faults:
         for node in fault.nodes:
             ready = timeline.ready_again(node, fault)
-            # A fault that follows at once takes over the duty to be ready.
-            later = [f.end for f in timeline.touching(fault.end, ready) if f.nodes]
-            due_from = fault.end if fault.recovers_regardless else max([fault.end, *later])
-            if ready - due_from > READY_S:
+            if ready > timeline.ready_due(node, fault):
                 what = f"ready {ready - fault.end:.1f} s after {fault.kind}"
                 yield Violation(fault.end, node, what)
     for probe in history.probes:
@@ -115,7 +112,7 @@ def recovers_unaided(history: History) -> Iterator[Violation]:
 
 
 def exits_cleanly(history: History) -> Iterator[Violation]:
-    """SIGTERM ends a node or a runner with code 0."""
+    """SIGTERM ends a node or a runner with code 0, within 30 s."""
     for fault in history.timeline.faults:
         for node, code in zip(
             chain(fault.stopped, repeat("a runner")), fault.exit_codes, strict=False

@@ -91,6 +91,7 @@ class Caller:
                 call.view = view_of(job)
             elif reply.status != 204:
                 call.code, call.flaw = problem_of(reply, body)
+                call.detail = msgspec.json.decode(body)["detail"] if call.code == "busy" else ""
         return Reply(call, job if call.view else None)
 
     async def events(self, node: str, request: Request, after: int | None) -> AsyncIterator[Reply]:

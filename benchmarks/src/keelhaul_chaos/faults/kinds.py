@@ -9,9 +9,10 @@ from functools import partial
 from itertools import product
 from typing import Any
 
-from keelhaul.local.processes import STOP_S, StartError
+from keelhaul.local.processes import StartError
 from keelhaul.sim.servers.condition import Condition
-from keelhaul_chaos.checks.timing import READY_S
+from keelhaul_chaos.checks.timeline import READY_S
+from keelhaul_chaos.checks.timing import EXIT_S
 from keelhaul_chaos.faults.machine import Machine
 from keelhaul_chaos.faults.network import SERVERS, Link
 from keelhaul_chaos.faults.stage import Stage
@@ -138,7 +139,7 @@ async def reconfigure(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
 
     def remove() -> None:
         cluster.reconfigure(kept, at=kept[0])
-        fault.exit_codes = [cluster.children[node].wait(STOP_S) for node in nodes]
+        fault.exit_codes = [cluster.children[node].wait(EXIT_S) for node in nodes]
 
     def add() -> None:
         for node in nodes:
@@ -208,6 +209,26 @@ def partial_partition(stage: Stage, nodes: list[str]) -> InForce:
         for peer in stage.rng.sample(peers, stage.rng.randint(1, max(1, len(peers) - 1))):
             links += [(node, peer), (peer, node)]
     return _cut(stage, Fault("partial-partition", hindered=nodes), links)
+
+
+def slow_links(stage: Stage, nodes: list[str], most_s: float = 60) -> InForce:
+    """What these nodes send, or what they are sent, or both, arrives ever later."""
+    network, rest = stage.network, stage.others(nodes)
+    outward, inward = [*product(nodes, rest)], [*product(rest, nodes)]
+    links = stage.rng.choice([outward, inward, outward + inward])
+    fault = Fault("slow-links", hindered=nodes)
+    return stage.applying(
+        fault, lambda: network.lag(links, most_s), lambda: network.mend(links, reset=False)
+    )
+
+
+def held_requests(stage: Stage, nodes: list[str]) -> InForce:
+    """What these nodes send waits, and then all of it arrives."""
+    network, links = stage.network, [*product(nodes, stage.others(nodes))]
+    fault = Fault("held-requests", hindered=nodes)
+    return stage.applying(
+        fault, lambda: network.cut(links), lambda: network.mend(links, reset=False)
+    )
 
 
 def narrow_links(stage: Stage, nodes: list[str], bytes_per_s: float) -> InForce:

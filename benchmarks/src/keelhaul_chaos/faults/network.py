@@ -1,4 +1,4 @@
-"""TCP proxies between nodes, and from nodes to model servers, that can be cut one way at a time.
+"""TCP proxies between nodes, and from nodes to model servers, to cut or slow one way at a time.
 
 Each node gets its own copy of the config, in which the other nodes' addresses are proxies. All
 nodes must know a server by the same URL, so that proxy tells them apart by their API key.
@@ -26,6 +26,9 @@ Link = tuple[str, str]
 SERVERS = "(servers)"
 
 _HOST = "127.0.0.1"
+# Seconds of delay that a lagging link gains for each second of traffic.
+_LAG_GROWTH = 3.0
+_POLL_S = 0.02
 _KEY = re.compile(rb"Bearer (\S+)")
 
 
@@ -39,6 +42,8 @@ class Network:
         self._listeners: list[asyncio.Server] = []
         # A cap for each connection on these links.
         self.bytes_per_s: dict[Link, float] = {}
+        # By link: when it began to lag, and the most that it lags.
+        self._lags: dict[Link, tuple[float, float]] = {}
 
     async def intercept_peers(self) -> None:
         nodes, workers = self._config.nodes, self._config.cluster.workers or 1
@@ -76,6 +81,10 @@ class Network:
         for link in links:
             self._open[link].clear()
 
+    def lag(self, links: Iterable[Link], most_s: float) -> None:
+        """As behind a queue that builds up: bytes come ever later, and yet never stop coming."""
+        self._lags.update(dict.fromkeys(links, (time.monotonic(), most_s)))
+
     def mend(self, links: Iterable[Link], *, reset: bool) -> None:
         """What was held back now arrives late, or is lost with its connection."""
         for link in links:
@@ -83,6 +92,7 @@ class Network:
                 for transport in list(self._connections[link]):
                     transport.abort()
             self._open[link].set()
+            self._lags.pop(link, None)
 
     def close(self) -> None:
         for listener in self._listeners:
@@ -128,17 +138,41 @@ class Network:
     async def _pump(
         self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                data = await self._hold(link, data)
+        queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
+        filling = asyncio.create_task(self._fill(link, reader, queue))
+        try:
+            while data := await self._hold(link, await self._next_due(link, queue)):
                 if writer.is_closing():
                     break
                 writer.write(data)
                 await writer.drain()
                 if link in self.bytes_per_s:
                     await asyncio.sleep(len(data) / self.bytes_per_s[link])
-        await self._open[link].wait()
+        except OSError:
+            await self._open[link].wait()
+        finally:
+            filling.cancel()
         writer.close()
+
+    async def _fill(
+        self, link: Link, reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]]
+    ) -> None:
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                queue.put_nowait((time.monotonic(), data))
+                # Only a lagging link takes more than it delivers.
+                while queue.qsize() > 1 and link not in self._lags:
+                    await asyncio.sleep(0.001 if self._open[link].is_set() else _POLL_S)
+        queue.put_nowait((time.monotonic(), b""))
+
+    async def _next_due(self, link: Link, queue: asyncio.Queue[tuple[float, bytes]]) -> bytes:
+        sent_at, data = await queue.get()
+        while lag := self._lags.get(link):
+            since, most_s = lag
+            if time.monotonic() >= sent_at + min(_LAG_GROWTH * (sent_at - since), most_s):
+                break
+            await asyncio.sleep(_POLL_S)
+        return data
 
     async def _hold(self, link: Link, data: bytes) -> bytes:
         """Waits while the link is cut. A held request says so, or it would pass for a new one."""

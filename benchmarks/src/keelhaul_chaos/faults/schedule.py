@@ -56,6 +56,7 @@ _ON_A_MINORITY: dict[str, NodeFault] = {
     "mute": kinds.mute,
     "deaf": kinds.deaf,
     "partial-partition": kinds.partial_partition,
+    "slow-links": kinds.slow_links,
     "no-servers": kinds.no_servers,
     "reconfigure": kinds.reconfigure,
 }
@@ -78,7 +79,9 @@ DRAWS: dict[str, Callable[[Stage], InForce]] = {
     "hung-servers": partial(_servers, ["frozen", "stuck"]),
     "lying-servers": partial(_servers, _LIES),
 }
-NEED_PEER_PROXIES = frozenset({"partition", "mute", "deaf", "partial-partition", "even-split"})
+NEED_PEER_PROXIES = frozenset(
+    {"partition", "mute", "deaf", "partial-partition", "slow-links", "even-split"}
+)
 NEED_SERVER_PROXIES = frozenset({"no-servers"})
 
 

@@ -18,7 +18,8 @@ from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.layout import write_config
 from keelhaul.local.processes import KEELHAUL, StartError
 from keelhaul.sim.servers.control import PoolControl
-from keelhaul_chaos.checks.timing import READY_S
+from keelhaul_chaos.checks.timeline import READY_S
+from keelhaul_chaos.checks.timing import EXIT_S
 from keelhaul_chaos.faults.machine import Machine
 from keelhaul_chaos.faults.network import Network
 from keelhaul_chaos.record import Fault, Server, Writer
@@ -40,6 +41,9 @@ class RiggedCluster(LocalCluster):
             self.machines[name].flush()
             self.config_path, self.env = self._config_paths[name], self.machines[name].environment
             super().start(name, vouch=vouch)
+
+    def stop(self, *names: str, timeout_s: float = EXIT_S) -> list[int]:
+        return super().stop(*names, timeout_s=timeout_s)
 
     def reconfigure(self, names: list[str], at: str) -> None:
         nodes = tuple(node for node in self.config.nodes if node.name in names)

@@ -187,6 +187,13 @@ SCENARIOS = {
         script=scripts.deposed_leader,
         expected=(targets.healthy_servers_stay_up, targets.none_failed),
     ),
+    "late-requests": Scenario(
+        about="Requests arrive a minute late: over slow links, held links and at a paused node",
+        script=scripts.late_requests,
+        faults=("slow-links",),
+        expected=(targets.none_failed,),
+        load=0.5,
+    ),
     "full-disk": Scenario(
         about="The disk fills in mid-write on a minority, and on a majority",
         faults=("full-disk", "full-disk-majority"),

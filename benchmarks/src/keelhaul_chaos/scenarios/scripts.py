@@ -181,6 +181,15 @@ async def deposed_leader(stage: Stage, away_s: float = 15) -> None:
         await asyncio.sleep(away_s / 5)
 
 
+async def late_requests(stage: Stage) -> None:
+    """Jobs end and are deleted meanwhile, so a request that acted on arrival would show."""
+    for fault, hold_s in (kinds.slow_links, 90), (kinds.held_requests, 60), (kinds.pause, 60):
+        async with fault(stage, stage.some_nodes(1)):
+            await asyncio.sleep(hold_s)
+        await stage.settle()
+        await asyncio.sleep(12)
+
+
 async def clock_steps(stage: Stage) -> None:
     for by_s in 3600, -3600:
         async with kinds.clock_step(stage, stage.some_nodes(1), by_s):
