@@ -1,0 +1,125 @@
+"""A step runs only on the models that it allows, whatever becomes of the configured ones."""
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_partition import ScriptedPartition
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Completion, Failure, Fault
+
+NAMES = ("small", "medium", "large")
+PRIORITIES = pytest.mark.parametrize("priority", ["normal", "background"])
+
+
+def reload(pool, configured):
+    pool.router.hold(pool.now, configured, dict.fromkeys(pool.servers, 1))
+    pool.perform()
+
+
+@PRIORITIES
+@pytest.mark.parametrize("bound", ["min_model", "max_model"])
+def test_a_step_waits_for_a_bound_that_this_machine_has_not_heard_of(bound, priority):
+    small, _, large = every = models(1, 1, NAMES)
+    pool = ScriptedPool(every)
+    pool.router = ScriptedPool([small, large]).router
+    task = pool.submit(step=StepRequest(**{bound: "medium"}), priority=priority)
+    pool.run(60)
+    assert not pool.sent
+    assert f"`{bound}` is 'medium', but the models are: small, large" in task.obstacle
+    reload(pool, every)
+    pool.run(5)
+    assert task.results[0].model in ("medium", "large" if bound == "min_model" else "small")
+
+
+@PRIORITIES
+@pytest.mark.parametrize(
+    ("bounds", "removed", "outcome"),
+    [
+        ({"min_model": "medium"}, "medium", "large"),
+        ({"max_model": "medium"}, "medium", "small"),
+        ({"min_model": "medium", "max_model": "medium"}, "medium", "rejected"),
+        ({"min_model": "large"}, "large", "rejected"),
+        ({"max_model": "small"}, "small", "rejected"),
+    ],
+)
+def test_a_removed_bound_leaves_only_what_it_surely_allowed(bounds, removed, outcome, priority):
+    pool = ScriptedPool(models(1, 1, NAMES))
+    reload(pool, [model for model in pool.models if model.name != removed])
+    task = pool.submit(step=StepRequest(**bounds), priority=priority)
+    pool.run(5)
+    assert (pool.failures.get(task) or task.results[0].model) == outcome
+
+
+def test_a_model_that_is_only_renamed_keeps_its_steps():
+    small, large = models(1, 1)
+    pool = ScriptedPool([small, large])
+    tasks = [pool.submit(step=StepRequest(min_model="large")) for _ in range(3)]
+    reload(pool, [small, replace(large, name="big", model="large")])
+    pool.run(5)
+    assert [task.results[0].model for task in tasks] == ["large", "big", "big"]
+
+
+@pytest.mark.parametrize("change", ["option", "order"])
+def test_a_waiting_step_obeys_the_new_file(change):
+    small, medium, large = models(1, 1, NAMES)
+    listing = replace(medium, extra_sampling=("top_a",))
+    pinned = StepRequest(min_model="medium", max_model="medium")
+    pool = ScriptedPool([small, listing, large])
+    pool.run(20, 0.5, step=pinned)
+    pool.run(5)
+    pool.submit(step=pinned)
+    task = pool.submit(step=StepRequest(min_model="small", sampling={"top_a": 1}))
+    pool.submit(step=pinned, deadline_s=600)
+    weaker = [small, medium] if change == "option" else [listing, small]
+    reload(pool, [*weaker, replace(large, extra_sampling=("top_a",))])
+    pool.run(10)
+    assert task.results[0].model == "large"
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        Completion("Done.", "stop", 3, model_id="another"),
+        Failure(Fault.CONTEXT, "full", 500, cache_was_full=True),
+    ],
+)
+@pytest.mark.parametrize("change", ["renamed", "moved"])
+def test_a_request_may_outlast_its_model(change, ending):
+    small, large = models(1, 4)
+    pool = ScriptedPool([small, large])
+    for _ in range(3):
+        pool.submit(step=StepRequest(max_model="small"))
+    first, second, _ = pool.sent
+    pool.router.finished(pool.now, first, Completion("Done.", "stop", 3, model_id="first"))
+    changed = {
+        "renamed": [replace(small, name="tiny"), large],
+        "moved": [replace(small, servers=()), replace(large, servers=("small-0", "large-0"))],
+    }
+    pool.router.hold(pool.now, changed[change], dict.fromkeys(pool.servers, 4))
+    (pool.router.failed if isinstance(ending, Failure) else pool.router.finished)(
+        pool.now, second, ending
+    )
+    assert pool.load("small-0").running >= 1
+
+
+@pytest.mark.parametrize("stale", ["lacks the model", "lacks its server", "has it as another's"])
+def test_a_runner_with_an_older_file_leaves_the_work_to_a_node(stale):
+    small, large = models(1, 8)
+    partition = ScriptedPartition([small, large])
+    node, runner = partition.add_executor(is_runner=False), partition.add_executor()
+    older = {
+        "lacks the model": [small],
+        "lacks its server": [small, replace(large, servers=("large-old",))],
+        "has it as another's": [
+            replace(small, servers=large.servers),
+            replace(large, servers=small.servers),
+        ],
+    }
+    runner.configure(partition.now, older[stale])
+    partition.run(2)
+    assert not runner.assignment.hold.slots
+    assert node.assignment.hold.slots == {"small-0": 8, "large-0": 8}
+    runner.configure(partition.now, [small, large])
+    partition.run(2)
+    assert runner.assignment.hold.slots == {"small-0": 8, "large-0": 8}
