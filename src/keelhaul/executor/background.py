@@ -35,10 +35,11 @@ class SurplusJobs:
         held = [run for run in runs if run.is_background]
         if room.free <= room.running / 4 or len(held) < window(room) - _SPARE_JOBS / 2:
             self._flowing_at = now
-        # Only this router knows which servers a step has failed on, or may have crashed.
-        waiting = [run for run in held if run.may_move(now) and not run.has_failed]
+        waiting = [run for run in held if run.may_move(now)]
         if now - self._flowing_at >= _STUCK_S:
             self._flowing_at = now
             return waiting[:_MOST_GIVEN_BACK]
+        # Only this router knows which servers a step has failed on.
+        waiting = [run for run in waiting if not run.has_failed]
         excess = min(len(held) - 2 * window(room), _MOST_GIVEN_BACK)
         return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))

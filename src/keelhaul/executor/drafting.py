@@ -17,32 +17,32 @@ class Follow:
 
 
 class DraftSender:
-    """One attempt at a time is followed for a job, so side requests and hedges are left out."""
+    """Sends the text of a step's latest attempt to have any, or for a live step, of its first."""
 
     def __init__(self, random: Random) -> None:
         self._random = random
-        # Each followed attempt, and an empty draft that names it.
-        self._followed: dict[RunningJob, tuple[Attempt, Draft]] = {}
+        # Each followed attempt, with an empty draft that names it.
+        self._followed: dict[Attempt, Draft] = {}
 
     def follow(self, run: RunningJob, attempt: Attempt, number: int) -> Follow | None:
         """`attempt` is for the job's next step. Following it again repeats its text."""
-        followed, draft = self._followed.get(run, (None, None))
-        if draft is None or draft.step != len(run.results):
-            source = self._random.randrange(1, 1 << 63)
-            self._followed[run] = attempt, Draft(len(run.results), number, 0, "", source)
-        elif followed is not attempt:
+        if attempt.is_side:
             return None
+        if attempt not in self._followed:
+            source = self._random.randrange(1, 1 << 63)
+            self._followed[attempt] = Draft(len(run.results), number, 0, "", source)
         return Follow(attempt)
 
-    def note_end(self, run: RunningJob, attempt: Attempt) -> None:
-        if self._followed and self._followed.get(run, (None,))[0] is attempt:
-            del self._followed[run]
+    def note_end(self, attempt: Attempt) -> None:
+        self._followed.pop(attempt, None)
 
     def notice(self, run: RunningJob, attempt: Attempt, offset: int, text: str) -> Drafted | None:
-        followed, draft = self._followed.get(run, (None, None))
-        if draft is None or followed is not attempt or not run.is_watched:
+        draft = self._followed.get(attempt)
+        if draft is None or not run.is_watched or draft.step != len(run.results):
             return None
-        if run.is_live and draft.step == len(run.results):
+        if run.is_live:
+            if run.streaming not in (None, attempt):
+                return None
             run.streaming = attempt
         return Drafted(
             run.key_hash, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)

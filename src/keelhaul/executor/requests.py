@@ -51,7 +51,7 @@ class Requests:
         self._running[attempt.server] -= 1
         run = cast(RunningJob, attempt.task)
         run.requests -= 1
-        self._drafting.note_end(run, attempt)
+        self._drafting.note_end(attempt)
         return run
 
     def watch(self, run: RunningJob, *, is_watched: bool) -> None:

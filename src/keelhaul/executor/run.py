@@ -94,7 +94,7 @@ class RunningJob(Task):
         self.failures = self.inherited_failures = self.sent = 0
         return output.record
 
-    def may_move(self, now: float) -> bool:
-        """Whether another executor could take it with no work lost."""
-        is_waiting = self.accepted and self.pending is None and not self.requests
+    def may_move(self, now: float, stalled: int = 0) -> bool:
+        """Whether another executor could take it and lose no work, but for `stalled` requests."""
+        is_waiting = self.accepted and self.pending is None and self.requests == stalled
         return is_waiting and now - self.drafted_at > _DRAFT_KEPT_S

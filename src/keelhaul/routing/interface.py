@@ -69,6 +69,10 @@ class Attempt:
     stop_loops: bool = True
     # Set by the driver once the server is done and the output is being checked or scored.
     is_being_judged: bool = False
+    # The router writes these two: whether it runs beside the step's own attempts, and whether it
+    # has been silent for so long that another is wanted.
+    is_side: bool = field(default=False, kw_only=True)
+    stalled: bool = field(default=False, kw_only=True)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
 

@@ -11,8 +11,8 @@ from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import TRIES_PER_MODEL, Choice, Draft, RoutedJob, Run, Step, Ticket
-from keelhaul.routing.server_choice import fitting, placement
+from keelhaul.routing.pool.work import CANARY, Choice, Draft, RoutedJob, Run, Step, Ticket
+from keelhaul.routing.server_choice import eligible, fitting, placement
 from keelhaul.routing.server_choice.fitting import MaxTokens
 from keelhaul.routing.server_health.canaries import Canaries
 from keelhaul.routing.state import RouterState
@@ -22,6 +22,9 @@ MAX_ATTEMPTS_TO_IMPROVE = 8
 REROUTED_PER_TICK = 200
 REROUTED_PER_EVENT = 8
 QUEUE_LOOKAHEAD = 8
+# Steps that shun a model's free slots stand aside for this long, if they hide those from others.
+STANDING_ASIDE_S = 1.0
+MOST_STANDING_ASIDE = 64
 # A waiting step's model is chosen again after twice its predicted wait, or after this share of its
 # run time.
 RECONSIDER = 0.3
@@ -39,6 +42,8 @@ class Dispatcher:
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[ModelState] = set()
         self._order = itertools.count()
+        # Steps that have an output and seek a better one, each with when it must make do.
+        self._improving: dict[Step, float] = {}
 
     def choices(self, step: Step, limits: MaxTokens) -> list[Choice]:
         predictor, job = self._state.predictor, step.job
@@ -77,24 +82,29 @@ class Dispatcher:
             self.review(now, step)
             return
         if isinstance(streaming := step.job.task.streaming, Run):
-            if not streaming.live or streaming.host.down_at is not None:
-                self.end_live_step(now, step, "attempts_exhausted", "Its server stopped answering.")
+            if not streaming.live:
+                self.end_live_step(now, step, "attempts_exhausted", "Its request was closed.")
             return
-        allowed = fitting.suitable(step, self._state.models)
+        if step.is_given_up and step.problem is not None:
+            self.give_up(now, step, *step.problem)
+            return
+        allowed = eligible.wanted(now, step, self._state.models)
         if not allowed:
             self._go_without_model(now, step)
             return
-        if step.job.task.request.trial is not None:
-            allowed = _drawn_from_split(now, step, allowed)
-        choices = self.choices(step, _usable(now, step, allowed))
+        choices = self.choices(step, eligible.usable(now, step, allowed))
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
             step.options = tuple(map(record.option, choices))
         if server := self.canaries.take(now, step, allowed, choice):
-            step.reason = "trial"
             (canary,) = self.choices(step, {server.model: allowed[server.model]})
-            requests.send(self._state, now, step, canary, server)
-        elif choice is None:
+            if choice is None or not (step.job.task.is_live and server.breaker.fails_late):
+                step.reason = CANARY
+                requests.send(self._state, now, step, canary, server)
+                return
+            # A failure after its first token would end the job, so a copy makes the test.
+            self.sides.test(now, step, canary, server)
+        if choice is None:
             self._strand(step)
             if not step.setbacks:
                 step.job.task.obstacle = _lack_of_servers(allowed)
@@ -121,12 +131,17 @@ class Dispatcher:
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
         choice = None
+        job = step.job
+        later_s = (job.remaining_tokens - step.tokens) * self._state.backlog.token_s
+        commit_by = job.last_chance_at - later_s
         may_improve = step.attempts < MAX_ATTEMPTS_TO_IMPROVE and self._may_repeat(step)
+        if may_improve := may_improve and now < commit_by:
+            self._improving[step] = commit_by
         if may_improve and step.sides and (until := self.sides.awaited_until(now, step)):
             self.postpone(step, until)
             return
         if may_improve and not self._policy.is_content(step):
-            usable = _usable(now, step, fitting.suitable(step, self._state.models))
+            usable = eligible.usable(now, step, fitting.suitable(step, self._state.models))
             if choices := self.choices(step, usable):
                 choice = self._policy.try_again(now, step, choices)
         if choice is None:
@@ -163,16 +178,28 @@ class Dispatcher:
 
     def fill(self, now: float, model: ModelState) -> None:
         """Give the model's free slots to the steps that wait for it."""
+        stood_aside = 0
         while model.open and model.waiting:
-            for step in model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants):
-                choice = model.waiting[step]
-                server = self._policy.pick_server(now, step, choice)
-                if server is not None:
-                    self.withdraw(step)
-                    self._send(now, step, choice, server)
-                    break
-            else:
+            steps = model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants)
+            if any(self._take_slot(now, step, model.waiting[step]) for step in steps):
+                continue
+            shunning = [step for step in steps if step.avoided]
+            if not shunning or len(model.waiting) < QUEUE_LOOKAHEAD:
                 return
+            for step in shunning:
+                self.postpone(step, now + STANDING_ASIDE_S)
+            if (stood_aside := stood_aside + len(shunning)) >= MOST_STANDING_ASIDE:
+                return
+
+    def _take_slot(self, now: float, step: Step, choice: Choice) -> bool:
+        """Whether the waiting step has left its queue."""
+        if step.job.task.streaming is not None:
+            # The silent attempt that this one was to replace has begun to stream.
+            self.withdraw(step)
+        elif (server := self._policy.pick_server(now, step, choice)) is not None:
+            self.withdraw(step)
+            self._send(now, step, choice, server)
+        return step.ticket is None
 
     def refill(self, now: float, model: ModelState) -> None:
         """As `fill`, and if slots are left, offer them to steps that wait elsewhere."""
@@ -210,6 +237,8 @@ class Dispatcher:
     def tick(self, now: float) -> None:
         requests.free_closed_slots(self._state, now)
         self._spurned.clear()
+        for step in [step for step, commit_by in self._improving.items() if now >= commit_by]:
+            self._commit(now, step, self._policy.best_draft(step))
         postponed = self._postponed
         for _ in range(REROUTED_PER_TICK):
             if not postponed or postponed[0][0] > now:
@@ -254,6 +283,7 @@ class Dispatcher:
         if step.drafts:
             self._commit(now, step, self._policy.best_draft(step))
         elif step.runs:
+            step.problem, step.is_given_up = (code, message), True
             self.withdraw(step)
         else:
             self.forget(now, step.job)
@@ -267,9 +297,10 @@ class Dispatcher:
         self.give_up(now, step, code, f"It failed after its text had begun to stream. {cause}")
 
     def forget(self, now: float, job: RoutedJob) -> None:
-        if job.step is not None:
+        if (step := job.step) is not None:
             self.sides.cancel(now, job.task)
-            self.stop(now, job.step)
+            self.stop(now, step)
+            step.drop_outputs()
         self._state.backlog.leave(job)
 
     def stop(self, now: float, step: Step) -> None:
@@ -277,6 +308,7 @@ class Dispatcher:
         for run in step.runs[:]:
             requests.close(self._state, now, run)
         step.job.step = None
+        self._improving.pop(step, None)
 
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
@@ -286,7 +318,6 @@ class Dispatcher:
         self._state.predictor.judge.commit(step, best)
         self._state.actions.append(Commit(job.task, record.result(now, step, best)))
         self.sides.settle(now, step)
-        # Runs point back at their step, so this frees them without the cycle collector.
         step.drafts.clear()
         step.best = None
 
@@ -318,31 +349,6 @@ class Dispatcher:
         """Whether more than one output may be made, for the sake of quality."""
         task = step.job.task
         return not (self.economizes or task.is_live or task.request.trial)
-
-
-def _drawn_from_split(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
-    """The one model for a step of a trial's job, or all that are allowed if its split has none."""
-    task, by_name = step.job.task, {model.name: model for model in allowed}
-    assert task.request.trial is not None
-    ranking = task.request.trial.ranking(task.id, step.index)
-    split = {by_name[name]: allowed[by_name[name]] for name in ranking if name in by_name}
-    return dict(itertools.islice(_usable(now, step, split).items(), 1)) or split or allowed
-
-
-def _usable(now: float, step: Step, allowed: MaxTokens) -> MaxTokens:
-    """Those with a healthy server, and if possible those that have not let this step down."""
-    usable = {model: limit for model, limit in allowed.items() if model.slots}
-    if not step.avoided:
-        return usable
-    models = [
-        model
-        for model in usable
-        if any(server.counted_slots and server.may_host(now, step) for server in model.servers)
-    ]
-    models = [model for model in models if model.has_server_for(now, step)] or models
-    failed = [server.model for server in step.avoided]
-    models = [model for model in models if failed.count(model) < TRIES_PER_MODEL] or models
-    return {model: usable[model] for model in models}
 
 
 def _lack_of_models(request: StepRequest, models: list[ModelState]) -> str:

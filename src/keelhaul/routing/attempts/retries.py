@@ -1,5 +1,6 @@
 """What a failed attempt means for its step: another attempt, a wait, or the end of its job."""
 
+import itertools
 import math
 
 from keelhaul.routing.attempts import record, requests
@@ -8,19 +9,19 @@ from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, ISOLATING_CRASHES, MAX_CRASHES, is_poison
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import TRIES_PER_MODEL, Run, Step
-from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
+from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
 MAX_FAILURES = 8
 FIRST_BACKOFF_S = 0.1
 LONGEST_BACKOFF_S = 4.0
-# For this long, failures on servers that fail every job are not held against a step.
-OUTAGE_GRACE_S = 30.0
 SHUN_S = 5.0
 # The time that a probe needs to show whether the server that broke a request off has crashed.
 VERDICT_S = 0.5
+# A suspect waits for a server that has just shown life, so this many of each model are probed.
+PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300
 
 # The faults that count toward MAX_FAILURES, with the code that the job then fails with.
@@ -56,11 +57,19 @@ class Retries:
             return
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, failure, self._state.models)
-            step.problem = (TOO_LONG[0], f"{TOO_LONG[1]} {said}")
-            self._dispatcher.route(now, step)
+            if self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
+                self._dispatcher.route(now, step)
             return
+        gave_up = f"Gave up after {step.spent + 1} failed attempts. {said}"
         if fault is Fault.REJECTED and fitting.guess_at_limit(run):
-            self._dispatcher.route(now, step)
+            # The few attempts that it has must also find any server that does take it.
+            step.avoided[run.host] = math.inf
+            problem = _code(failure), gave_up
+            if step.problem is not None and step.problem[0] == TOO_LONG[0]:
+                # An answer that was cut has shown that only its size is in the way.
+                problem = step.problem
+            if self._spend(now, step, *problem):
+                self._dispatcher.route(now, step)
             return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._state, now, run, failure)
@@ -73,18 +82,23 @@ class Retries:
         has_grace = not is_considered and now - step.first_setback_at < OUTAGE_GRACE_S
         is_excused = has_grace and was_failing
         if fault is Fault.WRONG_MODEL:
-            is_excused = not is_considered or _has_untried_server(step, run.choice.model)
+            is_excused = not is_considered or bool(eligible.untried_servers(step, run.choice.model))
         if fault in _CODES and not is_excused:
-            step.spent += 1
-            step.problem = (_code(failure), f"Gave up after {step.spent} failed attempts. {said}")
-            self._state.actions.append(SpendRetry(run.task))
             # At the start of an outage, failures are counted before their servers are known to be
             # failing. Those failures are taken back here.
             refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
-            if step.spent - refunded >= MAX_FAILURES:
-                self._dispatcher.give_up(now, step, *step.problem)
+            if not self._spend(now, step, _code(failure), gave_up, refunded):
                 return
         self._retry(now, step)
+
+    def _spend(self, now: float, step: Step, code: str, message: str, refunded: int = 0) -> bool:
+        """Counts a failed attempt. False if that was the step's last."""
+        step.spent += 1
+        step.problem = code, message
+        self._state.actions.append(SpendRetry(step.job.task))
+        if is_last := step.spent - refunded >= MAX_FAILURES:
+            self._dispatcher.give_up(now, step, code, message)
+        return not is_last
 
     def fell_silent(self, now: float, run: Run) -> None:
         """`run` was closed for silence. It may only have been slow, so this is not counted."""
@@ -116,11 +130,27 @@ class Retries:
         if step.ticket is not None or any(not other.stalled for other in step.runs):
             return
         until = now if step.setbacks == 1 or step.drafts else self._backoff_until(now, step)
-        until = max(until, _verdicts_at(now, step))
+        until = max(until, self._await_verdicts(now, step))
         if until > now:
             self._dispatcher.postpone(step, until)
         else:
             self._dispatcher.route(now, step)
+
+    def _await_verdicts(self, now: float, step: Step) -> float:
+        """When a step that may be crashing servers can be retried: once their fate is known."""
+        lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
+        pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
+        if (losses := len(pending) + len(step.crashes)) < ISOLATING_CRASHES:
+            return now
+        step.needs_life_after = max([step.needs_life_after, *pending])
+        for model in fitting.allowed_models(step, self._state.models):
+            others = (server for server in model.open if server not in step.avoided)
+            for server in itertools.islice(others, PROBED_FOR_SUSPECT):
+                if server.probed_at is None and server.alive_at < step.needs_life_after:
+                    blame.probe(self._state, now, server)
+        if not pending:
+            return now
+        return max(pending) + CRASH_WINDOW_S if losses >= MAX_CRASHES else now + VERDICT_S
 
     def _backoff_until(self, now: float, step: Step) -> float:
         """Backs off exponentially from the first failure, so a slow attempt's time counts."""
@@ -147,32 +177,14 @@ def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
     step = run.step
     step.setbacks += 1
     step.first_setback_at = min(step.first_setback_at, now)
-    step.avoided[run.host] = math.inf if is_considered else now + SHUN_S
+    if is_considered:
+        step.judged_by.add(run.host)
+    step.avoided[run.host] = math.inf if run.host in step.judged_by else now + SHUN_S
     step.awaits_recovery = not is_considered
 
 
 def _doubt_model(step: Step, model: ModelState) -> None:
     """Give up on a model once all of its servers have failed the step, and a lone one twice."""
     step.tries[model] = step.tries.get(model, 0) + 1
-    if step.tries[model] >= TRIES_PER_MODEL and not _has_untried_server(step, model):
+    if step.tries[model] >= TRIES_PER_MODEL and not eligible.untried_servers(step, model):
         step.barred.add(model)
-
-
-def _has_untried_server(step: Step, model: ModelState) -> bool:
-    return any(
-        server.slots
-        and server.down_at is None
-        and not (server.breaker.tripped and model.slots)
-        and server not in step.avoided
-        for server in model.servers
-    )
-
-
-def _verdicts_at(now: float, step: Step) -> float:
-    """When a step that may be crashing servers can be retried: once their fate is known."""
-    lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
-    pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
-    losses = len(pending) + len(step.crashes)
-    if not pending or losses < ISOLATING_CRASHES:
-        return now
-    return max(pending) + CRASH_WINDOW_S if losses >= MAX_CRASHES else now + VERDICT_S

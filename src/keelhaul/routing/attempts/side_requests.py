@@ -11,7 +11,8 @@ from dataclasses import replace
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import AGREEMENT, Draft, Run, Step
+from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.work import AGREEMENT, CANARY, Choice, Draft, Run, Step
 from keelhaul.routing.server_choice import placement
 from keelhaul.routing.state import RouterState
 
@@ -36,13 +37,23 @@ class SideRequests:
                 continue
             stand_in = _stand_in(step, reason)
             if server := placement.pick(now, stand_in, choice, self._state.rng):
-                requests.send(self._state, now, stand_in, choice, server)
-                model.sides[stand_in.runs[0]] = None
-                step.sides += stand_in.runs
+                self._send(now, stand_in, choice, server)
                 if reason == AGREEMENT:
                     model.allowance.earn()
                 else:
                     model.allowance.spend()
+
+    def test(self, now: float, step: Step, choice: Choice, server: Server) -> None:
+        """Sends a copy of the step to a server that is out of service."""
+        stand_in = _stand_in(step, CANARY)
+        stand_in.comparison = None
+        self._send(now, stand_in, choice, server)
+
+    def _send(self, now: float, stand_in: Step, choice: Choice, server: Server) -> None:
+        assert stand_in.original is not None
+        requests.send(self._state, now, stand_in, choice, server)
+        choice.model.sides[stand_in.runs[0]] = None
+        stand_in.original.sides += stand_in.runs
 
     def awaited_until(self, now: float, step: Step) -> float | None:
         """Until when a step that has one answer should wait for another to compare it with."""
@@ -86,7 +97,8 @@ class SideRequests:
                 steps -= self.preempt_background(now, model)
             if steps and model.sides:
                 steps -= sum([server.closing for server in model.servers])
-                for run in list(reversed(model.sides))[: max(steps, 0)]:
+                usable = [run for run in reversed(model.sides) if run.reason != CANARY]
+                for run in usable[: max(steps, 0)]:
                     self.close(now, run)
 
     def cancel(self, now: float, task: Task) -> None:

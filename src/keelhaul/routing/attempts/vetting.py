@@ -36,7 +36,8 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
         return None
     # Some servers stop where their context ends, and do not refuse a request that asks for more.
     model = run.choice.model
-    context = min(model.config.context_tokens, model.profiles[run.server].context_tokens)
+    shown = fitting.profile_for(run.step, model, run.server)
+    context = min(model.config.context_tokens, shown.context_tokens)
     has_filled_context = (prompt_tokens or 0) + tokens >= COUNTED_SHARE * context
     if not has_reached_limit and not has_filled_context:
         message = f"the server cut the output short at {tokens} of {run.max_tokens} tokens"

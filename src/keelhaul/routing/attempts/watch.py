@@ -8,7 +8,7 @@ from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import SILENCE_S, Run
+from keelhaul.routing.pool.work import CANARY, SILENCE_S, Run
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
 
@@ -30,6 +30,8 @@ SECOND_PATIENCE = 3
 ABANDON_FACTOR = 10
 ABANDON_LIVE_S = 120.0
 ABANDON_THINKING_S = 300.0
+# A live stream cannot be made again, so it gets this long even on a server that fails its probes.
+STREAM_DOWN_S = 8.0
 
 
 class Watchdog:
@@ -83,6 +85,10 @@ class Watchdog:
         heard_at = max(server.alive_at, server.last_output_at())
         if heard_at > sent_at:
             server.probe_at = heard_at + QUIET_S[0]
+            return
+        if server.is_streaming(now - QUIET_S[0]):
+            # It takes no new connection but finishes its requests, as in a graceful shutdown.
+            server.probe_at = now + (0.0 if server.lost else QUIET_S[0])
             return
         if server.down_at is None:
             server.down_at = now
@@ -150,8 +156,16 @@ class Watchdog:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = _patience_s(run)
+        if run is run.task.streaming:
+            most_s = max(ABANDON_FACTOR * patience_s, ABANDON_LIVE_S)
+            if server.down_at is not None:
+                most_s = max(patience_s, STREAM_DOWN_S)
+            if silent_s > most_s:
+                cause = f"Its server sent nothing for {silent_s:.0f} s."
+                self._dispatcher.end_live_step(now, step, "attempts_exhausted", cause)
+            return
         if server.down_at is not None:
-            patience_s = SILENCE_S if run.reason == "trial" else 0.0
+            patience_s = SILENCE_S if run.reason == CANARY else 0.0
         elif run.reason == "stalled" and run.last_heard_at is None and len(step.runs) > 1:
             # Two servers are silent on the same prompt, so it is probably just a long one.
             patience_s *= SECOND_PATIENCE
@@ -201,7 +215,7 @@ def _abandon_s(run: Run) -> float:
     step, server, least_s = run.step, run.host, 0.0
     if server.down_at is None:
         is_oldest = run is step.runs[0]
-        if is_oldest and (len(step.runs) > 1 or step.ticket is None):
+        if is_oldest and len(step.runs) > 1:
             # The oldest request stays open, because it is the nearest to an answer, and later
             # attempts cover the case that it is lost.
             return math.inf

@@ -64,10 +64,21 @@ class BackgroundPolicy(Planner):
         # A request that has fallen silent must not keep its own replacement out of the quota.
         if not self.room(now, model) and (not step.runs or now < self.paused_until[model.name]):
             return None
-        if step.avoided or self.quotas[model.name].is_idle:
+        quota = self.quotas[model.name]
+        is_free = quota.is_idle or step.avoided
+        working = [server for server in model.open if _may_use(server, tests=bool(is_free))]
+        if is_free and len(working) == len(model.open):
             return super().pick_server(now, step, choice)
-        working = [server for server in model.open if server.twin is None or server.twin.healthy]
+        if step.avoided:
+            working = [server for server in working if server not in step.avoided] or working
+            working = [server for server in working if server.may_host(now, step)]
         return max(working, key=apartness, default=None)
+
+
+def _may_use(server: Server, *, tests: bool) -> bool:
+    """By what normal jobs have seen of it. With `tests`, one that has failed them may be tried."""
+    twin = server.twin
+    return twin is None or (not twin.is_resting if tests else twin.healthy)
 
 
 def apartness(server: Server) -> int:

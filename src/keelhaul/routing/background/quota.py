@@ -55,7 +55,8 @@ def review(now: float, elapsed_s: float, quotas: Mapping[ModelState, Quota]) -> 
     normal = sum([quota.normal for quota in quotas.values()])
     slowdown = min(MEAN_SLOWDOWN * normal / (slowed or 1), MOST_SLOWDOWN)
     for model, quota in quotas.items():
-        quota.requests = model.slots
+        # With every server out of service, one request may still test them.
+        quota.requests = max(model.slots, 1)
         if model.slots and not quota.is_idle:
             servers = sum([server.counted_slots > 0 for server in model.servers])
             fuller = slowdown / quota.batching.slope

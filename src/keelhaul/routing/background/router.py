@@ -80,7 +80,8 @@ class BackgroundRouter(PolicyRouter):
             self.make_way(now, model)
         preempted, self._preempted = self._preempted, []
         for step in preempted:
-            if step.job.step is step and step.ticket is None and not step.runs:
+            is_stopped = step.ticket is None and all(run.stalled for run in step.runs)
+            if step.job.step is step and is_stopped:
                 (self._dispatcher.route if step.drafts else self._dispatcher.start)(now, step)
         super().tick(now)
         for action in self.state.actions[:]:
@@ -107,8 +108,16 @@ class BackgroundRouter(PolicyRouter):
         step = run.step
         requests.abandon(self.state, now, run)
         step.attempts -= 1
-        if not step.runs:
-            self._preempted.append(step)
+        self._preempted.append(step)
+
+    def vouch(self, now: float, attempt: Attempt) -> None:
+        """With no normal job to test a server that has failed, a background answer clears it."""
+        server = self.state.servers.get(attempt.server)
+        if server is None or server.twin is None or not isinstance(attempt, Run):
+            return
+        breaker = server.twin.breaker
+        if breaker.tripped and breaker.struck_at < attempt.started_at <= server.breaker.worked_at:
+            server.twin.succeed(now, attempt)
 
     def time_tokens(self, now: float, run: Run, completion: Completion) -> None:
         server, tokens = run.host, completion.output_tokens
@@ -202,6 +211,7 @@ class PriorityRouter(PolicyRouter):
             super().finished(now, attempt, completion)
         elif background is not None:
             background.finished(now, attempt, completion)
+            background.vouch(now, attempt)
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         background = self._background
@@ -213,7 +223,7 @@ class PriorityRouter(PolicyRouter):
         if is_crowded_out and background is not None:
             background.policy.paused_until[attempt.model] = now + PAUSE_S
             server = background.state.servers.get(attempt.server)
-            for run in list(server.runs if server else ()):
+            for run in [run for run in (server.runs if server else ()) if not run.is_being_judged]:
                 background.preempt(now, run)
         super().failed(now, attempt, failure)
 

@@ -38,6 +38,8 @@ class Breaker:
     worked_at: float = -math.inf
     canary_at: float = math.inf
     canary_gap_s: float = FIRST_CANARY_S
+    # When a step that had not failed anywhere last tried it ahead of its turn.
+    newcomer_at: float = -math.inf
     # Output that arrives after this time resets the breaker before any request has finished.
     clearable_at: float = math.inf
 
@@ -114,6 +116,15 @@ class Breaker:
             Fault.OVERLOADED,
             Fault.UNREACHABLE,
         )
+
+    @property
+    def is_busy(self) -> bool:
+        return self.failure is not None and self.failure.fault is Fault.OVERLOADED
+
+    @property
+    def fails_late(self) -> bool:
+        """Whether the last request that failed had begun to stream."""
+        return self.clearable_at == math.inf
 
     def _failed_jobs(self) -> int:
         return sum(map(len, self.strikes.values()))

@@ -14,6 +14,10 @@ MAX_CRASHES = 4
 ISOLATING_CRASHES = 2
 # A server that goes down within this time of breaking a request is taken to have crashed then.
 CRASH_WINDOW_S = 3.0
+# Suspects take turns, so a step is one only for this long, or for this many times its age at the
+# crash. Each further crash doubles that.
+SUSPECTED_S, SUSPECTED_AGES = 30.0, 4.0
+_CHARS_SPREAD = 1.2
 
 
 class Loss(msgspec.Struct, gc=False):
@@ -39,4 +43,22 @@ def is_poison(crashes: Sequence[Loss]) -> bool:
         return False
     latest = crashes[1 - MAX_CRASHES :]
     ages, chars = [crash.age_s for crash in latest], [crash.streamed_chars for crash in latest]
-    return max(ages) <= 1.5 * min(ages) + 2.0 or max(chars) <= 1.2 * min(chars)
+    return max(ages) <= _latest_age_s(min(ages)) or max(chars) <= _CHARS_SPREAD * min(chars)
+
+
+def is_past(crashes: Sequence[Loss], age_s: float, streamed_chars: int) -> bool:
+    """Whether a request has got further than its step's latest crashes would allow it."""
+    if not (latest := crashes[-ISOLATING_CRASHES:]):
+        return False
+    oldest_s = max(crash.age_s for crash in latest)
+    has_more_text = streamed_chars > _CHARS_SPREAD * max(crash.streamed_chars for crash in latest)
+    return age_s > (oldest_s if has_more_text else _latest_age_s(oldest_s))
+
+
+def suspected_s(crashes: Sequence[Loss]) -> float:
+    doublings = min(max(len(crashes) - ISOLATING_CRASHES, 0), 10)
+    return max(SUSPECTED_S, SUSPECTED_AGES * crashes[-1].age_s) * 2.0**doublings
+
+
+def _latest_age_s(age_s: float) -> float:
+    return 1.5 * age_s + 2.0

@@ -80,8 +80,11 @@ class Server:
 
     @property
     def healthy(self) -> bool:
-        is_rested = self.throttled_until is None and self.degraded_until is None
-        return self.down_at is None and not self.breaker.tripped and is_rested
+        return self.down_at is None and not self.breaker.tripped and not self.is_resting
+
+    @property
+    def is_resting(self) -> bool:
+        return self.throttled_until is not None or self.degraded_until is not None
 
     @property
     def state(self) -> str:
@@ -107,17 +110,22 @@ class Server:
 
     def suspects_beside(self, now: float, step: Step) -> list[Step]:
         """The other steps here that may have crashed a server."""
-        return [r.step for r in self.runs if r.step.suspected_until > now and r.step is not step]
+        return [r.step for r in self.runs if r.is_suspect(now) and r.step is not step]
 
     def may_host(self, now: float, step: Step) -> bool:
-        """False if a crash here could not be blamed on just one of two suspect steps."""
-        return step.suspected_until <= now or all(
+        """False if a crash here could not be blamed on this step, or on just one of two."""
+        if step.suspected_until <= now:
+            return True
+        return self.alive_at >= step.needs_life_after and all(
             max(len(step.crashes), len(other.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
         )
 
     def last_output_at(self) -> float:
         return max([self.heard_at, *[run.last_heard_at or -math.inf for run in self.runs]])
+
+    def is_streaming(self, since: float) -> bool:
+        return any((run.last_heard_at or -math.inf) > since for run in self.runs)
 
     def reserve(self, now: float) -> int:
         """Reserve each request's predicted rest, or nothing if it or the whole server is silent."""

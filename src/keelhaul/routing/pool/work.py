@@ -12,8 +12,8 @@ from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Decision, Option
 from keelhaul.routing.interface import Attempt, Completion, Failure, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
-from keelhaul.routing.pool.crashes import Loss
-from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.crashes import Loss, is_past
+from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect, judged
@@ -33,8 +33,12 @@ SILENCE_S = 3.0
 REVISION_CHARS = 2.0
 # After failing this often on one model, a step prefers another.
 TRIES_PER_MODEL = 2
+# For this long, failures on servers that fail every job are not held against a step.
+OUTAGE_GRACE_S = 30.0
 # The reason for a side request whose answer the step waits for.
 AGREEMENT = "agreement"
+# The reason for a request that tests whether a server has recovered.
+CANARY = "trial"
 
 
 @dataclass(slots=True, eq=False)
@@ -101,6 +105,9 @@ class Step(msgspec.Struct, eq=False):
     # The crashes of servers that it was running on, and until when it may be their cause.
     crashes: list[Loss] = []
     suspected_until: float = -math.inf
+    # A server that was dead already would count as one more crash, so the next must have shown life
+    # after this time.
+    needs_life_after: float = -math.inf
     # Its place in any queue. It is kept if the step moves to another model.
     priority: float | None = None
     # The delay that it can bear, and the doubt in an output, if its policy says.
@@ -119,17 +126,22 @@ class Step(msgspec.Struct, eq=False):
     # Whole outputs, one of which will be committed.
     drafts: list[Draft] = []
     best: Draft | None = None
-    # Servers that failed it and until when to shun them, models that cannot run it, and room
-    # that differs from the estimate.
+    # Servers that failed it and until when to shun them, those of them that ran or rejected it,
+    # models that cannot run it, and room that differs from the estimate.
     avoided: dict[Server, float] = {}
+    judged_by: set[Server] = set()
     barred: set[ModelState] = set()
     fits: dict[ModelState, Fit] = {}
+    # By URL: the limits that servers gave in refusing it, which may only echo its own text.
+    stated: dict[str, ServerProfile] = {}
     # The limit on its output if it has none of its own. It is raised after it has cut one.
     default_tokens: int = DEFAULT_MAX_TOKENS
     first_full_cache_at: float = math.inf
     has_guessed_limit: bool = False
     # The code and message to fail with if nothing else can be tried.
     problem: tuple[str, str] | None = None
+    # Set once only the requests that are still open can save it.
+    is_given_up: bool = False
     ended: list[Decision] = []
     options: tuple[Option, ...] = ()
     # Set if its outputs may have final answers, and the outputs that had one, in order.
@@ -140,6 +152,10 @@ class Step(msgspec.Struct, eq=False):
     sides: list[Run] = []
     # For the copy on which a side request runs: the real step.
     original: Step | None = None
+
+    def drop_outputs(self) -> None:
+        """Their runs point back at the step, so this frees its job without the cycle collector."""
+        self.drafts, self.voters, self.best = [], [], None
 
     @property
     def votes(self) -> list[Vote]:
@@ -225,13 +241,21 @@ class Run(Attempt):
     matched_chars: int = 0
     match_age: int = 0
     longest_pause_s: float = 0.0
-    stalled: bool = False
     # Whether its server has gone down under it.
     has_crashed: bool = False
     live: bool = True
 
     def silent_s(self, now: float) -> float:
         return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
+
+    def is_suspect(self, now: float) -> bool:
+        """Whether its step may have crashed servers, and it has yet to get past that point."""
+        step = self.step
+        return step.suspected_until > now and not self.is_past_crashes()
+
+    def is_past_crashes(self) -> bool:
+        age_s = (self.last_heard_at or self.started_at) - self.started_at
+        return is_past(self.step.crashes, age_s, self.streamed_chars)
 
     def revise(self) -> None:
         self.predicted_rest = self._remaining_tokens()

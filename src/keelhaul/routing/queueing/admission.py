@@ -6,8 +6,8 @@ from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.work import RoutedJob
-from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, RoutedJob, Step
+from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.state import RouterState
 
 MAX_JOBS = 50_000
@@ -17,6 +17,7 @@ MAX_STRANDED_JOBS = 1000
 # While every server fails, a tenant's jobs are still taken for this long, and up to this many.
 OUTAGE_DOUBT_S = 1.0
 OUTAGE_JOBS = 32
+CHARS_PER_TOKEN = 4
 
 
 def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> Refusal | None:
@@ -29,7 +30,7 @@ def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> R
         return Refusal("No model server is working.", 2.0) if is_refused else None
     if backlog.tenants.parked[job.tenant] >= MAX_STRANDED_JOBS and _needs_absent_model(job, state):
         return Refusal("No server of a model that the job needs is working.", 2.0, over_share)
-    if verdict := policy.refusal(now, job, _restricted_wait_s(job, state)):
+    if verdict := policy.refusal(now, job, _restricted_wait_s(now, job, state)):
         verdict.over_share = over_share
     return verdict
 
@@ -43,15 +44,20 @@ def _is_full(backlog: Backlog, tenant: str, limit: int) -> bool:
 
 def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
     backlog = state.backlog
-    if not any(s.breaker.tripped and s.down_at is None for s in state.servers.values()):
+    failing = {s.model for s in state.servers.values() if s.breaker.tripped and s.down_at is None}
+    if not failing:
         # The servers may be starting, or have said when to come back.
         return _is_full(backlog, tenant, MAX_JOBS_WITHOUT_SERVERS)
     if backlog.tenants.parked[tenant] >= OUTAGE_JOBS:
         # The waiting jobs may themselves be the cause of the failures, and only a new job can show
         # that.
         return now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
+    # A job is needless as a test only if one of the tenant's is already waiting to make it.
     return any(
-        step.job.tenant == tenant and not step.setbacks and now - step.ready_at > OUTAGE_DOUBT_S
+        step.job.tenant == tenant
+        and not step.setbacks
+        and now - step.ready_at > OUTAGE_DOUBT_S
+        and failing.issubset(fitting.allowed_models(step, state.models))
         for step in itertools.islice(state.stranded, MAX_JOBS_WITHOUT_SERVERS)
     )
 
@@ -63,10 +69,18 @@ def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
     )
 
 
-def _restricted_wait_s(job: RoutedJob, state: RouterState) -> float:
+def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
-    return sum(
-        state.backlog.shortest_queue_s(fitting.permitted_models(step, state.models), job.due_at)
-        for step in job.task.request.steps
-        if step.is_restricted
-    )
+    request, models, wait_s = job.task.request, state.models, 0.0
+    chars = request.input_chars
+    for index, (asked, tokens) in enumerate(zip(request.steps, job.step_tokens, strict=True)):
+        is_free = not asked.is_restricted and request.trial is None
+        wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
+        if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
+            # A step's own prompt may leave the input out.
+            step = Step(job, index, asked, now, 0 if asked.prompt else chars, tokens, spent=0)
+            confined = list(eligible.wanted(now, step, models))
+            if asked.is_restricted or len(confined) < len(models):
+                wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
+        chars += int(CHARS_PER_TOKEN * tokens)
+    return wait_s

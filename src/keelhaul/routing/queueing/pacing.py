@@ -94,10 +94,12 @@ class Pacing(Policy):
         return job.task.accepted_at + TURN * job.pace * job.deadline_s - lead_s
 
     def patience_s(self, job: RoutedJob, service_s: float) -> float:
+        padded_s = (1 + PADDING * self.state.predictor.lengths.spread(job.forecast)) * service_s
         if job.task.request.deadline_s is None:
-            return super().patience_s(job, service_s)
-        spread = self.state.predictor.lengths.spread(job.forecast)
-        spare_s = (1 - MARGIN) * job.deadline_s - (1 + PADDING * spread) * service_s
+            allowed_s = job.last_chance_at - job.task.accepted_at
+            spare_s = max(allowed_s - padded_s, LEAST_PATIENCE * allowed_s)
+            return min(super().patience_s(job, service_s), spare_s)
+        spare_s = (1 - MARGIN) * job.deadline_s - padded_s
         doubt = 1 + COLD_DOUBT * self.state.backlog.inexperience
         return max(spare_s / doubt, LEAST_PATIENCE * job.deadline_s)
 

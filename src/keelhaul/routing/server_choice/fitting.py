@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from keelhaul.config.permitted import permitted_ranks
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion, Failure
-from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Run, Step
@@ -31,6 +31,8 @@ LEAST_GROWTH = 1.1
 DEFAULT_GROWTH = 4
 MOST_DEFAULT_TOKENS = 1 << 18
 MAX_RESTARTS = 3
+# After this many failed attempts, a step that has lacked room spends the rest where there is most.
+ROOMIEST_AFTER = 2
 # A request that is rejected for no stated limit is tried with less, down to this `max_tokens`.
 LEAST_GUESSED_TOKENS = 256
 # If a server's cache stays full for this long with no other request of ours in it, it is too small
@@ -47,6 +49,10 @@ def room(step: Step, model: ModelState) -> int:
     """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
     if model in step.fits:
         return step.fits[model].room
+    if step.job.task.is_live:
+        # A refusal comes before any text and can be mended, whereas a cut ends the job.
+        least_tokens = step.prompt_chars // MOST_CHARS_PER_TOKEN + TEMPLATE_TOKENS
+        return model.config.context_tokens - least_tokens
     return model.config.context_tokens - _estimated_prompt_tokens(step, model)
 
 
@@ -80,44 +86,79 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
     ]
 
 
+def fits_all(prompt_chars: float, wanted: int, models: Sequence[ModelState]) -> bool:
+    """Most steps fit every model, even if each character were a token."""
+    most_tokens = prompt_chars + TEMPLATE_TOKENS + wanted
+    return all(model.config.context_tokens >= most_tokens for model in models)
+
+
 def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
-    """The allowed models that are unlikely to cut the output short, or else the roomiest."""
-    wanted, limits = step.wanted_tokens, {}
-    if not (step.fits or step.barred or step.request.is_restricted):
-        # Most steps fit every model, even if each character were a token.
-        most_tokens = step.prompt_chars + TEMPLATE_TOKENS + wanted
-        for model in models:
-            if model.config.context_tokens < most_tokens:
-                break
-        else:
-            return dict.fromkeys(models, wanted)
+    """The allowed models that are unlikely to cut the output short, or else the roomiest.
+
+    If none of those has a healthy server, any that has one and room for the usual output is added.
+    """
+    is_plain = not (step.fits or step.barred or step.request.is_restricted)
+    if is_plain and fits_all(step.prompt_chars, step.wanted_tokens, models):
+        return dict.fromkeys(models, step.wanted_tokens)
     allowed = allowed_models(step, models)
-    for model in allowed:
-        tokens = room(step, model)
-        if tokens >= wanted:
-            limits[model] = wanted
-        elif tokens >= ROOM_MARGIN * step.tokens:
-            limits[model] = tokens
-    if limits or not allowed:
-        return limits
-    largest = max(model.config.context_tokens for model in allowed)
-    # An estimate of no room at all may be wrong, so the request is sent and the server decides.
-    last_resort = min(max(largest // 16, 1), wanted)
-    return {
-        model: tokens if (tokens := room(step, model)) >= 1 else last_resort
-        for model in allowed
-        if model.config.context_tokens == largest
-    }
+    ample = step.wanted_tokens
+    if not _needs_most_room(step):
+        ample = min(ample, math.ceil(ROOM_MARGIN * step.tokens))
+    chosen = [model for model in allowed if _likely_room(step, model) >= ample]
+    chosen = chosen or _roomiest(step, allowed)
+    if not any(model.slots for model in chosen):
+        usual = min(step.tokens, step.wanted_tokens)
+        chosen = [m for m in allowed if m in chosen or (m.slots and _likely_room(step, m) >= usual)]
+    return {model: _limit(step, model) for model in chosen}
+
+
+def possible(step: Step, models: Sequence[ModelState]) -> MaxTokens:
+    """The allowed models that may have room, if the step can afford to find out."""
+    if _needs_most_room(step):
+        return suitable(step, models)
+    return {m: _limit(step, m) for m in allowed_models(step, models) if room(step, m) >= 1}
+
+
+def _needs_most_room(step: Step) -> bool:
+    return step.job.task.is_live or (bool(step.fits) and step.spent >= ROOMIEST_AFTER)
+
+
+def _likely_room(step: Step, model: ModelState) -> int:
+    if step.job.task.is_live and model not in step.fits:
+        return model.config.context_tokens - _ample_prompt_tokens(step, model)
+    return room(step, model)
+
+
+def _roomiest(step: Step, models: list[ModelState]) -> list[ModelState]:
+    def size(model: ModelState) -> float:
+        stated = [step.stated[s.url].room(0) for s in model.servers if s.url in step.stated]
+        return min(max(stated, default=math.inf), model.config.context_tokens)
+
+    largest = max(map(size, models), default=0)
+    return [model for model in models if size(model) == largest]
+
+
+def _limit(step: Step, model: ModelState) -> int:
+    if (tokens := room(step, model)) < 1:
+        # An estimate of no room at all may be wrong, so the request is sent and the server decides.
+        tokens = max(model.config.context_tokens // 16, 1)
+    return min(tokens, step.wanted_tokens)
+
+
+def profile_for(step: Step, model: ModelState, url: str) -> ServerProfile:
+    """What the server has shown to this step, or else to others."""
+    return step.stated.get(url) or model.profiles[url]
 
 
 def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
     """The model's `max_tokens`, within the limits that this server has shown to earlier steps.
 
     If those leave the step too little room, it asks regardless, and the server has the last word.
+    So does a live step, which could not recover from a limit that was wrong.
     """
     model = choice.model
     profile = model.profiles[server.url]
-    if profile.room(0) == math.inf or model in step.fits:
+    if profile.room(0) == math.inf or model in step.fits or step.job.task.is_live:
         return choice.max_tokens
     tokens = profile.room(_ample_prompt_tokens(step, model))
     return int(tokens) if 1 <= tokens < choice.max_tokens else choice.max_tokens
@@ -135,6 +176,13 @@ def note_accepted(run: Run, completion: Completion) -> None:
         profile.context_tokens = profile.most_output_tokens = math.inf
     if fit is None:
         return
+    for url in model.config.servers if run.step.stated else ():
+        # Other steps get a stated limit only now that this one has succeeded within it.
+        stated = run.step.stated.get(url)
+        if stated is not None and run.max_tokens <= stated.room(prompt_tokens or 0):
+            shared = model.profiles[url]
+            shared.context_tokens = stated.context_tokens
+            shared.most_output_tokens = stated.most_output_tokens
     prompt_tokens = prompt_tokens or _ample_prompt_tokens(run.step, model)
     if prompt_tokens + fit.refused_tokens < model.config.context_tokens:
         for refuser in fit.unexplained:
@@ -206,7 +254,8 @@ def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> N
         _ask_for_more(run, failure.cut_tokens, failure.prompt_tokens, fit)
     if min(fit.room, step.wanted_tokens) <= LEAST_GROWTH * fit.cut_tokens:
         _give_up_on_server(run, fit)
-    if not fit.cut_tokens and model.profiles[run.server].room(0) >= model.config.context_tokens:
+    shown = profile_for(step, model, run.server).room(0)
+    if not fit.cut_tokens and shown >= model.config.context_tokens:
         _share_refusal(step, fit, model.config.context_tokens, models)
 
 
@@ -222,9 +271,12 @@ def _share_refusal(step: Step, fit: Fit, context_tokens: int, models: Sequence[M
 
 def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
     step, model = run.step, run.choice.model
-    profile = model.profiles[run.server]
-    profile.context_tokens = failure.context_tokens or profile.context_tokens
-    profile.most_output_tokens = failure.most_output_tokens or profile.most_output_tokens
+    profile = profile_for(step, model, run.server)
+    if failure.context_tokens or failure.most_output_tokens:
+        step.stated[run.server] = profile = ServerProfile(
+            failure.context_tokens or profile.context_tokens,
+            failure.most_output_tokens or profile.most_output_tokens,
+        )
     fit.refusals += 1
     fit.refused_tokens = min(fit.refused_tokens, run.max_tokens)
     if failure.context_tokens and failure.prompt_tokens:
@@ -239,13 +291,17 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
         fit.room = int(stated)
         return
     if stated == math.inf:
-        fit.unexplained.append(profile)
+        fit.unexplained.append(model.profiles[run.server])
     if fit.cut_tokens:
         fit.room = (fit.cut_tokens + run.max_tokens) // 2
     elif fit.refusals == 1:
         # Most often the estimate was only a little low.
         error = _ample_prompt_tokens(step, model) - _estimated_prompt_tokens(step, model)
         fit.room = max(run.max_tokens - error, run.max_tokens // 2)
+        estimated = model.config.context_tokens - _ample_prompt_tokens(step, model)
+        if step.job.task.is_live and estimated >= 1:
+            # It had asked for more than the estimate.
+            fit.room = min(fit.room, estimated)
     else:
         fit.room = run.max_tokens // 2 ** min(fit.refusals - 1, 3)
 
@@ -268,8 +324,8 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
 def _give_up_on_server(run: Run, fit: Fit) -> None:
     """Rules the server out for the step, and its model too unless the others may have more room."""
     step, model = run.step, run.choice.model
-    shown = model.profiles[run.server].room(0)
-    no_larger = [server for server in model.servers if model.profiles[server.url].room(0) <= shown]
+    shown = profile_for(step, model, run.server).room(0)
+    no_larger = [s for s in model.servers if profile_for(step, model, s.url).room(0) <= shown]
     has_other = model.slots > sum(server.counted_slots for server in no_larger)
     if has_other and shown < model.config.context_tokens and fit.restarts < MAX_RESTARTS:
         step.avoided.update(dict.fromkeys(no_larger, math.inf))

@@ -1,9 +1,13 @@
 """What failures show about servers: does this server fail everyone, or this job everywhere?"""
 
-import math
-
 from keelhaul.routing.interface import Failure, Fault, Probe
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, Loss
+from keelhaul.routing.pool.crashes import (
+    CRASH_WINDOW_S,
+    ISOLATING_CRASHES,
+    Loss,
+    is_past,
+    suspected_s,
+)
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import SILENCE_S, Run, Step
 from keelhaul.routing.state import RouterState
@@ -28,10 +32,14 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         server.probe_at = now
     if fault is Fault.OVERLOADED and failure.retry_after_s:
         server.throttle(now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S), failure)
+    has_served_since = server.breaker.worked_at > step.first_setback_at
+    if fault is Fault.OVERLOADED and has_served_since:
+        # A hosted model always says this to a request that is larger than its limit for a minute.
+        return
     if fault in (Fault.OVERLOADED, Fault.UNREACHABLE, Fault.WRONG_MODEL):
-        # These faults cannot be the request's doing, so each one counts, even from the same job.
+        # These faults are seldom the request's doing, so each one counts, even from the same job.
         server.strike(now, run, failure, state.rng, witness=object())
-    elif server.breaker.worked_at > step.first_setback_at and not run.has_crashed:
+    elif has_served_since and not run.has_crashed:
         # The server has served another request since this step began to fail.
         step.fails_everywhere = True
         for other in step.avoided:
@@ -66,11 +74,15 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
             run.has_crashed = True
             losses[run.step.original or run.step] = _loss(run, run.last_heard_at or run.started_at)
     suspects = [step for step in losses if step.job.step is step]
-    is_alone = sum(bool(step.crashes) for step in suspects) <= 1
+    cleared = {s for s in suspects if is_past(s.crashes, losses[s].age_s, losses[s].streamed_chars)}
+    repeaters = {step for step in suspects if step.crashes} - cleared
     for step in suspects:
-        losses[step].alone = is_alone
+        # Where only this step had met a crash before, it may just have got further this time.
+        losses[step].alone = repeaters <= {step}
         step.crashes.append(losses[step])
-        step.suspected_until = math.inf
+        step.suspected_until = now + suspected_s(step.crashes)
+        if len(step.crashes) >= ISOLATING_CRASHES:
+            step.needs_life_after = max(step.needs_life_after, losses[step].at)
         step.avoided.setdefault(server, now)
     return suspects
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection
 
+from keelhaul.routing.pool.breaker import LONGEST_CANARY_S
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Step
@@ -29,22 +30,29 @@ class Canaries:
         else:
             return None
         for server in servers:
-            is_resting = server.throttled_until or server.degraded_until
-            if is_resting or not server.has_free_slot or not server.may_host(now, step):
+            if server.is_resting or not server.has_free_slot or not server.may_host(now, step):
                 continue
             if now >= server.breaker.canary_at and not server.healthy:
                 server.breaker.canary_at = math.inf
                 return server
-            if server.down_at is None and _may_try_early(step, server, choice):
+            if server.down_at is None and _may_try_early(now, step, server, choice):
                 return server
         return None
 
 
-def _may_try_early(step: Step, server: Server, choice: Choice | None) -> bool:
+def _may_try_early(now: float, step: Step, server: Server, choice: Choice | None) -> bool:
     """Bad jobs can trip a good server's breaker, so others may try it before that is due."""
     breaker = server.breaker
     if not breaker.tripped or step.runs:
         return False
     if breaker.is_untested_by(step.job.tenant) and (choice is None or not server.runs):
         return True
-    return choice is None and not step.awaits_recovery and not breaker.turns_work_away
+    if choice is not None or step.awaits_recovery:
+        return False
+    if not breaker.turns_work_away:
+        return True
+    # The steps that it has turned away would otherwise take every turn, and may be the cause.
+    if step.setbacks or now - breaker.newcomer_at < LONGEST_CANARY_S:
+        return False
+    breaker.newcomer_at = now
+    return True
