@@ -25,9 +25,9 @@ class End:
     def __init__(self, number, ports, secret):
         self.abandoned = asyncio.Event()
         self.calls = Calls(self.serve)
-        self.addresses = other = {1 - number: ("127.0.0.1", ports[1 - number])}
+        self.addresses = other = {1 - number: (("127.0.0.1", ports[1 - number]),)}
         greeting = f"private greeting {number}".encode()
-        self.mesh = Mesh(lambda: other, greeting, Security(lambda: [secret]), self)
+        self.mesh = Mesh(lambda: other, lambda: greeting, Security(lambda: [secret]), self)
         self.task = asyncio.create_task(self.mesh.run("127.0.0.1", ports[number]))
 
     async def serve(self, raw):
@@ -41,8 +41,8 @@ class End:
                 self.abandoned.set()
         return text.upper()
 
-    def identify(self, greeting):
-        return int(greeting[-1:])
+    def identify(self, link):
+        return int(link.greeting[-1:])
 
     def received(self, link, message):
         self.calls.received(link, msgspec.msgpack.decode(message, type=CallMessage))
@@ -133,7 +133,7 @@ async def test_a_crowd_at_the_port_is_bounded_and_the_oldest_goes(has_tls, tmp_p
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(*self_signed(tmp_path))
     (port,) = free_ports(1)
-    mesh = Mesh(dict, b"", Security(lambda: [SECRET], tls), Mock())
+    mesh = Mesh(dict, bytes, Security(lambda: [SECRET], tls), Mock())
     running = asyncio.create_task(mesh.run("127.0.0.1", port))
     await asyncio.sleep(0.05)
     crowd = [await asyncio.open_connection("127.0.0.1", port) for _ in range(10)]

@@ -22,10 +22,23 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     help="Trust this disk as current, for this start. If it is not, jobs can be lost. "
     "Older copies of it must never be started again.",
 )
+@click.option(
+    "--abandon-missing-jobs",
+    "abandon",
+    is_flag=True,
+    help="Go on without the ended jobs that this node lacks and no node in reach has. "
+    "They are lost, and so are any deletions among them.",
+)
 @worker_option
 @workers_option
 def command(
-    config: Path, name: str, data: Path, vouch: bool, worker: int, workers: int | None
+    config: Path,
+    name: str,
+    data: Path,
+    vouch: bool,
+    abandon: bool,
+    worker: int,
+    workers: int | None,
 ) -> None:
     """Run one node in the foreground.
 
@@ -36,6 +49,8 @@ def command(
         from keelhaul.runtime.node_process import NodeProcess, Removed
 
         try:
-            NodeProcess(config, name, data, vouch=vouch, worker=worker, workers=workers).run()
+            NodeProcess(
+                config, name, data, vouch=vouch, abandon=abandon, worker=worker, workers=workers
+            ).run()
         except Removed as notice:
             click.echo(notice, err=True)

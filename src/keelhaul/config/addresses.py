@@ -10,6 +10,9 @@ _WILDCARDS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 def api_url(config: Config, node: Node) -> str:
     host, port = split_address(node.api)
+    if host in _WILDCARDS:
+        # It listens on every interface of the machine that its peer address names.
+        host = split_address(node.peer)[0]
     return f"{'https' if config.tls else 'http'}://{join_address(_WILDCARDS.get(host, host), port)}"
 
 

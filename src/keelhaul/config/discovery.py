@@ -1,8 +1,11 @@
 """Servers that a model gets from a file or a DNS name, beside those that the settings list."""
 
+import asyncio
 import logging
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from concurrent import futures
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -11,9 +14,14 @@ from msgspec.structs import replace
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_server_url
 from keelhaul.config.schema import Config, Model
+from keelhaul.eventloop.lookups import on_own_thread, resolve
 
 _log = logging.getLogger(__name__)
 _Reader = Callable[[str], list[str]]
+
+
+class _NoServers(Exception):
+    """The name server says that the name has no address, as when a model is scaled to zero."""
 
 
 class Discovery:
@@ -24,19 +32,25 @@ class Discovery:
         self._errors: dict[str, str] = {}
         self._found: dict[str, frozenset[str]] = {}
         self._last_read: dict[str, frozenset[str]] = {}
+        # Each source is read on a thread of its own, so that one which hangs holds up no other.
+        self._reads: dict[str, futures.Future[list[str]]] = {}
 
-    def refresh(self, config: Config) -> None:
-        """Read every source. This blocks."""
-        for source, read in _sources(config).items():
-            self._read(source, read)
+    def refresh(self, config: Config, within_s: float | None = None) -> None:
+        """Read every source. This blocks, and what takes longer is left to a later call."""
+        futures.wait(self._start(_sources(config)), within_s)
+        self._collect()
 
-    def read_new_sources(self, old: Config, new: Config) -> None:
-        """Read the sources that only `new` names. This blocks."""
+    async def read_again(self, config: Config, within_s: float) -> None:
+        """As `refresh`, on an event loop."""
+        await self._read(_sources(config), within_s)
+
+    async def read_new_sources(self, old: Config, new: Config, within_s: float) -> None:
+        """Read the sources that only `new` names."""
         known = _sources(old)
-        for source, read in _sources(new).items():
-            if source not in known:
-                self._found[source] = self._last_read[source] = frozenset()
-                self._read(source, read)
+        added = {source: read for source, read in _sources(new).items() if source not in known}
+        for source in added:
+            self._found[source] = self._last_read[source] = frozenset()
+        await self._read(added, within_s)
 
     def errors(self, config: Config) -> dict[str, str]:
         """By model: why one of its sources could not be read the last time."""
@@ -49,26 +63,48 @@ class Discovery:
 
     def apply(self, config: Config) -> Config:
         """`config` with the servers that were found. Each goes to the first model that has it."""
-        taken = {url for model in config.models for url in model.servers}
+        taken = {url.rstrip("/") for model in config.models for url in model.servers}
         models = []
         for model in config.models:
-            found = sorted(self._found_for(model) - taken)
-            taken.update(found)
+            found = []
+            for url in sorted(self._found_for(model)):
+                if url.rstrip("/") not in taken:
+                    taken.add(url.rstrip("/"))
+                    found.append(url)
             models.append(replace(model, servers=(*model.servers, *found)) if found else model)
         return replace(config, models=tuple(models))
 
-    def _read(self, source: str, read: _Reader) -> None:
-        try:
-            urls = frozenset(read(source))
-        except (OSError, UnicodeError, ConfigError) as error:
-            if source not in self._errors:
-                _log.error("servers cannot be read", extra={"source": source, "cause": str(error)})
-            self._errors[source] = str(error)
-            return
-        self._errors.pop(source, None)
+    async def _read(self, sources: Mapping[str, _Reader], within_s: float) -> None:
+        if started := self._start(sources):
+            await asyncio.wrap_future(on_own_thread(lambda: futures.wait(started, within_s)))
+        self._collect()
+
+    def _start(self, sources: Mapping[str, _Reader]) -> list[futures.Future[list[str]]]:
+        self._collect()
+        idle = [source for source in sources if source not in self._reads]
+        self._reads |= {source: on_own_thread(partial(sources[source], source)) for source in idle}
+        return [self._reads[source] for source in idle]
+
+    def _collect(self) -> None:
+        for source in [source for source, read in self._reads.items() if read.done()]:
+            try:
+                self._take(source, self._reads.pop(source).result())
+                self._errors.pop(source, None)
+            except _NoServers as error:
+                self._take(source, [])
+                self._note_error(source, str(error))
+            except (OSError, ValueError, ConfigError) as error:
+                self._note_error(source, str(error))
+
+    def _take(self, source: str, urls: list[str]) -> None:
         # A server goes only once it is missing twice, as a file may be read half written.
-        self._found[source] = urls | self._last_read.get(source, frozenset())
-        self._last_read[source] = urls
+        self._found[source] = self._last_read.get(source, frozenset()).union(urls)
+        self._last_read[source] = frozenset(urls)
+
+    def _note_error(self, source: str, cause: str) -> None:
+        if source not in self._errors:
+            _log.error("servers cannot be read", extra={"source": source, "cause": cause})
+        self._errors[source] = cause
 
     def _found_for(self, model: Model) -> set[str]:
         sources = filter(None, (model.servers_file, model.servers_dns))
@@ -95,8 +131,12 @@ def _read_file(path: str) -> list[str]:
 def _resolve(url: str) -> list[str]:
     parts = urlsplit(url)
     port = parts.port or 80
-    answers = socket.getaddrinfo(parts.hostname, port, type=socket.SOCK_STREAM)
+    try:
+        addresses = resolve(parts.hostname or "")
+    except socket.gaierror as error:
+        if error.errno in (socket.EAI_NONAME, socket.EAI_NODATA):
+            raise _NoServers(f"{parts.hostname} has no address") from None
+        raise
     # A machine with both kinds of address is one server, and must not get its slots twice.
-    hosts = [f"{answer[4][0]}" for answer in answers if answer[0] == socket.AF_INET]
-    hosts = hosts or [f"[{answer[4][0]}]" for answer in answers]
+    hosts = [each for each in addresses if ":" not in each] or [f"[{each}]" for each in addresses]
     return [parts._replace(netloc=f"{host}:{port}").geturl() for host in hosts]

@@ -20,6 +20,7 @@ MAX_WEIGHT = 1_000_000
 # `keelhaul up` names a folder after each node.
 _NODE_NAME = re.compile(r"\w[\w.-]{0,63}")
 _ADDRESS = re.compile(r"(\[[0-9A-Fa-f:.]+(%[\w.-]+)?\]|[\w.-]+):[0-9]{1,5}", re.ASCII)
+_CLUSTER_ID = re.compile(r"[0-9a-f]{32}")
 _WILDCARDS = ("0.0.0.0", "::")
 _CONTROL = re.compile(r"[\x00-\x1f\x7f]")
 _TAG = re.compile(r"[\w:.-]+")
@@ -92,6 +93,9 @@ def _check_cluster(config: Config) -> None:
     for name, count in ("workers", cluster.workers), ("partitions", cluster.partitions):
         holds = count is None or 1 <= count <= MAX_WORKERS
         _require(holds, f"cluster.{name}", f"must be from 1 to {MAX_WORKERS}")
+    if cluster.id is not None:
+        cause = "must be the 32 hex digits that a node logs as `cluster` when it starts"
+        _require(bool(_CLUSTER_ID.fullmatch(cluster.id)), "cluster.id", cause)
     if cluster.secret is not None:
         _require(cluster.secret != (), "cluster.secret", "must not be an empty list")
         holds = min(map(len, cluster.secrets)) >= MIN_SECRET_CHARS

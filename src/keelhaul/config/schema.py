@@ -19,6 +19,8 @@ class Cluster(Section, frozen=True):
     workers: int | None = None
     # 1 to 16, fixed when the cluster forms. Default: sized to the pool, or to `workers`.
     partitions: int | None = None
+    # The id of the existing cluster. With it, nodes never form a new one.
+    id: str | None = None
 
     @property
     def secrets(self) -> tuple[str, ...]:

@@ -1,28 +1,46 @@
-"""Where this machine reaches each member of the cluster."""
+"""Where a machine reaches each member of the cluster."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Sequence
+from typing import Self
 
-from keelhaul.config.schema import Config
+import msgspec
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Config, split_address
+from keelhaul.consensus.epochs import epoch_of
+from keelhaul.membership.identity import Identity
 
 
-class AddressBook:
-    """The file's address for a node wins, since editing it is how a machine is replaced.
+class AddressBook(msgspec.Struct, frozen=True, array_like=True):
+    """The members of one membership, as one node knows them."""
 
-    But a node that has left since the file was read may have come back at another address.
-    """
+    # The membership's epoch and version. A restore may lower the version, but raises the epoch.
+    age: tuple[int, int] = (-1, -1)
+    # Peer addresses by name. They are empty where none is known.
+    peers: dict[str, str] = {}
+    # The names that have left the cluster and been added again, perhaps on another machine.
+    returned: frozenset[str] = frozenset()
 
-    def __init__(self, config: Callable[[], Config]) -> None:
-        self._config = config
-        self._read: Config | None = None
-        self._listed: dict[str, str] = {}
-        self._members: set[str] = set()
+    @classmethod
+    def of(cls, identity: Identity, config: Config) -> Self:
+        epoch = epoch_of(identity.forks[-1].term) if identity.forks else 0
+        saved = cls((epoch, identity.current.version), identity.peers, identity.returned)
+        first = {name: addresses[0] for name, addresses in saved.addresses(config).items()}
+        return replace(saved, peers=saved.peers | first)
 
-    def addresses(self, members: Mapping[str, str]) -> dict[str, str]:
-        """`members` has the peer addresses that the cluster recorded. Those may be empty."""
-        if (config := self._config()) is not self._read:
-            self._read, self._listed = config, {node.name: node.peer for node in config.nodes}
-        for name in self._members - members.keys():
-            self._listed.pop(name, None)
-        self._members = set(members)
-        found = {name: self._listed.get(name, peer) for name, peer in members.items()}
-        return {name: peer for name, peer in found.items() if peer}
+    def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
+        """For each member that has any, the peer addresses to try in turn.
+
+        The file's wins, since editing it is how a machine is replaced. But a file may just as well
+        be older than a name's return, so such a name is looked for at both.
+        """
+        listed, found = {node.name: node.peer for node in config.nodes}, {}
+        for name, recorded in self.peers.items():
+            both = recorded if name in self.returned else "", listed.get(name, recorded)
+            if known := tuple(dict.fromkeys(filter(None, both))):
+                found[name] = known
+        return found
+
+
+def at_partition(addresses: Sequence[str], partition: int) -> tuple[tuple[str, int], ...]:
+    return tuple((host, port + partition) for host, port in map(split_address, addresses))

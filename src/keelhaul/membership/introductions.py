@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from keelhaul.config.schema import Config, split_address
 from keelhaul.membership.identity import Identity, encode_greeting, peer_security, read_greeting
 from keelhaul.peers.link import Link
-from keelhaul.peers.mesh import Mesh, Unwelcome
+from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
 
 POLL_S = 0.05
 # A greeting older than this no longer shows that its node is in reach.
@@ -18,13 +18,16 @@ class Introductions:
 
     def __init__(
         self,
-        own: Identity,
+        own: Callable[[], Identity],
         config: Callable[[], Config],
         addresses: Callable[[], Mapping[str, str]],
-        on_greeting: Callable[[Identity], None] = lambda peer: None,
+        on_greeting: Callable[[Identity, Link], None] = lambda peer, link: None,
     ) -> None:
         """`addresses` gives the peer address of each node to dial, by name."""
-        self.mesh = Mesh(self._numbered, encode_greeting(own, 0), peer_security(config), self)
+        security = peer_security(config)
+        self.mesh = Mesh(self._numbered, lambda: encode_greeting(own(), 0), security, self)
+        # The nodes that have answered at their own address, each with its process's token.
+        self.answered: dict[str, tuple[Identity, bytes]] = {}
         self._addresses = addresses
         self._on_greeting = on_greeting
         self._heard: dict[str, tuple[float, Identity]] = {}
@@ -35,6 +38,10 @@ class Introductions:
         since = asyncio.get_running_loop().time() - _FRESH_S
         return {name: peer for name, (at, peer) in self._heard.items() if at > since}
 
+    @property
+    def has_heard_all(self) -> bool:
+        return bool(self._addresses()) and self._addresses().keys() <= self.heard.keys()
+
     def refusals(self) -> str:
         """Why nodes could not be greeted, as clauses to append to a sentence."""
         causes = self.mesh.refusals
@@ -42,23 +49,27 @@ class Introductions:
             f"; {name}: {causes[n]}" for n, name in enumerate(self._addresses()) if causes.get(n)
         )
 
-    async def gather(self, within_s: float, *, listening_at: str | None = None) -> None:
-        """Return once every address has answered, or the time is up."""
-        mesh = self.mesh
-        work = mesh.dial() if listening_at is None else mesh.run(*split_address(listening_at))
-        until = asyncio.get_running_loop().time() + within_s
+    async def gather(self, within_s: float) -> None:
+        """Dial until each node has answered at its address, or the time is up."""
+        now = asyncio.get_running_loop().time
+        until = now() + within_s
         async with asyncio.TaskGroup() as tasks:
-            greeting = tasks.create_task(work)
-            while asyncio.get_running_loop().time() < until:
+            greeting = tasks.create_task(self.mesh.dial())
+            while now() < until and self._addresses().keys() - self.answered.keys():
                 await asyncio.sleep(POLL_S)
-                if self._addresses() and self._addresses().keys() <= self.heard.keys():
-                    break
             greeting.cancel()
 
-    def identify(self, greeting: bytes) -> int:
-        peer = read_greeting(greeting).identity
-        self._heard[peer.name] = asyncio.get_running_loop().time(), peer
-        self._on_greeting(peer)
+    def identify(self, link: Link) -> int:
+        hello = read_greeting(link.greeting)
+        peer = hello.identity
+        if hello.partition == 0:
+            self._heard[peer.name] = asyncio.get_running_loop().time(), peer
+            self._on_greeting(peer, link)
+        if link.address is not None:
+            address = self._addresses().get(peer.name)
+            if hello.partition or address is None or split_address(address) != link.address:
+                raise Unwelcome(hello.describe())
+            self.answered[peer.name] = peer, link.token
         raise Unwelcome("")
 
     def connected(self, peer: int, link: Link) -> None:
@@ -70,5 +81,5 @@ class Introductions:
     def disconnected(self, link: Link) -> None:
         """Never called, since no connection is kept."""
 
-    def _numbered(self) -> dict[int, tuple[str, int]]:
-        return dict(enumerate(map(split_address, self._addresses().values())))
+    def _numbered(self) -> dict[int, Addresses]:
+        return {n: (split_address(peer),) for n, peer in enumerate(self._addresses().values())}

@@ -10,6 +10,7 @@ import msgspec
 
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Order, Orders, Profile
+from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Unwelcome
@@ -28,9 +29,12 @@ class Guest(msgspec.Struct, frozen=True):
 
 
 class Members(msgspec.Struct, array_like=True, tag=33):
-    """Peer addresses by name. After a change of membership, a guest's file is out of date."""
+    """A node's view of the cluster. After a change of membership, a guest's file is out of date."""
 
-    peers: dict[str, str]
+    book: AddressBook
+    # These two are about that node, for its own workers.
+    is_leaving: bool
+    dispute: str
 
 
 def read_guest(greeting: bytes) -> Guest | None:
@@ -52,6 +56,8 @@ class Guests:
         pump: Callable[[], None],
     ) -> None:
         self.links: dict[Link, Guest] = {}
+        # This process is no guest of its own partition, but is one of the other nodes'.
+        self.tell_own_process: Callable[[Members], None] = lambda members: None
         self._layout = layout
         self._partition = partition
         self._leader = leader
@@ -59,7 +65,7 @@ class Guests:
         self._pump = pump
         self._numbers = itertools.count(-1, -1)
         self._by_number: dict[int, Link] = {}
-        self._members = Members({})
+        self._members: Members | None = None
 
     def identify(self, guest: Guest) -> int:
         self._layout.require_same(guest.layout or self._layout)
@@ -70,7 +76,8 @@ class Guests:
     def connected(self, number: int, link: Link) -> None:
         self.links[link] = guest = msgspec.msgpack.decode(link.greeting, type=Guest)
         self._by_number[number] = link
-        link.write(_encode(self._members))
+        if self._members is not None:
+            link.write(_encode(self._members))
         if guest.has_executor:
             self._leader.executors.connected(number)
             self._pump()
@@ -88,11 +95,12 @@ class Guests:
         if (link := self._by_number.get(number)) is not None:
             link.write(_encode(Orders(orders)))
 
-    def tell_members(self, peers: dict[str, str]) -> None:
-        if peers != self._members.peers:
-            self._members = Members(peers)
+    def tell_members(self, members: Members) -> None:
+        if members != self._members:
+            self._members = members
+            self.tell_own_process(members)
             for link in self.links:
-                link.write(_encode(self._members))
+                link.write(_encode(members))
 
     def executors(self, machine: str | None) -> list[Link]:
         """Those of one machine, or of all."""

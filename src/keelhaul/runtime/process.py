@@ -6,8 +6,8 @@ import os
 import resource
 import signal
 import sys
+import threading
 from abc import ABC, abstractmethod
-from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -19,14 +19,15 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
+from keelhaul.eventloop.lookups import on_own_thread
 from keelhaul.eventloop.sockets import bind
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import CannotStart, ClusterLayout
-from keelhaul.runtime import tracing
+from keelhaul.runtime import signals, tracing
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.service import NodeService
-from keelhaul.runtime.siblings import Siblings, exit_with_parent
+from keelhaul.runtime.siblings import Siblings, follow_parent
 from keelhaul.runtime.worker import Worker
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.logs import configure_logging
@@ -38,6 +39,8 @@ _DRAIN_S = 22.0
 _FINISH_S = 26.0
 # What is left after that for peers to witness the stop.
 _WITNESS_S = 2.0
+# Whatever hangs, be it a disk or another worker, the process ends after this long.
+_EXIT_S = 29.0
 _DISCOVER_S = 2.0
 
 
@@ -49,7 +52,7 @@ class Process(ABC):
         # The file's settings in force. The service has them with the discovered servers added.
         self._settings = config
         self._discovery = Discovery()
-        self._discovery.refresh(config)
+        self._discovery.refresh(config, _DISCOVER_S)
         config = self._discovery.apply(config)
         self.service = NodeService(own.name, config, is_runner=profile.is_runner)
         self._file = file
@@ -58,6 +61,7 @@ class Process(ABC):
         self._workers = workers or config.cluster.workers or self.count_workers(config)
         self._siblings = Siblings(first=profile.worker == 0)
         self._stop = asyncio.Event()
+        self._starts_again = False
         self._reload_wanted = asyncio.Event()
 
     @abstractmethod
@@ -84,8 +88,6 @@ class Process(ABC):
         name, number = self._own.name, self._profile.worker
         if number == 0:
             _check_api_is_free(self._own.api)
-        else:
-            exit_with_parent()
         configure_logging(f"{name}/{number}" if number else name)
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -93,19 +95,47 @@ class Process(ABC):
         # A disk thread that has finished waits as long to say so.
         sys.setswitchinterval(0.0002)
         uvloop.run(self._run())
+        signals.handle_without_loop()
         if spans := tracing.spans():
             spans.close()
+        self._start_again_if_wanted()
 
-    def stop(self) -> None:
+    def stop(self, *, and_start_again: bool = False) -> None:
         """Stops the process as SIGTERM would."""
-        self._stop.set()
+        if not self._stop.is_set():
+            self._starts_again = and_start_again
+            self._stop.set()
+            last_resort = threading.Timer(_EXIT_S, self._end_now)
+            last_resort.daemon = True
+            last_resort.start()
+
+    def _terminate(self) -> None:
+        if self._profile.worker and not self._stop.is_set():
+            # The workers stop together, whichever of them was told to.
+            os.kill(os.getppid(), signal.SIGTERM)
+        self.stop()
+        self._starts_again = False
+
+    def _end_now(self) -> None:
+        """To the other nodes this is a crash, which loses nothing."""
+        _log.error("the process did not stop in time, and ends at once")
+        self._siblings.kill()
+        self._start_again_if_wanted()
+        os._exit(0)
+
+    def _start_again_if_wanted(self) -> None:
+        if self._starts_again:
+            with signals.held_back():
+                os.execv(sys.executable, sys.orig_argv)
 
     async def _run(self) -> None:
         loop, service = asyncio.get_running_loop(), self.service
         loop.set_exception_handler(handle_loop_error)
-        loop.add_signal_handler(signal.SIGTERM, self._stop.set)
-        loop.add_signal_handler(signal.SIGINT, self._stop.set)
+        loop.add_signal_handler(signal.SIGTERM, self._terminate)
+        loop.add_signal_handler(signal.SIGINT, self._terminate)
         loop.add_signal_handler(signal.SIGHUP, self._reload_wanted.set)
+        if self._profile.worker:
+            follow_parent(self.stop)
         await self._reload()
         tls = api_context(lambda: service.config)
         api = await start_api(service, self._own.api, reuse_port=True, tls=tls)
@@ -145,18 +175,18 @@ class Process(ABC):
         if worker is not None:
             await worker.hand_over()
         await draining
-        await siblings.meet()
+        await siblings.meet(until - _WITNESS_S)
         closing = asyncio.create_task(api.stop())
         if worker is not None:
             for partition in worker.partitions.values():
                 partition.path.end_waits()
             await worker.finish_steps(until)
         await closing
-        await siblings.meet()
+        await siblings.meet(until + _WITNESS_S / 2)
+        last = until + _WITNESS_S
         if worker is not None:
-            last = until + _WITNESS_S
             await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
-        await siblings.wait()
+        await siblings.wait(last + _WITNESS_S / 4)
 
     async def _reload_on_signal(self) -> None:
         while await self._reload_wanted.wait():
@@ -169,18 +199,16 @@ class Process(ABC):
     async def _reload(self) -> bool:
         try:
             # A file of many servers takes long enough to read to cost a leader its lead.
-            config = await asyncio.to_thread(load_config, self._file)
+            config = await asyncio.wrap_future(on_own_thread(lambda: load_config(self._file)))
             self.check(config)
             settings = take_reloadable(self._settings, config, self._own)
-        except (ConfigError, CannotStart) as error:
+        except (ConfigError, CannotStart, OSError) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
             return False
-        self._siblings.signal(signal.SIGHUP)
+        self._siblings.reload()
         # A model must not be left without servers meanwhile, but a slow name server must not hold
         # up the other settings for long either.
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_DISCOVER_S):
-                await asyncio.to_thread(self._discovery.read_new_sources, self._settings, settings)
+        await self._discovery.read_new_sources(self._settings, settings, _DISCOVER_S)
         self._settings = settings
         self._configure(self._discovery.apply(settings))
         return True
@@ -189,14 +217,14 @@ class Process(ABC):
         while True:
             await asyncio.sleep(_DISCOVER_S)
             if any(model.servers_file or model.servers_dns for model in self._settings.models):
-                await asyncio.to_thread(self._discovery.refresh, self._settings)
+                await self._discovery.read_again(self._settings, _DISCOVER_S / 2)
                 if (config := self._discovery.apply(self._settings)) != self.service.config:
                     counts = {model.name: len(model.servers) for model in config.models}
                     _log.info("the servers changed", extra={"servers": counts})
                     self._configure(config)
             if self.service.worker is not None:
                 self.service.worker.alerts = [
-                    Alert("servers_unreadable", "ticket", f"{cause}. Its last ones stay.", (model,))
+                    Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
                     for model, cause in self._discovery.errors(self._settings).items()
                 ]
 

@@ -37,7 +37,7 @@ class RunnerProcess(Process):
         """Any node of a formed cluster can say what was fixed when it formed."""
         _log.info("waiting for a node of the cluster")
         guest = Guest(self._profile, 0, has_executor=False, layout=None)
-        uplink = Uplink(guest, lambda: self.service.config, lambda node: True, None, _no_report)
+        uplink = Uplink(guest, lambda: self.service.config, None, _no_report)
         async with asyncio.TaskGroup() as tasks:
             dialling = tasks.create_task(uplink.mesh.dial())
             while uplink.layout is None:

@@ -1,15 +1,23 @@
 """A machine's other worker processes, which live and die with the first."""
 
 import asyncio
+import logging
 import os
 import signal
+import subprocess
 import sys
 import threading
+from collections.abc import Callable
+from contextlib import suppress
 
+from keelhaul.eventloop.lookups import on_own_thread
 from keelhaul.membership.identity import CannotStart
+from keelhaul.runtime import signals
 
+_log = logging.getLogger(__name__)
 _BARRIERS = "KEELHAUL_STOP_BARRIERS"
 _MEETINGS = 2
+_POLL_S = 0.02
 
 
 class Siblings:
@@ -21,53 +29,74 @@ class Siblings:
             if first
             else [int(end) for end in os.environ[_BARRIERS].split()]
         )
-        self._processes: list[asyncio.subprocess.Process] = []
+        self._processes: list[subprocess.Popen[bytes]] = []
         self._stopping = False
 
     async def run(self, arguments: list[str]) -> None:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
-        process = await asyncio.create_subprocess_exec(
-            # With -P, no file in the working directory can stand in for a module.
-            *(sys.executable, "-P", "-m", "keelhaul", *arguments),
-            stdin=asyncio.subprocess.PIPE,
-            pass_fds=self._barriers,
-            env=os.environ | {_BARRIERS: " ".join(map(str, self._barriers))},
-            # A reload must not kill a worker that has no handler yet.
-            preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_IGN),
-        )
-        self._processes.append(process)
         if self._stopping:
-            process.terminate()
-        if (code := await process.wait()) and not self._stopping:
+            return
+        # The event loop's own way to start a process would reset the signals.
+        with signals.held_back():
+            process = subprocess.Popen(
+                # With -P, no file in the working directory can stand in for a module.
+                [sys.executable, "-P", "-m", "keelhaul", *arguments],
+                stdin=subprocess.PIPE,
+                pass_fds=self._barriers,
+                env=os.environ | {_BARRIERS: " ".join(map(str, self._barriers))},
+            )
+        self._processes.append(process)
+        code = await asyncio.wrap_future(on_own_thread(process.wait))
+        if self._stopping:
+            return
+        if code:
             raise CannotStart(f"a worker process ended with status {code}")
-        # A signal to the whole process group may reach a worker first.
+        # It got SIGTERM while it was starting.
         signal.raise_signal(signal.SIGTERM)
 
-    def signal(self, number: int) -> None:
+    def reload(self) -> None:
         for process in self._processes:
-            if process.returncode is None:
-                process.send_signal(number)
+            process.send_signal(signal.SIGHUP)
 
     def stop(self) -> None:
         self._stopping = True
-        self.signal(signal.SIGTERM)
+        for process in self._processes:
+            assert process.stdin is not None
+            with suppress(OSError):
+                os.write(process.stdin.fileno(), b".")
 
-    async def meet(self) -> None:
-        """Return once every worker has got this far in stopping."""
+    async def meet(self, until: float) -> None:
+        """Return once every worker has got this far in stopping, or the time is up."""
         reader, writer, *self._barriers = self._barriers
         os.close(writer)
-        await asyncio.to_thread(os.read, reader, 1)
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(until):
+                await asyncio.wrap_future(on_own_thread(lambda: os.read(reader, 1)))
 
-    async def wait(self) -> None:
+    async def wait(self, until: float) -> None:
+        now = asyncio.get_running_loop().time
+        while now() < until and any(process.poll() is None for process in self._processes):
+            await asyncio.sleep(_POLL_S)
+        self.kill()
+
+    def kill(self) -> None:
         for process in self._processes:
-            await process.wait()
+            if process.returncode is None:
+                _log.error("a worker did not stop in time, and is killed")
+                process.kill()
 
 
-def exit_with_parent() -> None:
-    """Standard input is a pipe from worker 0, which closes however that process ends."""
+def follow_parent(stop: Callable[[], None]) -> None:
+    """Standard input is a pipe from worker 0, which closes however that process ends.
+
+    A byte on it says to stop. Unlike a signal, that waits for a worker that is still starting.
+    """
+    loop = asyncio.get_running_loop()
 
     def watch() -> None:
-        os.read(0, 1)
+        while os.read(0, 1):
+            with suppress(RuntimeError):  # The loop has ended already.
+                loop.call_soon_threadsafe(stop)
         os._exit(1)
 
     threading.Thread(target=watch, daemon=True).start()

@@ -1,20 +1,22 @@
 """A process's connections to the nodes' copies of one partition, as their guest."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import msgspec
 
-from keelhaul.config.schema import Config, split_address
+from keelhaul.config.schema import Config
 from keelhaul.gateway.relay import Relay
 from keelhaul.leader.protocol import Notice, Notices, Orders
-from keelhaul.membership.address_book import AddressBook
+from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.peers.calls import CallMessage, Calls
 from keelhaul.peers.link import Link
-from keelhaul.peers.mesh import Mesh, Unwelcome
+from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest, Members
+from keelhaul.telemetry.alerts import Alert
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members).decode
@@ -25,35 +27,74 @@ class Uplink:
         self,
         guest: Guest,
         config: Callable[[], Config],
-        dials: Callable[[str], bool],
         executor: ExecutorHost | None,
         report: Callable[[], Awaitable[Any]],
+        *,
+        is_kept_here: bool = False,
     ) -> None:
-        """`dials` picks nodes by name. `report` answers the only call that a node makes."""
+        """`report` answers the only call that a node makes."""
         # The cluster's layout, as the nodes gave it.
         self.layout: ClusterLayout | None = None
-        self.mesh = Mesh(self._addresses, _encode(guest), peer_security(config), self)
+        self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
         self._calls = Calls(lambda _: report())
         self._guest = guest
+        self._machine = guest.profile.machine
         self._config = config
-        self._dials = dials
         self._executor = executor
-        self._members: dict[str, str] = {}
-        self._address_book = AddressBook(config)
+        self._is_kept_here = is_kept_here
+        # What each node in reach last said, this process's own included, and the newest ever heard.
+        self._told: dict[str, Members] = {}
+        self._newest = AddressBook()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
-        is_runner = guest.profile.is_runner
-        absent = "No node answers." if is_runner else "One of this node's workers does not answer."
-        self.relay = Relay(self._calls, self._serving_links, absent)
+        self.to_others = Relay(self._calls, partial(self._links, is_own=False), "No node answers.")
+        # A node answers its clients itself, so its workers ask only one another.
+        absent = "One of this node's workers does not answer."
+        self.to_own_node = Relay(self._calls, partial(self._links, is_own=True), absent)
 
-    def identify(self, greeting: bytes) -> int:
-        hello = read_greeting(greeting)
+    @property
+    def dispute(self) -> str:
+        """Why this process's own node must serve nothing, if so."""
+        own = self._told.get(self._machine)
+        return own.dispute if own else ""
+
+    @property
+    def is_removed(self) -> bool:
+        """Whether this process's own node says that it is no longer a member."""
+        own = self._told.get(self._machine)
+        return own is not None and self._machine not in own.book.peers
+
+    def alerts(self) -> list[Alert]:
+        return [
+            Alert(
+                "peer_refuses_new_connections",
+                "ticket",
+                f"{self._machine} could not connect to {self._names[number]} again, as after a "
+                f"restart: {cause}. Correct cluster.secret or the certificates, and reload both.",
+                (self._machine, self._names[number]),
+            )
+            for number, cause in self.mesh.probe_refusals.items()
+        ]
+
+    def hear(self, node: str, members: Members) -> None:
+        self._told[node] = members
+        # Nodes may know one member by different addresses, and this process's own node knows best.
+        wins_ties = node == self._machine or self._machine not in self._told
+        if members.book.age > self._newest.age or (
+            wins_ties and members.book.age == self._newest.age
+        ):
+            self._newest = members.book
+
+    def identify(self, link: Link) -> int:
+        hello = read_greeting(link.greeting)
         name, layout = hello.identity.name, hello.identity.layout
         if layout is None:
             raise Unwelcome("")
         (self._guest.layout or layout).require_same(layout)
+        if self._config().cluster.id not in (None, layout.id.hex()):
+            raise Unwelcome("it is not of the cluster that cluster.id names")
         if name not in self._names or hello.partition != self._guest.partition:
-            raise Unwelcome(f"it answers as partition {hello.partition} of node {name}")
+            raise Unwelcome(hello.describe())
         self.layout = layout
         return self._names.index(name)
 
@@ -65,33 +106,50 @@ class Uplink:
             self._executor.senders[self._names[number]] = send
 
     def received(self, link: Link, message: memoryview) -> None:
+        assert link.peer is not None
         decoded = _decode(message)
         if isinstance(decoded, Members):
-            self._members = decoded.peers or self._members
+            self.hear(self._names[link.peer], decoded)
         elif not isinstance(decoded, Orders):
             self._calls.received(link, decoded)
-        elif self._executor is not None and link.peer is not None:
+        elif self._executor is not None:
             self._executor.receive(self._names[link.peer], decoded.orders)
 
     def disconnected(self, link: Link) -> None:
+        assert link.peer is not None
         self._calls.disconnected(link)
-        if self._executor is not None and link.peer is not None:
-            self._executor.disconnected(self._names[link.peer])
+        if (name := self._names[link.peer]) != self._machine:
+            self._told.pop(name, None)
+        if self._executor is not None:
+            self._executor.disconnected(name)
 
-    def _serving_links(self) -> dict[int, Link]:
-        """A node answers its clients itself, so its workers ask only one another."""
-        profile, links = self._guest.profile, self.mesh.outgoing
-        if profile.is_runner:
-            return links
-        return {n: link for n, link in links.items() if self._names[n] == profile.machine}
+    def _links(self, *, is_own: bool) -> dict[int, Link]:
+        links = self.mesh.outgoing.items()
+        return {n: link for n, link in links if (self._names[n] == self._machine) == is_own}
 
-    def _addresses(self) -> dict[int, tuple[str, int]]:
-        listed = {node.name: node.peer for node in self._config().nodes}
+    def _addresses(self) -> dict[int, Addresses]:
         addresses = {}
-        for name, peer in (self._address_book.addresses(self._members) or listed).items():
-            if self._dials(name):
-                if name not in self._names:
-                    self._names.append(name)
-                host, port = split_address(peer)
-                addresses[self._names.index(name)] = host, port + self._guest.partition
+        for name, peers in self._nodes().items():
+            if name not in self._names:
+                self._names.append(name)
+            addresses[self._names.index(name)] = at_partition(peers, self._guest.partition)
         return addresses
+
+    def _nodes(self) -> dict[str, tuple[str, ...]]:
+        """Whom to dial. No one node's word can cut this process off from the others."""
+        config, newest, own = self._config(), self._newest, self._told.get(self._machine)
+        listed: dict[str, tuple[str, ...]] = {node.name: (node.peer,) for node in config.nodes}
+        nodes: dict[str, tuple[str, ...]] = {}
+        # A node needs the others only for its executors, and to pass requests on as it leaves.
+        is_leaving = own is not None and own.is_leaving
+        if self._guest.profile.is_runner or self._executor is not None or is_leaving:
+            # The file may be newer than anything that this process has heard.
+            if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
+                nodes |= listed
+            # The newest ever heard may be of a history that the operator has since given up.
+            in_reach = max((m.book for m in self._told.values()), key=lambda b: b.age, default=None)
+            nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
+        nodes.pop(self._machine, None)
+        if not self._guest.profile.is_runner and not self._is_kept_here:
+            nodes[self._machine] = listed[self._machine]
+        return nodes

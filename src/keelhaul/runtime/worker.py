@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TypeVar, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.api.service import WorkerReport
@@ -24,11 +25,13 @@ from keelhaul.disk.opening import open_worker_disk
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
+from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
-from keelhaul.peers.requests import LearnMembership, Request
+from keelhaul.membership.rivals import Rivals
+from keelhaul.peers.requests import ForLeader, LearnMembership, Read, Request
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
@@ -65,6 +68,7 @@ class Worker:
         self.kept = range(0) if profile.is_runner else own
         self._profile = profile
         self._config = config
+        self._rivals = Rivals(profile.machine)
         self._counters = counters
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(counters)
@@ -97,17 +101,24 @@ class Worker:
             tasks.create_task(self._measure_load())
             for uplink in self.uplinks.values():
                 tasks.create_task(uplink.mesh.dial())
+            if self._profile.worker == 0:
+                tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
                 self._vitals.observe(self._now(), self._config())
                 await next_tick(1.0)
 
-    async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
+    async def keep(
+        self, number: int, data: Path, own: OwnIdentity, *, vouched: bool, abandons_gaps: bool
+    ) -> None:
         """Keep this node's copy of a partition until cancelled."""
+        self._rivals = own.rivals
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
             disk = await asyncio.to_thread(
                 open_worker_disk, folder, own.identity, number, self._now(), vouched=vouched
             )
+            if abandons_gaps:
+                disk.replica.abandon_gaps()
             self.partitions[number] = partition = Partition(
                 own,
                 self.layout,
@@ -120,23 +131,45 @@ class Worker:
                 on_busy=self._batching.stir,
                 tell_partitions=self._tell_partitions,
             )
+            partition.guests.tell_own_process = partial(
+                self.uplinks[number].hear, own.identity.name
+            )
+            partition.condition.dispute = lambda: self.uplinks[0].dispute
             try:
                 await partition.run()
             except* ArchiveDamaged:
                 _log.error("the archive is damaged; copying it again from the other nodes")
             del self.partitions[number]
-            vouched = False
+            vouched = abandons_gaps = False
             set_aside(folder / "archive")
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""
+        if not (wait_s or isinstance(request, ForLeader)):
+            return await self._ask_as_usual(number, request, result, wait_s)
+        uplink, until = self.uplinks[number], self._now() + wait_s
+        if not uplink.is_removed:
+            try:
+                return await self._ask_as_usual(number, request, result, wait_s)
+            except Problem as problem:
+                if problem.code != "unavailable" or not uplink.is_removed:
+                    raise
+        # A removed node hears of no more commits, so it finishes its waits as a runner would.
+        wait_s = max(until - self._now(), 0.0)
+        if isinstance(request, Read):
+            request = replace(request, wait_s=wait_s)
+        return await _pass_on(uplink.to_others, request, result, wait_s)
+
+    async def _ask_as_usual(
+        self, number: int, request: Request, result: type[_T], wait_s: float
+    ) -> _T:
         if (partition := self.partitions.get(number)) is not None:
             return cast(_T, await partition.serve(request))
         if number in self.kept:
             raise unavailable("This node is starting, and waits for its disk.")
-        async with in_time(wait_s + RELAY_S) as doubt:
-            raw = await self.uplinks[number].relay.call(request, doubt)
-        return msgspec.msgpack.decode(raw, type=result)
+        uplink = self.uplinks[number]
+        relay = uplink.to_others if self._profile.is_runner else uplink.to_own_node
+        return await _pass_on(relay, request, result, wait_s)
 
     async def hand_over(self) -> None:
         """Give up leadership, slots and waiting jobs, as far as others can take them."""
@@ -179,7 +212,7 @@ class Worker:
             background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
             is_runner=self._profile.is_runner,
             vitals=self._vitals.report(now),
-            alerts=self.alerts,
+            alerts=[*self.alerts, *self._rivals.alerts(), *self.uplinks[0].alerts()],
         )
         return [report]
 
@@ -200,12 +233,12 @@ class Worker:
 
     def _uplink(self, number: int) -> Uplink:
         profile, executor = self._profile, self.executors.get(number)
-
-        def dials(node: str) -> bool:
-            if node == profile.machine:
-                return number not in self.kept
-            return profile.is_runner or executor is not None
-
         guest = Guest(profile, number, executor is not None, self.layout)
         report: Callable[[], Awaitable[object]] = partial(self.report, number)
-        return Uplink(guest, self._config, dials, executor, report)
+        return Uplink(guest, self._config, executor, report, is_kept_here=number in self.kept)
+
+
+async def _pass_on(relay: Relay, request: Request, result: type[_T], wait_s: float) -> _T:
+    async with in_time(wait_s + RELAY_S) as doubt:
+        raw = await relay.call(request, doubt)
+    return msgspec.msgpack.decode(raw, type=result)

@@ -1,0 +1,136 @@
+"""What a node's folder holds at its top, and whether a node may start on it."""
+
+import logging
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Config
+from keelhaul.consensus.replay import founding_batch
+from keelhaul.membership.identity import (
+    DISK_FORMAT,
+    CannotStart,
+    Identity,
+    check_settings,
+    read_identity,
+    worker_folder,
+)
+from keelhaul.storage import files
+from keelhaul.storage.errors import Damaged
+from keelhaul.storage.log import WriteAheadLog
+
+_log = logging.getLogger(__name__)
+_WORKER = re.compile(r"worker-[0-9]+(\.damaged-[0-9]+)?")
+_DRAFT = re.compile(r"split-[0-9]+")
+# What an empty folder may hold: what file systems put there, and what a waiting node writes.
+_NO_DATA = {"lost+found", ".snapshot", ".zfs", files.LOCK_NAME, "identity", "identity.new"}
+_NAMES_SHOWN = 3
+
+
+def readable_identity(data: Path) -> Identity | None:
+    try:
+        return read_identity(data)
+    except (Damaged, OSError):
+        return None
+
+
+def require_own_or_empty(data: Path) -> None:
+    """Refuses a folder that no node has used, unless it is empty.
+
+    The node's data may lie one level further down, and a new cluster would form beside it.
+    """
+    names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
+    if any(map(_WORKER.fullmatch, names)):
+        return
+    identity = readable_identity(data)
+    if identity is not None and (identity.layout or identity.met):
+        return
+    if others := [name for name in names if name not in _NO_DATA]:
+        shown = ", ".join(others[:_NAMES_SHOWN]) + " and more" * (len(others) > _NAMES_SHOWN)
+        raise CannotStart(
+            f"{data} is neither empty nor a node's folder: it holds {shown}. "
+            "Give --data this node's own folder, or an empty one"
+        )
+
+
+def open_identity(data: Path, name: str, config: Config) -> Identity:
+    """The folder's identity, checked against the file; a new one if the folder is empty."""
+    saved, fault = None, ""
+    try:
+        saved = read_identity(data)
+    except (Damaged, OSError) as error:
+        fault = f"cannot be read ({error})"
+    if saved is None and not fault and any(_WORKER.fullmatch(p.name) for p in data.iterdir()):
+        fault = "is missing"
+    if fault:
+        if len(config.nodes) == 1:
+            raise CannotStart(f"{data / 'identity'} {fault}; restore a backup")
+        _log.error("the identity file %s", fault)
+        # Nothing is written over the file yet, since it may read again.
+        return replace(Identity.blank(name, config), orphaned=True)
+    if saved is None or saved.layout is None:
+        return _wait_as(data, name, config, saved)
+    if saved.name != name:
+        raise CannotStart(f"{data} belongs to node {saved.name!r}, not {name!r}")
+    check_settings(saved, config)
+    opened = replace(saved, format=DISK_FORMAT, addresses=saved.addresses | _listed(config))
+    if saved.format != DISK_FORMAT:
+        # This makes an earlier release refuse the folder before it reads any more.
+        opened.save(data)
+    elif opened != saved:
+        # A node must start on a full disk too, and the file gives these addresses again.
+        with suppress(OSError):
+            opened.save(data)
+    return opened
+
+
+def _wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Identity:
+    waiting = Identity.blank(name, config)
+    if saved is not None:
+        # Only a node that has run has an archive, so this one was copied in beside a blank file.
+        has_data = saved.met is None and any(data.glob("worker-*/archive"))
+        is_same = (saved.name, saved.nodes) == (waiting.name, waiting.nodes)
+        waiting = replace(
+            waiting,
+            disk_id=saved.disk_id if is_same else waiting.disk_id,
+            orphaned=saved.orphaned or has_data,
+            met=saved.met,
+            addresses=saved.addresses,
+        )
+    waiting = replace(waiting, addresses=waiting.addresses | _listed(config))
+    waiting.save(data)
+    return waiting
+
+
+def settle_in(data: Path, identity: Identity) -> None:
+    """Gives a node that has just joined its partitions' folders, and then saves that it has."""
+    assert identity.layout is not None
+    for draft in repartition_drafts(data):
+        files.remove(draft)
+    for partition in range(identity.layout.partitions):
+        folder = worker_folder(data, partition)
+        files.set_aside(folder)
+        files.make_private_folder(folder)
+        if identity.disk_id in identity.layout.founders:
+            log = WriteAheadLog(folder / "log")
+            list(log.replay())
+            log.append(founding_batch(identity.shards))
+            log.close()
+    identity.save(data)
+
+
+def repartition_drafts(data: Path) -> list[Path]:
+    """The folders that `keelhaul repartition` left, and none that merely has such a name."""
+    return [
+        path
+        for path in data.iterdir()
+        if _DRAFT.fullmatch(path.name)
+        and path.is_dir()
+        and all(_WORKER.fullmatch(inner.name) for inner in path.iterdir())
+    ]
+
+
+def _listed(config: Config) -> dict[str, str]:
+    return {node.name: node.peer for node in config.nodes}

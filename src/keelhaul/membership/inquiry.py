@@ -1,0 +1,89 @@
+"""Before a member opens its disk, asks around if its saved membership may be out of date.
+
+Recovery would ask only the members on the disk, and a sole voter would ask nobody.
+"""
+
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from keelhaul.config.schema import Config
+from keelhaul.consensus.membership import Stage
+from keelhaul.membership.identity import Identity, node_names
+from keelhaul.membership.own_identity import OwnIdentity
+from keelhaul.membership.waiting import LISTEN_S, Waiting
+from keelhaul.peers.link import Link
+
+_log = logging.getLogger(__name__)
+_ASK_PEERS_S = 2.0
+
+
+class Inquiry(Waiting):
+    def __init__(self, own: OwnIdentity, config: Callable[[], Config], *, vouched: bool) -> None:
+        super().__init__(own.identity, config)
+        self._own = own
+        self._vouched = vouched
+        self._has_answer = False
+
+    async def run(self) -> None:
+        saved, listed = self._identity, node_names(self._config())
+        if listed != saved.member_names:
+            _log.warning(
+                "This node's disk has the nodes %s, but its file lists %s. "
+                "Only `keelhaul reconfigure` changes who votes.",
+                ", ".join(saved.member_names),
+                ", ".join(listed),
+            )
+        elif not saved.is_sole_voter:
+            return
+        newest = await self._wait()
+        self._own.learn(newest.current, newest.forks, saved.history)
+        # The other workers read the file.
+        await self._own.save()
+
+    def _addresses(self) -> dict[str, str]:
+        known = self._identity.peers | self._listed()
+        return {name: peer for name, peer in known.items() if peer and name != self._identity.name}
+
+    def _greeted(self, peer: Identity, link: Link) -> None:
+        own = self._identity
+        if peer.layout is None:
+            self._has_answer |= peer.name in self._addresses()
+        elif own.layout is None or peer.layout.id != own.layout.id:
+            self._own.rivals.note(peer, link)
+        elif own.history.believes(peer.forks):
+            self._has_answer = True
+            if peer.current.version > own.current.version:
+                self._identity = replace(own, membership=peer.current, forks=peer.forks)
+        else:
+            # It is of another history, which says nothing of this one's membership. But if this
+            # disk is the one that was given up, a sole voter would serve it.
+            self._has_answer |= not own.history.is_cut_by(peer.forks)
+
+    def _choose(self) -> Identity | None:
+        own = self._identity
+        if not own.is_sole_voter or own.name not in self._listed():
+            return own
+        if dispute := self._own.rivals.dispute(self._config(), is_sole_voter=True):
+            self.waiting_for = f"the operator. {dispute.rstrip('.')}"
+            return None
+        # This disk may be from before others were added, and they may have gone on without it.
+        others = self._listed().keys() - {own.name}
+        advice = "If it is meant to be the only node, list it alone in its file"
+        if not others and own.current.stage is Stage.LEARNING and not self._vouched:
+            others = self._addresses().keys() - {own.name}
+            advice = "If they are gone for good and this disk is current, start it with --vouch"
+        if others and not self._has_answer:
+            names, causes = ", ".join(sorted(others)), self.introductions.refusals()
+            self.waiting_for = f"one of {names} to say who votes{causes}. {advice}"
+            return None
+        return own
+
+    def _patience_s(self, chosen: Identity) -> float:
+        if not self._addresses():
+            return LISTEN_S
+        if self.introductions.has_heard_all:
+            # Members that its file does not list may still be about to call.
+            return LISTEN_S if chosen.is_sole_voter else 0.0
+        return _ASK_PEERS_S
