@@ -4,6 +4,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 from support.local_cluster import eventually, running_cluster
+from support.machines import machines_in
 from support.scripted_api import JOB, Api, assert_problem
 
 from keelhaul.config.schema import Workflow
@@ -69,6 +70,44 @@ async def test_only_the_same_body_gets_the_same_job_after_an_edit(cluster):
                 else:
                     assert_problem(reply, 422, "key_reused")
         assert len((await send(nodes[0], "/v1/jobs", NAMED, "new")).data["steps"]) == 1
+
+
+def test_a_repeat_finds_its_job_after_what_it_names_is_removed(tmp_path):
+    tool = {"type": "function", "function": {"name": "pay"}}
+    workflows = (BEFORE, Workflow("billing", (StepRequest(tools=(tool,)),)))
+    models = {"small": {}, "large": {"extra_sampling": ("grammar",)}}
+    bodies = [
+        ("/v1/jobs", NAMED | {"timeout_s": 500}),
+        ("/v1/jobs", {"input": "Why?", "steps": [{"min_model": "large"}]}),
+        ("/v1/chat/completions", CHAT | {"top_k": 2}),
+        ("/v1/chat/completions", CHAT | {"model": "auto", "grammar": "root ::= x"}),
+        ("/v1/chat/completions", CHAT | {"model": "billing", "tool_choice": "required"}),
+        ("/v1/responses", NAMED | {"workflow": None, "model": "review"}),
+    ]
+    with machines_in(tmp_path, 1, models=models, workflows=workflows) as machines:
+
+        def send(prefix):
+            return [
+                machines.call("n1", path, body, key=f"{prefix}{number}")
+                for number, (path, body) in enumerate(bodies)
+            ]
+
+        ids = [reply["id"] for _, reply in send("first")]
+        without_tools = (Workflow("billing", (StepRequest(),)),)
+        machines.file(["n1"], workflows=without_tools, models=machines.models[:1])
+        machines.reload("n1")
+        eventually(lambda: machines.call("n1", "/v1/models/review")[0] == 404)
+
+        assert [(status, reply["id"]) for status, reply in send("first")] == [
+            (200, id) for id in ids
+        ]
+        assert [status for status, _ in send("new")] == [422, 422, 404, 422, 422, 404]
+        assert len(machines.call("n1", "/v1/jobs")[1]["jobs"]) == len(bodies)
+
+
+async def test_null_keeps_a_workflows_times(api):
+    reply = await api.ask("POST", "/v1/jobs", json=NAMED | {"deadline_s": None, "timeout_s": None})
+    assert reply.data["deadline_s"] == 9
 
 
 def test_requests_with_and_without_a_digest_are_stored_and_compared():

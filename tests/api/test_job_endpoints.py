@@ -123,3 +123,27 @@ async def test_pages_list_every_job_once(api):
     assert (await api.ask("GET", "/v1/jobs?tenant=null")).data["jobs"] == []
     assert_problem(await api.ask("GET", "/v1/jobs?cursor=x"), 400, "invalid_request", "`cursor`")
     assert_problem(await api.ask("GET", "/v1/jobs?staus=x"), 400, "invalid_request", "`status`")
+
+
+@pytest.mark.parametrize(
+    ("method", "path"),
+    [
+        ("GET", "/v1/jobs?tenant="),
+        ("GET", "/v1/jobs?workflow="),
+        ("GET", "/v1/ended?tenant="),
+        ("GET", "/v1/report?tenant="),
+        ("DELETE", "/v1/tags/batch?tenant="),
+        ("POST", "/v1/tags/batch/cancel?tenant="),
+        ("POST", "/v1/jobs?tenant=school"),
+        ("POST", "/v1/chat/completions?tenant=school"),
+        ("DELETE", "/v1/jobs/job_0000?tenant=school"),
+        ("GET", "/v1/jobs/job_0000?wiat=5"),
+        ("GET", "/v1/jobs/job_0000/events?draft=true"),
+    ],
+)
+async def test_an_empty_or_unknown_parameter_is_refused(api, method, path):
+    api.service.automatic = True
+    await api.submit()
+    reply = await api.ask(method, path, json=JOB if method == "POST" else None)
+    assert_problem(reply, 400, "invalid_request", path.partition("?")[2].partition("=")[0])
+    assert list(api.service.jobs) == ["job_0000"]

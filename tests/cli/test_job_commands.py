@@ -1,5 +1,6 @@
 import asyncio
 import json
+import re
 
 import pytest
 from click.testing import CliRunner
@@ -8,6 +9,7 @@ from support.scripted_api import JOB, report, scripted_api
 from keelhaul.cli import main
 from keelhaul.cli._job_files import read_jobs
 from keelhaul.config.schema import Key
+from keelhaul.jobs.problem import Problem, outcome_unknown
 from keelhaul.telemetry.counters import Counters
 
 LINE = json.dumps(JOB)
@@ -128,3 +130,36 @@ def test_files_as_people_save_them(text):
 def test_a_broken_file_names_the_cause(content, words):
     with pytest.raises(ValueError, match=words):
         read_jobs(content)
+
+
+async def test_doing_as_an_unknown_outcome_says_makes_no_second_job(api):
+    api.service.refusals = [outcome_unknown()]
+    first = await keelhaul(api, "submit", "-", "--patience", "0", input=LINE)
+    option = re.search(r"Repeat the command with (--idempotency-key \w+) ", first.stderr)[1]
+    second = await keelhaul(api, "submit", "-", *option.split(), input=LINE)
+    assert (first.exit_code, second.exit_code, len(api.service.jobs)) == (1, 0, 1)
+
+
+async def test_any_error_after_the_acceptance_names_the_job(api, monkeypatch):
+    async def denied(*_, **__):
+        raise Problem(401, "unauthorized", "The key is not known.")
+
+    monkeypatch.setattr(api.service, "read", denied)
+    result = await keelhaul(api, "submit", "-", input=LINE)
+    assert (result.exit_code, "job_0000 was accepted" in result.stderr) == (1, True)
+
+
+@pytest.mark.parametrize(
+    ("bad", "cause"),
+    [
+        ('{"input": "b", "steps": [{"prompt": "{{missing}}"}]}', "not an earlier step"),
+        ('{"input": "b", "steps": [{}], "timeout_s": 1e999}', "finite"),
+        (json.dumps(JOB | {"input": "x" * 9_000_000}), "8 MiB"),
+        (json.dumps(JOB | {"metadata": {"a": [0] * 100_000}}), "commas"),
+    ],
+    ids=["template", "infinity", "size", "marks"],
+)
+async def test_no_job_is_sent_from_a_file_that_any_cluster_would_refuse(api, bad, cause):
+    result = await keelhaul(api, "submit", "-", input=f"{LINE}\n{bad}")
+    assert (result.exit_code, api.service.jobs) == (1, {})
+    assert re.search(f"line 2.*{cause}", result.stderr)

@@ -1,7 +1,12 @@
 import asyncio
+import contextlib
+import math
 import pickle
+import threading
+import time
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_api import scripted_api, until
 
 from keelhaul.client import (
@@ -19,7 +24,7 @@ from keelhaul.client import (
     WaitTimeout,
 )
 from keelhaul.config.schema import Key
-from keelhaul.jobs.problem import busy, outcome_unknown, unavailable
+from keelhaul.jobs.problem import Problem, busy, outcome_unknown, unavailable
 
 STEPS = [Step("Plan.", "plan"), {"kind": "solve"}]
 
@@ -147,3 +152,143 @@ async def test_a_run_that_loses_the_cluster_names_the_job_that_goes_on(monkeypat
         with pytest.raises(Unavailable) as raised:
             await client.run("x", STEPS)
         assert [raised.value.job_id] == list(api.service.requests)
+
+
+async def test_a_run_whose_key_is_removed_names_the_job_that_goes_on():
+    async with scripted_api(keys=(Key("old"),)) as api, AsyncClient(api.url, key="old") as client:
+        running = asyncio.create_task(client.run("x", STEPS))
+        await until(lambda: api.service.waiters)
+        api.service.config = replace(api.service.config, keys=(Key("new"),))
+        with pytest.raises(Denied) as raised:
+            await running
+        assert [raised.value.job_id] == list(api.service.requests)
+
+
+@pytest.mark.parametrize("status", [401, 404, 409, 422])
+async def test_a_refusal_after_a_lost_reply_is_an_unknown_outcome(api, client, status):
+    api.service.refusals = [outcome_unknown(), Problem(status, "any", "No.")]
+    with pytest.raises(OutcomeUnknown, match=r"refused: No\.") as raised:
+        await client.submit("x", STEPS)
+    assert list(api.service.keys) == [("default", raised.value.idempotency_key)]
+
+
+async def test_a_job_that_was_deleted_between_two_tries_is_not_made_again(api, client, monkeypatch):
+    submit, api.service.automatic = api.service.submit, True
+
+    async def erased_at_once(*arguments):
+        job, _ = await submit(*arguments)
+        await api.service.delete(job.id, None)
+        raise outcome_unknown()
+
+    monkeypatch.setattr(api.service, "submit", erased_at_once)
+    with pytest.raises(OutcomeUnknown):
+        await client.submit("x", STEPS)
+    assert len(api.service.requests) == 1
+
+
+async def test_a_deletion_whose_reply_was_lost_succeeds(api, client, monkeypatch):
+    delete, api.service.automatic = api.service.delete, True
+
+    async def unanswered(*arguments):
+        await delete(*arguments)
+        raise outcome_unknown()
+
+    monkeypatch.setattr(api.service, "delete", unanswered)
+    await client.delete(job_id := await api.submit())
+    assert job_id not in api.service.jobs
+    with pytest.raises(NotFound):
+        await client.delete(job_id)
+
+
+async def test_a_job_that_cannot_be_read_is_still_deleted(api, client):
+    api.service.automatic = True
+    job_id = await api.submit()
+    api.service.refusals = [unavailable("Damaged.")] * 9
+    await client.delete(job_id)
+    assert not api.service.jobs
+
+
+@pytest.mark.parametrize("method", ["cancel_tag", "delete_tag"])
+async def test_a_tag_call_that_makes_no_progress_gives_up(api, monkeypatch, method):
+    calls = []
+
+    async def stuck(*arguments):
+        calls.append(arguments)
+        raise unavailable("Damaged.")
+
+    await api.submit()
+    monkeypatch.setattr(api.service, "cancel", stuck)
+    async with AsyncClient(api.url, patience_s=1) as client, asyncio.timeout(20):
+        with pytest.raises(OutcomeUnknown, match="after 0 jobs"):
+            await getattr(client, method)("class-7")
+    assert 1 < len(calls) < 10
+
+
+@pytest.mark.parametrize("tag", [".", "..", "a/../b", "%2E", "é ?#"])
+async def test_any_tag_can_be_named(api, client, monkeypatch, tag):
+    list_jobs, named = api.service.list_jobs, []
+
+    def listing(*arguments):
+        named.append(arguments[4])
+        return list_jobs(*arguments)
+
+    await api.submit()
+    monkeypatch.setattr(api.service, "list_jobs", listing)
+    assert (await client.delete_tag(tag), named) == (1, [tag, tag])
+
+
+async def test_a_repeated_url_stays_usable_when_more_are_added(api):
+    async with AsyncClient([api.url, api.url]) as client:
+        client._transport.current = 1
+        client.add_urls([api.url])
+        assert (await client.jobs()).jobs == []
+
+
+async def test_a_reply_that_keeps_moving_may_take_longer_than_an_answer(monkeypatch):
+    async def trickle(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        page = b'{"jobs": [], "next_cursor": null}'
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(page))
+        for byte in page:
+            await asyncio.sleep(0.1)
+            writer.write(bytes([byte]))
+        writer.close()
+
+    monkeypatch.setattr("keelhaul.client._transport._ANSWER_S", 2.0)
+    async with await asyncio.start_server(trickle, "127.0.0.1", 0) as server:
+        url = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with AsyncClient(url, patience_s=0) as client:
+            assert (await client.jobs()).jobs == []
+
+
+async def test_a_number_that_json_cannot_hold_is_refused(api, client):
+    with pytest.raises(InvalidRequest, match="`timeout_s` must be a finite"):
+        await client.submit("x", STEPS, timeout_s=math.inf)
+    with pytest.raises(InvalidRequest, match=r"`steps\[0\].sampling.logit_bias.7`"):
+        await client.submit("x", [Step(sampling={"logit_bias": {"7": -math.inf}})])
+    assert not api.service.jobs
+
+
+async def test_every_thread_returns_once_the_client_is_closed(api):
+    def keep_reading(client):
+        with contextlib.suppress(Exception):
+            while True:
+                client.get(job_id)
+                time.sleep(0.002)
+
+    def close_during_calls():
+        client = Client(api.url)
+        threads = [
+            threading.Thread(target=keep_reading, args=(client,), daemon=True) for _ in range(8)
+        ]
+        for thread in threads:
+            thread.start()
+        time.sleep(0.05)
+        client.close()
+        for thread in threads:
+            thread.join(10)
+            assert not thread.is_alive()
+
+    job_id = await api.submit()
+    for _ in range(60):
+        await asyncio.to_thread(close_during_calls)

@@ -6,17 +6,19 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition
 
 from keelhaul.admission import controller
 from keelhaul.gateway import leader_requests
 from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.naming import new_job_id
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.packing import pack_result
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Problem, deletion_in
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
-from keelhaul.peers.requests import Accept, Cancel, Label
+from keelhaul.peers.requests import Accept, Cancel, Erase, Label
 from keelhaul.routing.interface import BackgroundRoom, Refusal
 
 
@@ -122,3 +124,30 @@ async def test_an_impossible_deadline_does_not_pass_for_a_process_that_is_behind
     _, key_hash, _ = await alone.accept("Why?", deadline_s=0.01)
     alone.executor.ready.add(0.0, alone.executor.runs[key_hash])
     assert alone.executor.ready.lag(0.05) == pytest.approx(0.01)
+
+
+async def test_a_try_that_was_overtaken_finds_its_job_or_creates_nothing(alone):
+    first = alone.record("Why?", 1)
+    late = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), keyed=False)
+    job = 0, first.key_hash, await alone.requests.serve(Accept(0, first, keyed=False))
+    await alone.requests.serve(Cancel(*job))
+    assert await alone.requests.serve(late) == first.job_id
+
+    names = [0]
+    for _ in range(2):
+        await alone.requests.serve(Erase(*job))
+        for follows in names.copy():
+            refused = asyncio.create_task(alone.requests.serve(replace(late, follows=follows)))
+            # The refusal waits for a read index, which takes a heartbeat.
+            while not refused.done():
+                await asyncio.sleep(0)
+                alone.run(0.1)
+                alone.settle()
+            with pytest.raises(Problem) as refusal:
+                await refused
+            assert (refusal.value.code, alone.jobs.live(*job[:2])) == ("key_ended", None)
+        names.append(deletion_in(refusal.value.detail))
+        again = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), True, 0, names[-1])
+        job = 0, first.key_hash, await alone.requests.serve(again)
+        assert job[2] == again.record.job_id
+        await alone.requests.serve(Cancel(*job))

@@ -139,11 +139,12 @@ class Machines:
             machine, [*words, "--api", self.api(machine), "--peer", self.peer(machine)], **how
         )
 
-    def start_nginx(self, machine, upstreams):
+    def start_nginx(self, machine, upstreams, http_version="1.1"):
         """With the shipped file, changed only in its addresses."""
         if not shutil.which("nginx"):
             pytest.skip("needs nginx")
         text = _NGINX_FILE.read_text().replace("listen 8080", f"listen {self.api(machine)}")
+        text = text.replace("proxy_http_version 1.1", f"proxy_http_version {http_version}")
         for number, upstream in enumerate(upstreams):
             text = re.sub(rf"127\.0\.0\.1:{7400 + number}\b", self.api(upstream), text)
         kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
@@ -283,6 +284,11 @@ class Machines:
         found = within(30, find)
         assert found, "no node leads"
         return found
+
+    def follower(self):
+        """A founder that `leader` does not name."""
+        leader = self.leader()
+        return next(name for name in self.founders if name != leader)
 
     def _claim_network(self):
         """A block of loopback addresses, which a UDP port keeps other tests out of."""

@@ -1,5 +1,6 @@
 """A job's outcome in the shape of OpenAI's chat completions."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, repeat
@@ -7,10 +8,13 @@ from typing import Any, Literal, Protocol
 
 import msgspec
 
+from keelhaul.api.chat_request import stand_ins
 from keelhaul.backends.answer import estimate_tokens
+from keelhaul.jobs import template
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.view import CompletedStep, Job
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.view import CompletedStep, Job, SkippedStep
 
 
 class ModelCard(msgspec.Struct):
@@ -67,29 +71,73 @@ class Heading:
 
 
 @dataclass(frozen=True, slots=True)
+class PromptSize:
+    """For an estimate of a step's prompt, if its server counts no tokens."""
+
+    # Without the earlier outputs.
+    chars: int
+    # How often a template names each earlier step. None for a prompt that holds them all.
+    quotes: Counter[str] | None
+
+    @classmethod
+    def of(cls, request: JobRequest, index: int) -> "PromptSize":
+        chars, prompt = request.prompt_chars(index), request.steps[index].prompt
+        if prompt is None:
+            return cls(chars, None)
+        quotes = Counter(template.names_in(prompt))
+        inputs = quotes.pop(template.INPUT, 0)
+        return cls(chars + len(prompt) + (inputs - 1) * len(request.input_text), quotes)
+
+
+@dataclass(frozen=True, slots=True)
 class Outcome:
     text: str
     tool_calls: tuple[ToolCall, ...]
+    # Whether any step reached its `max_tokens`, and whether the one that gave the answer did.
     truncated: bool
+    is_cut: bool
     usage: Usage
 
     @classmethod
-    def of(cls, job: Job, prompt_chars: Sequence[int]) -> "Outcome":
-        """`prompt_chars` is each step's prompt without the earlier outputs.
+    def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
+        """If the last step was skipped, its stand-in's calls are found only with `job.request`."""
+        answer, usage = _answering_step(job), _usage(job, prompts)
+        calls = (answer and answer.tool_calls) or ()
+        is_cut = answer is not None and answer.finish_reason == "length"
+        return cls(job.output or "", calls, job.truncated, is_cut, usage)
 
-        It gives an estimate for a server that counts no tokens.
-        """
-        read = written = 0
-        # A repeat may get a job with more steps than the workflow has now.
-        sizes = chain(prompt_chars, repeat(prompt_chars[-1]))
-        for step, chars in zip(job.steps, sizes, strict=False):
-            if isinstance(step, CompletedStep) and step.model is not None:
-                read += step.prompt_tokens or estimate_tokens(chars) + written
-                written += step.output_tokens
-        last = job.steps[-1]
-        calls = last.tool_calls if isinstance(last, CompletedStep) else None
-        usage = Usage(read, written, read + written)
-        return cls(job.output or "", calls or (), job.truncated, usage)
+
+def may_answer_with_earlier_calls(job: Job) -> bool:
+    return isinstance(job.steps[-1], SkippedStep) and any(
+        isinstance(step, CompletedStep) and step.tool_calls for step in job.steps
+    )
+
+
+def _answering_step(job: Job) -> CompletedStep | None:
+    last = len(job.steps) - 1
+    places = [last]
+    if job.request is not msgspec.UNSET:
+        places += stand_ins(msgspec.convert(job.request["steps"], list[StepRequest]), last)
+    steps = (job.steps[place] for place in places)
+    return next((step for step in steps if isinstance(step, CompletedStep)), None)
+
+
+def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
+    read = written = 0
+    named = {step.name: len(getattr(step, "output", "")) for step in job.steps}
+    # A repeat may get a job with more steps than the workflow has now.
+    for step, prompt in zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False):
+        if not isinstance(step, CompletedStep) or step.model is None:
+            continue
+        if step.prompt_tokens:
+            read += step.prompt_tokens
+        elif prompt.quotes is None:
+            read += estimate_tokens(prompt.chars) + written
+        else:
+            quoted = sum(named.get(name, 0) * times for name, times in prompt.quotes.items())
+            read += estimate_tokens(prompt.chars + quoted)
+        written += step.output_tokens
+    return Usage(read, written, read + written)
 
 
 class ReplyFormat(Protocol):

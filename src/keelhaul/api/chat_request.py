@@ -1,6 +1,6 @@
 """OpenAI's chat request, and the job that it becomes. Each field is applied or refused."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
-from keelhaul.config.schema import Model, Workflow
+from keelhaul.config.schema import Workflow
 from keelhaul.jobs.history import digest_overrides
 from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import (
@@ -19,11 +19,13 @@ from keelhaul.jobs.request import (
     Messages,
     Preference,
     Seconds,
+    StepRequest,
     Tokens,
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
+_TOOL_OPTIONS = ("tool_choice", "parallel_tool_calls")
 _JOB_FIELDS = ("deadline_s", "timeout_s", "prefer")
 _Nothing = Annotated[list[Any], Meta(max_length=0)]
 
@@ -34,7 +36,9 @@ class StreamOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """`model` is `auto` or a workflow. Limit, format, tools and sampling go to its last step."""
+    """`model` is `auto` or a workflow. Limit, format, tools and sampling go to each step
+    whose output may be the answer.
+    """
 
     model: str
     messages: Messages
@@ -78,17 +82,20 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     safety_identifier: str | None = None
     prompt_cache_retention: str | None = None
 
+    @property
+    def demands_a_call(self) -> bool:
+        return self.tool_choice not in (None, "auto", "none")
+
 
 def decode_chat(
-    given: dict[str, Any], models: Sequence[Model]
+    given: dict[str, Any], extra_sampling: Collection[str]
 ) -> tuple[ChatRequest, dict[str, Any]]:
     """The request, and the sampling options that it has no fields for."""
-    options = STANDARD_OPTIONS.union(*(model.extra_sampling for model in models))
-    sampling = {
-        name: given.pop(name) for name in sorted(options & given.keys() - {*_TYPED_OPTIONS})
-    }
+    options = STANDARD_OPTIONS.union(extra_sampling).difference(ChatRequest.__struct_fields__)
+    sampling = {name: given[name] for name in sorted(options & given.keys())}
+    fields = {name: value for name, value in given.items() if name not in sampling}
     try:
-        chat = msgspec.convert(given, ChatRequest)
+        chat = msgspec.convert(fields, ChatRequest)
     except msgspec.ValidationError as error:
         raise invalid(explain(error, ChatRequest)) from None
     if chat.logprobs:
@@ -109,16 +116,17 @@ def to_job(
     }
     step_fields = {name: value for name, value in options.items() if value}
     if chat.tools:
-        step_fields |= _given(chat, ("tools", "tool_choice", "parallel_tool_calls"))
-    elif chat.tool_choice is not None and workflow.steps[-1].tools:
-        step_fields["tool_choice"] = chat.tool_choice
-    elif chat.tool_choice not in (None, "auto", "none"):
+        step_fields |= _given(chat, ("tools", *_TOOL_OPTIONS))
+    elif workflow.steps[-1].tools:
+        step_fields |= _given(chat, _TOOL_OPTIONS)
+    elif chat.demands_a_call:
         raise invalid("`tool_choice` needs `tools`.")
     overrides = _given(chat, _JOB_FIELDS)
-    *earlier, last = workflow.steps
-    last = replace(last, **step_fields, sampling=(last.sampling or {}) | sampling or None)
+    *steps, last = workflow.steps
+    for index in stand_ins(workflow.steps, len(steps)):
+        steps[index] = _as_stand_in(steps[index], last, chat, step_fields, sampling)
     fields = job_fields(workflow) | overrides
-    fields["steps"] = (*earlier, last)
+    fields["steps"] = (*steps, _with_options(last, step_fields, sampling))
     return JobRequest(
         **fields,
         messages=chat.messages,
@@ -129,6 +137,46 @@ def to_job(
         overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),
         format_1_digest=digest_overrides(step_fields | ({"sampling": typed} if typed else {})),
     )
+
+
+def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
+    """The step whose output is used if this one is skipped, then that one's, and so on."""
+    places = {step.name: place for place, step in enumerate(steps)}
+    while (test := steps[index].skip_if) is not None and places.get(test.use, index) < index:
+        index = places[test.use]
+        yield index
+
+
+def _as_stand_in(
+    step: StepRequest,
+    last: StepRequest,
+    chat: ChatRequest,
+    step_fields: dict[str, Any],
+    sampling: dict[str, Any],
+) -> StepRequest:
+    """The step's output may be the chat's answer, so it must be what the caller asked for."""
+    has_format = (chat.response_format or {}).get("type", "text") != "text"
+    if step.output is not None:
+        if has_format or chat.demands_a_call:
+            field = "response_format" if has_format else "tool_choice"
+            cause = f"the answer may be the fixed text of the step {step.name!r}"
+            raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
+        return step
+    fields = step_fields | _given(chat, _TOOL_OPTIONS)
+    if not has_format:
+        # Any text will do, and a `skip_if` may rely on the step's own format.
+        fields.pop("response_format", None)
+    if not chat.tools and chat.demands_a_call:
+        fields["tools"] = last.tools
+    elif not (chat.tools or step.tools):
+        fields = {name: value for name, value in fields.items() if name not in _TOOL_OPTIONS}
+    return _with_options(step, fields, sampling)
+
+
+def _with_options(
+    step: StepRequest, fields: dict[str, Any], sampling: dict[str, Any]
+) -> StepRequest:
+    return replace(step, **fields, sampling=(step.sampling or {}) | sampling or None)
 
 
 def _given(chat: ChatRequest, names: Sequence[str]) -> dict[str, Any]:

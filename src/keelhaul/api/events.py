@@ -27,19 +27,28 @@ _NO_VERSION = 1 << 62
 
 async def next_change(call: Call, job_id: str, after_version: int = _NO_VERSION) -> Rendered | None:
     """The job once it has ended or passed that version, or None when a heartbeat is due."""
+    job = await read_patiently(call, job_id, limits.HEARTBEAT_S, after_version)
+    return job if job.ended or job.version > after_version else None
+
+
+async def read_patiently(
+    call: Call,
+    job_id: str,
+    wait_s: float = 0,
+    after_version: int | None = None,
+    *,
+    with_request: bool = False,
+) -> Rendered:
     failing_since = None
     while True:
         try:
-            job = await call.read(job_id, limits.HEARTBEAT_S, after_version)
+            return await call.read(job_id, wait_s, after_version, with_request=with_request)
         except Problem as problem:
             failing_since = failing_since or time.monotonic()
             if problem.status < 500 or time.monotonic() - failing_since > _PATIENCE_S:
                 raise
             # A cut-off node answers at once, which must not become a busy loop.
             await asyncio.sleep(_PAUSE_S)
-        else:
-            is_news = job.ended or job.version > after_version
-            return job if is_news else None
 
 
 @contextlib.contextmanager

@@ -42,5 +42,11 @@ def refusal(problem: Problem) -> web.Response:
     return response
 
 
+def forbid_keyless_retry(request: web.BaseRequest, response: web.Response) -> None:
+    """OpenAI's clients repeat every 5xx unless told otherwise, and send no key of their own."""
+    if "Idempotency-Key" not in request.headers:
+        response.headers["X-Should-Retry"] = "false"
+
+
 def event_stream() -> web.StreamResponse:
     return web.StreamResponse(headers=_EVENTS)

@@ -25,6 +25,8 @@ class Response(msgspec.Struct):
     usage: dict[str, Any] | None = None
     incomplete_details: dict[str, str] | None = None
     error: None = None
+    # Some clients parse a streamed answer only if this names the format that they asked for.
+    text: dict[str, Any] = {}
     # Typed clients require these echoes of the request, which is not kept while its job runs.
     tools: tuple[()] = ()
     tool_choice: str = "auto"
@@ -32,8 +34,10 @@ class Response(msgspec.Struct):
 
 
 class ResponsesFormat:
-    def __init__(self, heading: Heading) -> None:
+    def __init__(self, heading: Heading, text_format: dict[str, Any] | None) -> None:
         self._heading = heading
+        # Encoded, since a schema takes far more memory as objects.
+        self._text = {"format": msgspec.Raw(msgspec.json.encode(text_format or {"type": "text"}))}
         self._numbers = itertools.count()
         self._message_id = f"msg_{heading.id}"
         self._in_text = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
@@ -44,6 +48,8 @@ class ResponsesFormat:
         if outcome.text:
             response.output.append(self._message(response.status, [_part(outcome.text)]))
         response.output += itertools.starmap(self._call, enumerate(outcome.tool_calls))
+        if outcome.tool_calls and outcome.is_cut:
+            response.output[-1]["status"] = "incomplete"
         response.usage = {
             "input_tokens": outcome.usage.prompt_tokens,
             "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
@@ -67,6 +73,9 @@ class ResponsesFormat:
         return events + self._event("output_text.delta", **self._in_text, delta=text, logprobs=[])
 
     def heartbeat(self) -> bytes:
+        # `in_progress` stands for the whole response so far, and would take the text back.
+        if self._has_begun_text:
+            return self.text("")
         return self._event("in_progress", response=self._response("in_progress"))
 
     def closing(self, outcome: Outcome) -> bytes:
@@ -98,7 +107,9 @@ class ResponsesFormat:
 
     def _response(self, status: _Status) -> Response:
         heading = self._heading
-        return Response(heading.id, "response", heading.created, heading.model, status)
+        return Response(
+            heading.id, "response", heading.created, heading.model, status, text=self._text
+        )
 
     def _message(self, status: _Status, content: list[_Item]) -> _Item:
         item = {"id": self._message_id, "type": "message", "role": "assistant"}

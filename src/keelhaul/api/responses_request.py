@@ -121,20 +121,42 @@ def _messages(request: ResponsesRequest) -> list[_Fields]:
         messages.append({"role": "system", "content": request.instructions})
     if isinstance(request.input, str):
         return [*messages, {"role": "user", "content": request.input}]
-    for item in request.input:
-        if isinstance(item, _Message):
-            messages.append({"role": item.role, "content": _content(item.content)})
-        elif isinstance(item, _CallOutput):
+    return messages + _history(request.input)
+
+
+def _history(items: list[_Message | _Call | _CallOutput]) -> list[_Fields]:
+    """In a chat, an answer's text and calls are one message, and their results follow at once."""
+    # Each is a message, and then the results of its calls.
+    turns: list[list[_Fields]] = []
+    unanswered: dict[str, list[_Fields]] = {}
+    for item in items:
+        last: list[_Fields] = turns[-1] if turns else [{"role": None}]
+        if isinstance(item, _CallOutput):
+            if (turn := unanswered.pop(item.call_id, None)) is None:
+                turns.append(turn := [])
             content = _content(item.output)
-            messages.append({"role": "tool", "tool_call_id": item.call_id, "content": content})
-        else:
-            # In a chat, an answer's text and all its calls are one message.
-            if not messages or messages[-1]["role"] != "assistant":
-                messages.append({"role": "assistant"})
+            turn.append({"role": "tool", "tool_call_id": item.call_id, "content": content})
+        elif isinstance(item, _Call):
+            if last[-1]["role"] != "assistant":
+                turns.append(last := [{"role": "assistant"}])
             function = {"name": item.name, "arguments": item.arguments}
             call = {"id": item.call_id, "type": "function", "function": function}
-            messages[-1].setdefault("tool_calls", []).append(call)
-    return messages
+            last[0].setdefault("tool_calls", []).append(call)
+            unanswered[item.call_id] = last
+        elif item.role == "assistant" and len(last) <= len(last[0].get("tool_calls", ())):
+            _add_text(last[0], _content(item.content))
+        else:
+            turns.append([{"role": item.role, "content": _content(item.content)}])
+    return [message for turn in turns for message in turn]
+
+
+def _add_text(message: _Fields, more: str | list[_Fields]) -> None:
+    if not (parts := message.get("content")):
+        message["content"] = more
+        return
+    if isinstance(parts, str):
+        parts = message["content"] = [{"type": "text", "text": parts}]
+    parts += [{"type": "text", "text": more}] if isinstance(more, str) else more
 
 
 def _content(content: str | list[_Part]) -> str | list[_Fields]:

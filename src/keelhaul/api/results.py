@@ -19,12 +19,13 @@ _SEARCH_S = 2.0
 async def ended(call: Call) -> web.Response:
     query, now = decode_query(call.http.query, EndedQuery), asyncio.get_running_loop().time
     tenant, cursor, began = acting_for(call.tenant, query.tenant or None), query.cursor, now()
+    wait_s = call.wait_left_s(query.wait)
     if query.wait:
         call.need_room_to_wait()
     with call.waiting() if query.wait else call.until_hang_up():
         while True:
             jobs, cursor, is_at_end = await call.service.ended(tenant, cursor, query.limit)
-            left_s = began + max(query.wait, 0 if is_at_end else _SEARCH_S) - now()
+            left_s = began + max(wait_s, 0 if is_at_end else _SEARCH_S) - now()
             if jobs or left_s <= 0:
                 break
             await asyncio.sleep(min(_POLL_S, left_s) if is_at_end else 0)

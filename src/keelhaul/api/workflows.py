@@ -10,9 +10,9 @@ def find_workflow(config: Config, name: object) -> Workflow | None:
     return next((workflow for workflow in config.workflows if workflow.name == name), None)
 
 
-def stand_in(name: str) -> Workflow:
-    """For a workflow that has been removed. A repeat is compared without its workflow's steps."""
-    return Workflow(name, (StepRequest(),))
+def placeholder(name: str, *, has_tools: bool = False) -> Workflow:
+    """For a workflow that has changed or gone. A repeat is compared without the steps of one."""
+    return Workflow(name, (StepRequest(tools=({},) if has_tools else None),))
 
 
 def job_fields(workflow: Workflow) -> dict[str, Any]:

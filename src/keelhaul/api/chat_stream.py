@@ -1,0 +1,62 @@
+"""The HTTP side of a streamed chat."""
+
+import asyncio
+import contextlib
+
+from aiohttp import HttpVersion11
+
+from keelhaul.api import replies
+from keelhaul.api.call import Call
+
+
+class ChatStream:
+    """A stream whose status is sent only with its first event, so that it may yet be a 400."""
+
+    def __init__(self, call: Call, opening: bytes) -> None:
+        self.response = replies.event_stream()
+        self._call, self._opening = call, opening
+        # HTTP/1.0 ends a reply by closing the connection, and so does a crash.
+        self._ends_by_closing = call.http.version < HttpVersion11
+        self._writing: asyncio.Task[None] | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return self._writing is not None
+
+    async def open_after(self, delay_s: float) -> None:
+        await asyncio.sleep(delay_s)
+        with contextlib.suppress(ConnectionError):
+            await self.write(b"")
+
+    async def write(self, events: bytes) -> None:
+        """Events go out in the order of these calls, even if a caller is then cancelled."""
+        self._writing = asyncio.create_task(self._write_after(self._writing, events))
+        self._writing.add_done_callback(_mark_seen)
+        # aiohttp's writers all wait on one future, so cancelling one would break the next.
+        await asyncio.shield(self._writing)
+
+    async def end(self, events: bytes) -> None:
+        call = self._call
+        await self.write(b"")
+        call.reserve_reply(len(events), urgent=True)
+        await call.send(self.response, events)
+        if self._ends_by_closing:
+            await call.connection.flush()
+            call.connection.reset_at_close(resets=False)
+
+    async def _write_after(self, earlier: asyncio.Task[None] | None, events: bytes) -> None:
+        if earlier is not None:
+            await earlier
+        else:
+            if self._ends_by_closing:
+                self._call.connection.reset_at_close(resets=True)
+            await self.response.prepare(self._call.http)
+            events = self._opening + events
+        if events:
+            await self.response.write(events)
+
+
+def _mark_seen(write: asyncio.Task[None]) -> None:
+    """A write that fails has lost its client, which the handler hears of anyway."""
+    if not write.cancelled():
+        write.exception()

@@ -1,0 +1,69 @@
+"""A live stream stays valid when its answer or its reader is slow."""
+
+import asyncio
+import json
+import socket
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_api import until
+
+from keelhaul.api import limits
+from keelhaul.jobs.view import Draft
+
+BODY = json.dumps({"model": "auto", "input": "Why?", "stream": True}).encode()
+HEAD = b"POST /v1/responses HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(BODY)
+
+
+@pytest.fixture
+def drafts(api, monkeypatch):
+    queue = asyncio.Queue()
+    watcher = SimpleNamespace(next=queue.get, close=lambda: None)
+    monkeypatch.setattr(api.service, "watch", lambda *_: watcher)
+    return queue
+
+
+def complete(api, text):
+    api.service.commit_step("job_0000")
+    job = api.service.jobs["job_0000"]
+    job.output, job.steps[0] = text, replace(job.steps[0], output=text)
+
+
+def events_in(data):
+    return [json.loads(line[6:]) for line in data.splitlines() if line.startswith(b"data: ")]
+
+
+async def test_no_heartbeat_takes_back_the_text_of_a_response(api, drafts, monkeypatch):
+    monkeypatch.setattr(limits, "HEARTBEAT_S", 0.05)
+    drafts.put_nowait(Draft(0, 1, 0, "Because"))
+    reader, writer = await api.connect(HEAD + BODY)
+    await reader.readuntil(b"Because")
+    await reader.readuntil(b"\n\n")
+    heartbeat = await reader.readuntil(b"\n\n")
+    complete(api, "Because.")
+    *events, last = events_in(heartbeat + await reader.read())
+    writer.close()
+    assert not [event for event in events if "response" in event]
+    assert last["type"] == "response.completed"
+
+
+async def test_a_reader_that_is_behind_when_the_job_completes_gets_it_all(api, drafts):
+    narrow = socket.socket()
+    narrow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    narrow.connect(("127.0.0.1", api.port))
+    narrow.sendall(HEAD + BODY)
+    pieces = [f"{number:09} " * 100_000 for number in range(8)]
+    for piece in pieces:
+        drafts.put_nowait(Draft(0, 1, 0, piece))
+    await until(lambda: api.server.shared.waiting)
+    (call,) = api.server.shared.waiting
+    await until(lambda: call.connection.writing_paused)
+    complete(api, "".join(pieces))
+    await until(lambda: not api.server.shared.waiting)
+
+    reader, writer = await asyncio.open_connection(sock=narrow)
+    events = events_in(await reader.read())
+    writer.close()
+    assert "".join(event.get("delta", "") for event in events) == "".join(pieces)
+    assert events[-1]["type"] == "response.completed"
