@@ -164,7 +164,7 @@ async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     )
     finds = map(disk_monitor.find, [rows[0].key_hash, rows[1].key_hash, b"n" * 16])
     damaged, *others = await asyncio.gather(*finds, return_exceptions=True)
-    assert (damaged.code, others) == ("unavailable", [rows[1], None])
+    assert (damaged.is_lost, damaged.job_id, others) == (True, rows[0].job_id, [rows[1], None])
     await disk_monitor.close()
 
 

@@ -85,12 +85,11 @@ def test_a_large_job_is_left_as_it_is(text):
     assert row_of(records, by_a_leader=True) == row_of(records, by_a_leader=False)
 
 
-def test_a_job_with_an_unreadable_record_can_still_be_failed_and_counted(caplog):
+def test_a_job_with_an_unreadable_record_can_still_be_failed_and_counted():
     accepted, *_ = job("x")
     failure = Failed(SLOT, "internal", "No.", accepted.nonce)
     row = row_of([replace(accepted, body=accepted.body[:-3]), failure], by_a_leader=True)
     assert row.failed and row.facts == Facts("", 10_000, False, {})
-    assert "cannot be read" in caplog.text
 
 
 def test_many_threads_can_pack_and_unpack_at_once():

@@ -103,8 +103,7 @@ def test_a_commit_that_only_a_damaged_sqlite_log_held_is_missed(tmp_path, commit
 
 def test_a_half_copied_commit_needs_the_sqlite_log(tmp_path):
     fill(tmp_path).close()
-    commits, _ = database.read_progress(tmp_path)
-    database._write_progress(tmp_path, commits, is_copying=True)
+    database._write_progress(tmp_path, database.read_progress(tmp_path)._replace(is_copying=True))
     assert verdict(shutil.copytree(tmp_path, tmp_path / "intact")) == "right"
     flip_bit(tmp_path / "catalog.sqlite-wal", 100)
     assert verdict(tmp_path) == "damaged"

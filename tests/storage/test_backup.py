@@ -9,6 +9,7 @@ from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.cli import main
+from keelhaul.consensus.replay import founding_batch
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
 from keelhaul.storage import files
@@ -54,7 +55,7 @@ def data(tmp_path):
     for worker in (data / "worker-0", data / "worker-1"):
         with closing(WriteAheadLog(worker / "log")) as log:
             list(log.replay())
-            log.append(worker.name.encode() * 10)
+            log.append(founding_batch(1))
         with closing(Archive(worker / "archive")) as archive:
             archive.store([RowRange(0, ROWS, 50)])
         files.write_atomically(worker / "learned", b"weights")
@@ -77,7 +78,7 @@ def test_a_restored_folder_holds_what_the_node_held(data, tmp_path):
         modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in folder.rglob("*")}
         assert modes == {(True, 0o700), (False, 0o600)}
     assert names_in(restored) == {"identity", "worker-0", "worker-1"}
-    assert read_worker(restored / "worker-1") == ([b"worker-1" * 10], ROWS)
+    assert read_worker(restored / "worker-1") == ([founding_batch(1)], ROWS)
     # Without SQLite's log, reads would wait for writes.
     assert (restored / "worker-1" / "archive" / "catalog.sqlite-wal").exists()
     assert read_identity(restored) == IDENTITY

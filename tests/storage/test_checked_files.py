@@ -49,10 +49,11 @@ def test_a_folder_has_one_holder(tmp_path):
     os.close(files.lock_folder(tmp_path))
 
 
-def test_only_the_newest_damaged_copies_are_kept(tmp_path):
-    for number in range(5):
+def test_no_damaged_copy_gives_way_to_a_newer_one(tmp_path):
+    for number in range(12):
         (tmp_path / "archive").mkdir()
         (tmp_path / "archive" / str(number)).touch()
         files.set_aside(tmp_path / "archive")
-    kept = sorted(str(path.relative_to(tmp_path)) for path in tmp_path.glob("*/*"))
-    assert kept == ["archive.damaged-1/4", "archive.damaged-2/3"]
+    copies = files.copies_set_aside(tmp_path / "archive")
+    assert [int(path.name) for copy in copies for path in copy.iterdir()] == [*range(11, -1, -1)]
+    assert copies[0].name == "archive.damaged-1"

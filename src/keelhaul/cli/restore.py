@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from keelhaul.disk.copies import check_restored
 from keelhaul.storage.backup import restore
 from keelhaul.storage.errors import StorageError
 
@@ -26,7 +27,7 @@ from keelhaul.storage.errors import StorageError
 def command(backup: Path, data: Path) -> None:
     """Make a node's folder from that node's backup, checking every file."""
     try:
-        contents = restore(backup, data)
+        contents = restore(backup, data, check_restored)
     except (StorageError, OSError) as error:
         raise click.ClickException(f"{error}. Nothing was restored.") from error
     made_at = datetime.fromtimestamp(contents.made_at, UTC)

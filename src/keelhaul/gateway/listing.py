@@ -93,7 +93,7 @@ def _floor(found: list[JobSummary], query: ListJobs) -> float:
 def _unfinished(live: list[History], query: ListJobs, floor: float) -> list[JobSummary]:
     ceiling = math.inf if query.before is None else query.before[0]
     jobs = [
-        JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at, job.workflow)
+        JobSummary(job.job_id, _live_status(history), job.tenant, job.created_at, history.workflow)
         for history in live
         if floor <= (job := acceptance(history)).created_at <= ceiling
         and (query.tag is None or query.tag in job.tags)

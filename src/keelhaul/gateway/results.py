@@ -104,20 +104,19 @@ class Results:
         ]
         verdicts = await self._verdicts(shard, rows[:room])
         turn_at = part.size + _BYTES_A_TURN
-        for row in rows:
-            if _is_full(part, read):
+        for count, row in enumerate(rows):
+            if _is_full(part, read) or count == room:
                 return
             if part.size > turn_at:
                 turn_at = part.size + _BYTES_A_TURN
                 await asyncio.sleep(0)
-            job = JobState.from_history(history_of(row))
-            job.correct = verdicts.get(row.job_id)
-            part.jobs.append(rendered := job.render())
-            part.size += len(rendered.json)
+            if (rendered := await self._render(shard, row, verdicts.get(row.job_id))) is not None:
+                part.jobs.append(rendered)
+                part.size += len(rendered.json)
             part.positions[shard.number] = row.index
         part.positions[shard.number] = max(through, after)
 
-    async def _verdicts(self, shard: Shard, rows: list[Row]) -> dict[str, bool | None]:
+    async def _verdicts(self, shard: Shard, rows: list[Row]) -> dict[str, bool | Problem | None]:
         """By job id. Most jobs have none, and the archive's filter shows that without a read."""
         number, in_memory = shard.number, shard.ledger.newest_row
         rows = [
@@ -126,8 +125,32 @@ class Results:
             if (key_hash := verdict_key_hash(row.key_hash, row.job_id)) in in_memory
             or self._archived.may_hold(number, key_hash)
         ]
-        found = (self._jobs.correct(number, row.key_hash, row.job_id) for row in rows)
-        return dict(zip([row.job_id for row in rows], await asyncio.gather(*found), strict=True))
+        found = await asyncio.gather(*(self._verdict(number, row) for row in rows))
+        return dict(zip([row.job_id for row in rows], found, strict=True))
+
+    async def _verdict(self, shard: int, row: Row) -> bool | Problem | None:
+        try:
+            return await self._jobs.correct(shard, row.key_hash, row.job_id, row.ended_s)
+        except Problem as problem:
+            return problem
+
+    async def _render(
+        self, shard: Shard, row: Row, verdict: bool | Problem | None
+    ) -> Rendered | None:
+        """None if the job has gone meanwhile, since its verdict may have gone first."""
+        if isinstance(verdict, Problem):
+            if verdict.code == "not_found":
+                return None
+            raise verdict
+        if row.ended_s <= shard.ledger.expired_through_s:
+            return None
+        # Looking a lost job up asks the other nodes for it.
+        again = await self._jobs.row(shard.number, row.key_hash) if row.is_lost else None
+        job = JobState.from_history(
+            history_of(again if again and again.index == row.index else row)
+        )
+        job.correct = verdict
+        return job.render()
 
 
 def _is_full(part: FeedPart, read: ReadFeed) -> bool:

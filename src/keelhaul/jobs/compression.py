@@ -1,37 +1,46 @@
 """Zstandard for job records, from any thread."""
 
-import threading
+from collections.abc import Callable
 from importlib import resources
 
-import zstandard
+from zstandard import ZstdCompressionDict, ZstdCompressor, ZstdDecompressor
 
 # Stored jobs cannot be read without it, so it never changes. A better one would get another id.
 _DICTIONARY = resources.files("keelhaul.jobs").joinpath("dictionary_1.zstd").read_bytes()
 
 
-class _Contexts(threading.local):
-    """A context works without the GIL, so two threads in one would corrupt its memory."""
+class _Contexts:
+    """A context works without the GIL, so two threads in one would corrupt its memory.
 
-    def __init__(self) -> None:
-        dictionary = zstandard.ZstdCompressionDict(_DICTIONARY)
-        self.fast = zstandard.ZstdCompressor(level=1, dict_data=dictionary)
-        self.harder = zstandard.ZstdCompressor(level=3, dict_data=dictionary)
-        self.with_dictionary = zstandard.ZstdDecompressor(dict_data=dictionary)
-        self.plain = zstandard.ZstdDecompressor()
+    Each call therefore takes one that is idle, or makes another.
+    """
+
+    def __init__(self, make: Callable[[], Callable[[bytes], bytes]]) -> None:
+        self._make = make
+        self._idle: list[Callable[[bytes], bytes]] = []
+
+    def run(self, content: bytes) -> bytes:
+        try:
+            work = self._idle.pop()
+        except IndexError:
+            work = self._make()
+        try:
+            return work(content)
+        finally:
+            self._idle.append(work)
 
 
-_contexts = _Contexts()
+def _dictionary() -> ZstdCompressionDict:
+    return ZstdCompressionDict(_DICTIONARY)
 
 
-def compress(content: bytes) -> bytes:
-    return _contexts.fast.compress(content)
-
-
-def compress_harder(content: bytes) -> bytes:
-    return _contexts.harder.compress(content)
+compress = _Contexts(lambda: ZstdCompressor(level=1, dict_data=_dictionary()).compress).run
+compress_harder = _Contexts(lambda: ZstdCompressor(level=3, dict_data=_dictionary()).compress).run
+_with_dictionary = _Contexts(lambda: ZstdDecompressor(dict_data=_dictionary()).decompress).run
+_plain = _Contexts(lambda: ZstdDecompressor().decompress).run
 
 
 def decompress(frame: bytes) -> bytes:
     # No frame of disk format 1 names a dictionary (RFC 8878, 3.1.1.1.1.6).
     names_a_dictionary = frame[4:5] > b"" and frame[4] & 0b11 != 0
-    return (_contexts.with_dictionary if names_a_dictionary else _contexts.plain).decompress(frame)
+    return (_with_dictionary if names_a_dictionary else _plain)(frame)

@@ -1,17 +1,18 @@
 """Works out what reports count of a job, once, as it ends."""
 
-import logging
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 import zstandard
 from msgspec.structs import replace
 
-from keelhaul.jobs.packing import model_and_tokens, unpack_request
+from keelhaul.jobs.packing import model_and_tokens, unpack_history, unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Entry, Facts, Failed, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
+from keelhaul.jobs.row import Row
 
-_log = logging.getLogger(__name__)
+_UNREADABLE = zstandard.ZstdError, msgspec.DecodeError
 
 
 def facts_of(accepted: Accepted, history: list[Entry]) -> Facts:
@@ -19,12 +20,44 @@ def facts_of(accepted: Accepted, history: list[Entry]) -> Facts:
     try:
         outputs = [model_and_tokens(step.body) for step in steps]
         return timed(untimed_facts(unpack_request(accepted.body), outputs), accepted, history)
-    except (zstandard.ZstdError, msgspec.DecodeError) as error:
-        # The job is being failed for this very record. That must work, and reports must count it.
-        cause = type(error).__name__
-        _log.error("a job's record cannot be read", extra={"job": accepted.job_id, "cause": cause})
+    except _UNREADABLE:
+        # The leader is failing the job for this very record, and has logged that. It must still
+        # end, and reports must count it.
         known = replace(accepted, deadline_s=accepted.deadline_s or DEFAULT_DEADLINE_S)
         return timed(Facts(accepted.workflow or "", 0, False, {}), known, history)
+
+
+def workflow_of(accepted: Accepted) -> str | None:
+    """Disk format 1 has it only within the request."""
+    if not accepted.timeout_s:
+        # A job that cannot be read is about to be failed, and must not fail every list until then.
+        with suppress(*_UNREADABLE):
+            return unpack_request(accepted.body).workflow
+    return accepted.workflow
+
+
+def with_facts(row: Row) -> Row:
+    """Fills in what a job that ended under disk format 1 lacks."""
+    if row.facts is None and (history := _history_of_format_1(row)):
+        accepted = history[0].record
+        assert isinstance(accepted, Accepted)
+        return replace(row, facts=facts_of(accepted, history))
+    return row
+
+
+def is_of_format_1(row: Row) -> bool:
+    """Whether the row is that of a job which was accepted under disk format 1."""
+    return bool(_history_of_format_1(row))
+
+
+def _history_of_format_1(row: Row) -> list[Entry]:
+    try:
+        history = unpack_history(row.records)
+    except _UNREADABLE:
+        # It is a deletion, a verdict or a lost job.
+        return []
+    accepted = history[0].record
+    return history if isinstance(accepted, Accepted) and not accepted.timeout_s else []
 
 
 def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:

@@ -15,10 +15,11 @@ from keelhaul.jobs.packing import (
     unpack_result,
     unpack_steps,
 )
+from keelhaul.jobs.problem import unreadable
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
 from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
-from keelhaul.jobs.row import Row
+from keelhaul.jobs.row import LOST, Row
 from keelhaul.jobs.view import (
     CompletedStep,
     Job,
@@ -75,6 +76,11 @@ def _as_in_format_1(chat: JobRequest) -> JobRequest:
 
 
 def history_of(row: Row) -> list[Entry]:
+    """That of a lost job says only whose it is, which is enough to delete it."""
+    if row.is_lost:
+        accepted = Accepted(row.key_hash, row.job_id, row.tenant, row.created_at, LOST)
+        failed = Failed(row.key_hash, "internal", "")
+        return [Entry(0, row.ended_s, accepted), Entry(0, row.ended_s, failed)]
     return unpack_history(row.records)
 
 
@@ -102,6 +108,8 @@ class JobState:
     @classmethod
     def from_history(cls, history: list[Entry]) -> "JobState":
         accepted = acceptance(history)
+        if accepted.body == LOST:
+            raise unreadable(accepted.job_id)
         job = cls(
             accepted, unpack_request(accepted.body), [], history[0].time_s, history[-1].time_s
         )

@@ -5,8 +5,13 @@ from itertools import takewhile
 
 import msgspec
 
-from keelhaul.jobs.facts import facts_of, timed
-from keelhaul.jobs.packing import expanded_bytes, pack_history, repack_history, with_times
+from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
+from keelhaul.jobs.packing import (
+    expanded_bytes,
+    pack_history,
+    repack_history,
+    with_times,
+)
 from keelhaul.jobs.records import (
     Accepted,
     Appended,
@@ -43,13 +48,19 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("nonce", "size", "steps")
+    __slots__ = ("_workflow", "nonce", "size", "steps")
 
     def __init__(self, entries: list[Entry]) -> None:
         super().__init__(entries)
         self.nonce = acceptance(entries).nonce
         self.steps = steps_done(entries)
         self.size = sum([entry.size for entry in entries])
+
+    @property
+    def workflow(self) -> str | None:
+        if not hasattr(self, "_workflow"):
+            self._workflow = workflow_of(acceptance(self))
+        return self._workflow
 
 
 class Ledger:
@@ -71,7 +82,7 @@ class Ledger:
         self.newest_row: dict[bytes, Row] = {}
         self._rows: deque[Row] = deque()
         for row in image.rows:
-            self._add_row(row)
+            self._add_row(with_facts(row))
         self.expired_through_s = image.expired_through_s
         self.last_ended_s = image.last_ended_s
         self.last_expiry = image.last_expiry

@@ -68,8 +68,20 @@ def unpack_request(body: bytes) -> JobRequest:
 
 
 def pack_steps(steps: tuple[StepRequest, ...]) -> bytes:
-    """Equal steps expand to equal bytes, by which a repeated append is known."""
-    return compress(msgspec.json.encode(steps, order="sorted"))
+    # Keys keep their order, since a model fills in a schema's properties in that order.
+    return compress(_to_json(steps))
+
+
+def same_steps(first: bytes, second: bytes) -> bool:
+    """Whether one append repeats another. As for a submit, the order of keys does not matter."""
+    if (first := expand(first)) == (second := expand(second)):
+        return True
+    # The JSON is compared, because to Python's == the values true and 1 are the same.
+    return len(first) == len(second) and _sorted(first) == _sorted(second)
+
+
+def _sorted(encoded: bytes) -> bytes:
+    return msgspec.json.encode(_from_json(encoded), order="sorted")
 
 
 def unpack_steps(body: bytes) -> tuple[StepRequest, ...]:

@@ -4,6 +4,9 @@ import msgspec
 
 from keelhaul.jobs.records import Facts, Verdict
 
+# In place of the records of a row that no node could read. The rest is what the catalog knew.
+LOST = b"?"
+
 
 class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     # Position in its shard's log. Rows of a shard are ordered by it, and so by `ended_s`.
@@ -21,9 +24,17 @@ class Row(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=F
     tenant: str = ""
     failed: bool = False
     created_at: float = 0.0
-    # For reports. Disk format 1 has none.
+    # For reports. Disk format 1 stored none; see `facts.with_facts`.
     facts: Facts | Verdict | None = None
     tags: tuple[str, ...] = ()
+
+    @property
+    def is_deletion(self) -> bool:
+        return not self.records and self.facts is None
+
+    @property
+    def is_lost(self) -> bool:
+        return self.records == LOST
 
     @property
     def workflow(self) -> str | None:

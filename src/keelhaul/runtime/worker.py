@@ -20,7 +20,7 @@ from keelhaul.api.service import WorkerReport
 from keelhaul.config.schema import Config
 from keelhaul.consensus.changes import Progress
 from keelhaul.consensus.membership import Membership
-from keelhaul.disk.monitor import ArchiveDamaged
+from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_worker_disk
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
@@ -37,7 +37,6 @@ from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
-from keelhaul.storage.files import set_aside
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import VitalsRecorder
@@ -137,11 +136,10 @@ class Worker:
             partition.condition.dispute = lambda: self.uplinks[0].dispute
             try:
                 await partition.run()
-            except* ArchiveDamaged:
-                _log.error("the archive is damaged; copying it again from the other nodes")
+            except* Reopen:
+                _log.info("opening a partition afresh", extra={"partition": number})
             del self.partitions[number]
             vouched = abandons_gaps = False
-            set_aside(folder / "archive")
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""

@@ -1,5 +1,13 @@
 """What storage raises beside OSError, which means that the disk refused and may accept later."""
 
+import errno
+
+
+def is_unreadable(error: OSError) -> bool:
+    """Whether it is what a bad sector gives. It may also pass, with no byte changed."""
+    # File systems with checksums of their own give the last two.
+    return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
 
 class StorageError(Exception):
     pass
@@ -7,6 +15,10 @@ class StorageError(Exception):
 
 class Damaged(StorageError):
     """The bytes on disk are not the bytes that were written."""
+
+
+class StalePage(Damaged):
+    """A page of the catalog is valid but out of date, so no answer from it can be believed."""
 
 
 class DamagedRow(Damaged):

@@ -6,6 +6,7 @@ import shutil
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import count, pairwise
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,7 +17,6 @@ from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
 FORMAT_VERSION = 3
 OLDEST_FORMAT_VERSION = 1
 LOCK_NAME = "lock"
-KEPT_DAMAGED_COPIES = 2
 
 # Every future format keeps this header and the checksum at the end. The checksum covers the
 # version, which is how a flipped bit is told from a newer release's file.
@@ -51,6 +51,9 @@ def read_checked(path: Path) -> bytes | None:
         content = path.read_bytes()
     except FileNotFoundError:
         return None
+    except OSError as error:
+        # A failed read does not say which file it was.
+        raise OSError(error.errno, error.strerror, str(path)) from None
     body, checksum = content[:-_CHECKSUM_BYTES], content[-_CHECKSUM_BYTES:]
     if len(body) < _HEADER.size or xxh3_64_digest(body) != checksum:
         raise Damaged(f"{path} fails its checksum")
@@ -88,15 +91,26 @@ def lock_folder(path: Path) -> int:
 
 
 def set_aside(path: Path) -> None:
-    """Renames a damaged file or folder to NAME.damaged-1. Older copies move up, or are deleted."""
+    """Renames a damaged file or folder to NAME.damaged-1. Older copies move up.
+
+    None is deleted, since the oldest may be the only one that holds anything.
+    """
     if not path.exists():
         return
-    copies = [path.with_name(f"{path.name}.damaged-{n + 1}") for n in range(KEPT_DAMAGED_COPIES)]
-    remove(copies[-1])
-    for newer, older in reversed(list(zip([path, *copies], copies, strict=False))):
-        if newer.exists():
-            newer.rename(older)
+    names = [path]
+    for number in count(1):
+        names.append(path.with_name(f"{path.name}.damaged-{number}"))
+        if not names[-1].exists():
+            break
+    for newer, older in reversed(list(pairwise(names))):
+        newer.rename(older)
     sync(path.parent)
+
+
+def copies_set_aside(path: Path) -> list[Path]:
+    """Newest first."""
+    copies = path.parent.glob(f"{path.name}.damaged-*")
+    return sorted(copies, key=lambda copy: (len(copy.name), copy.name))
 
 
 def remove(path: Path) -> None:

@@ -2,5 +2,6 @@
 
 from keelhaul.storage.archive.archive import Archive, Listing
 from keelhaul.storage.archive.extras import ShardSums
+from keelhaul.storage.archive.reading import StandIns
 
-__all__ = ["Archive", "Listing", "ShardSums"]
+__all__ = ["Archive", "Listing", "ShardSums", "StandIns"]

@@ -5,20 +5,31 @@ from pathlib import Path
 
 import apsw
 
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.storage import files
 from keelhaul.storage.archive import catalog, database
-from keelhaul.storage.archive.archive import ROWS_FOLDER, Archive
+from keelhaul.storage.archive.archive import Archive
+from keelhaul.storage.archive.reading import ROWS_FOLDER
+from keelhaul.storage.archive.remains import Remains
 from keelhaul.storage.archive.row_files import file_path, file_sizes, removal_paused
 from keelhaul.storage.errors import Damaged, WrongFolder
 
 _PAGE_BYTES = 8 << 20
 
 
-def copy_archive(source: Path, target: Path) -> int:
-    """Copies it as it stood at one moment, reads the copy back, and counts its jobs."""
+def last_commit(folder: Path) -> int:
+    return database.read_progress(folder).commits
+
+
+def copy_archive(source: Path, target: Path, as_of: int | None = None) -> int | None:
+    """Copies it as it stood at one moment, reads the copy back, and counts its jobs.
+
+    None if `as_of` is given, and is no longer its `last_commit`.
+    """
     files.make_private_folder(target / ROWS_FOLDER)
     with removal_paused(source / ROWS_FOLDER):
-        database.copy_database(source, target)
+        if not database.copy_database(source, target, as_of):
+            return None
         state = _read_state(target)
         if state.gaps:
             raise WrongFolder(f"{source} is still copying ended jobs from other nodes")
@@ -37,6 +48,17 @@ def copy_archive(source: Path, target: Path) -> int:
         raise Damaged(f"{source} is damaged, or did not copy correctly: {error}") from error
     database.remove_idle_files(target)
     return jobs
+
+
+def check_copy(folder: Path) -> dict[int, Coverage]:
+    """Checks every page of a copy's catalog, of any disk format, and says what the copy holds."""
+    try:
+        with database.read_only(folder, checked=True) as (connection, damage):
+            if damage:
+                raise Damaged(damage)
+            return Remains(folder, connection).archived()
+    finally:
+        database.remove_idle_files(folder)
 
 
 def _read_state(folder: Path) -> catalog.State:

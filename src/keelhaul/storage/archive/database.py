@@ -2,7 +2,7 @@
 
 SQLite's checksum extension covers the main file but not SQLite's own log, and recovery silently
 drops that log from its first bad frame. So each commit is copied to the main file at once, and a
-small progress file says what recovery has to find.
+small progress file says what recovery has to find: the last commit, and the total of `PageHashes`.
 """
 
 import errno
@@ -10,30 +10,42 @@ import functools
 import os
 import struct
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import apsw
 import apsw.sqlite_extra
 
 from keelhaul.storage import files
-from keelhaul.storage.errors import Damaged
+from keelhaul.storage.archive.page_hashes import CHECKSUM_BYTES, PAGE_BYTES, PageHashes
+from keelhaul.storage.errors import Damaged, StalePage
 
 MAIN_FILE = "catalog.sqlite"
 PROGRESS_FILE = "progress"
 _LOG_FILE = f"{MAIN_FILE}-wal"
 _SHARED_MEMORY_FILE = f"{MAIN_FILE}-shm"
 
-# The number of the last commit, and whether the main file may hold only a part of it.
-_PROGRESS = struct.Struct("<Q?")
-_CHECKSUM_BYTES = 8
+_PROGRESS = struct.Struct("<Q?q")
+_UNKNOWN = -1
 # The most rows for which our widest statement is still short enough for apsw to cache.
 _ROWS_A_STATEMENT = 512
 # Enough for the upper pages of each tree. Every commit empties it anyway.
 _READER_CACHE_PAGES = 64
 _WAIT_FOR_READERS_MS = 100
 _WAIT_FOR_LOCK_MS = 5000
+
+
+class Progress(NamedTuple):
+    # The number of the last commit.
+    commits: int = 0
+    # Whether the main file may hold only a part of it.
+    is_copying: bool = False
+    # That of `PageHashes` after it. Disk formats 1 and 2 have none.
+    total: int = _UNKNOWN
+
+    def pack(self) -> bytes:
+        return _PROGRESS.pack(*self)
 
 
 class Database:
@@ -44,21 +56,26 @@ class Database:
         self._idle_readers: list[apsw.Connection] = []
         self._is_closed = False
         self._copy_is_unreported = False
-        with translated_errors(folder):
-            commits, was_copying = read_progress(folder)
-            if not commits:
+        # Set if the start found a page that fails its checksum. Only reads of that page fail.
+        self._damage = ""
+        # Once this is set, every read fails.
+        self._staleness = ""
+        with translated_errors(folder), ExitStack() as opened:
+            progress = read_progress(folder)
+            if not progress.commits:
                 _create(folder, schema)
-            self._writer = connect(folder / MAIN_FILE, apsw.SQLITE_OPEN_READWRITE)
-            try:
-                self._recover(commits, was_copying)
-            except BaseException:
-                self._writer.close()
-                raise
+                progress = read_progress(folder)
+            self._pages, self._writer = opened.enter_context(
+                _opened(folder, apsw.SQLITE_OPEN_READWRITE)
+            )
+            self._recover(progress)
+            self._opened = opened.pop_all()
 
     def query(self, sql: str, *values: Any) -> list[Any]:
         """Reads committed data. Each row returned takes the GIL once, so aggregate many."""
         if self._is_closed:
             raise RuntimeError("the archive is closed")
+        self._require_current()
         try:
             try:
                 reader = self._idle_readers.pop()
@@ -75,6 +92,7 @@ class Database:
     @contextmanager
     def transaction(self) -> Iterator[None]:
         """Durable on a normal exit. Call `settle` next."""
+        self._require_current()
         with translated_errors(self._folder):
             self._report_finished_copy()
             try:
@@ -86,11 +104,6 @@ class Database:
                 if self._writer.in_transaction:
                     self._writer.execute("ROLLBACK")
         self._commits += 1
-
-    def mark_format(self) -> None:
-        """From here on, a release that reads only earlier formats refuses this database."""
-        commits, is_copying = read_progress(self._folder)
-        _write_progress(self._folder, commits, is_copying=is_copying)
 
     def execute(self, sql: str, *values: Any) -> list[Any]:
         return self._writer.execute(sql, values).fetchall()
@@ -111,11 +124,23 @@ class Database:
 
     def settle(self) -> None:
         """Copies SQLite's log to the main file, unless a backup is still reading an older view."""
-        _write_progress(self._folder, self._commits, is_copying=True)
+        if not self._damage:
+            with translated_errors(self._folder), self._noting_staleness():
+                self._pages.follow(_log_frames(self._writer), self._commits)
+        self._report(is_copying=True)
         with translated_errors(self._folder), suppress(apsw.BusyError):
             self._writer.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
+            self._pages.copied()
             self._copy_is_unreported = True
         self._report_finished_copy()
+
+    def scrub(self) -> None:
+        """Checks a few more pages. Call it again and again, as one of the writes."""
+        self._require_current()
+        if self._damage:
+            raise Damaged(self._damage)
+        with self._noting_staleness():
+            self._pages.scrub()
 
     def sizes(self) -> tuple[int, int]:
         """The bytes of all its files, and of the free pages among them."""
@@ -128,24 +153,43 @@ class Database:
         self._is_closed = True
         while self._idle_readers:
             self._idle_readers.pop().close()
-        self._writer.close()
+        self._opened.close()
+
+    def _require_current(self) -> None:
+        if self._staleness:
+            raise StalePage(self._staleness)
+
+    @contextmanager
+    def _noting_staleness(self) -> Iterator[None]:
+        try:
+            yield
+        except StalePage as error:
+            self._staleness = str(error)
+            raise
+
+    def _report(self, *, is_copying: bool) -> None:
+        total = _UNKNOWN if self._damage else self._pages.total
+        _write_progress(self._folder, Progress(self._commits, is_copying, total))
 
     def _report_finished_copy(self) -> None:
         # This must precede the next commit, which overwrites the log that the copy came from.
         if self._copy_is_unreported:
-            _write_progress(self._folder, self._commits, is_copying=False)
+            self._report(is_copying=False)
             self._copy_is_unreported = False
 
-    def _recover(self, commits: int, was_copying: bool) -> None:
-        self._commits = self._writer.pragma("user_version")
-        if _has_lost_a_commit(self._writer, commits, was_copying):
-            raise Damaged(f"{self._folder / _LOG_FILE} has lost a commit")
+    def _recover(self, progress: Progress) -> None:
+        folder, self._commits = self._folder, self._writer.pragma("user_version")
+        self._damage = _check(folder, self._writer, self._pages, progress)
+        if progress.total == _UNKNOWN:
+            # Not in place, since the file of an earlier format is shorter. From here on, the
+            # release that wrote it refuses this database.
+            files.write_atomically(folder / PROGRESS_FILE, progress.pack())
         self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
         self.execute(
             "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = FAST;"
             "PRAGMA journal_size_limit = 16777216"
         )
-        if _has_log_frames(self._writer):
+        if _log_frames(self._writer):
             # A killed process may have left its last commit in the page cache only.
             files.sync(self._folder / _LOG_FILE)
             # A full disk must not stop us from opening for reads.
@@ -169,28 +213,33 @@ def connect(path: Path, flags: int) -> apsw.Connection:
     return connection
 
 
-def read_progress(folder: Path) -> tuple[int, bool]:
+def read_progress(folder: Path) -> Progress:
     content = files.read_checked(folder / PROGRESS_FILE)
     if content is not None:
-        commits, is_copying = _PROGRESS.unpack(content)
-        return commits, is_copying
+        return Progress(*_PROGRESS.unpack(content + Progress().pack()[len(content) :]))
     if (folder / MAIN_FILE).exists():
         raise Damaged(f"{folder / PROGRESS_FILE} is missing")
-    return 0, False
+    return Progress()
 
 
-def copy_database(source: Path, target: Path) -> None:
-    """Copies one view of the database in folder `source`, which another process may be writing."""
+def copy_database(source: Path, target: Path, as_of: int | None) -> bool:
+    """Copies one view of a database that another process may be writing.
+
+    False if `as_of` is given, and the database is no longer at that commit in its `Progress`.
+    The copy has the source's total, so opening it checks every page.
+    """
     with translated_errors(source):
-        progress = read_progress(source)
-        with closing(connect(source / MAIN_FILE, apsw.SQLITE_OPEN_READONLY)) as reader:
-            # Progress that has moved on is a live writer's, which made this check at its start.
-            if _has_lost_a_commit(reader, *progress) and read_progress(source) == progress:
-                raise Damaged(f"{source / _LOG_FILE} has lost a commit")
-            with _create_empty(target) as writer:
-                with writer.backup("main", reader, "main") as backup:
-                    backup.step()
-                _write_progress(target, writer.pragma("user_version"), is_copying=False)
+        while as_of in (None, (progress := read_progress(source)).commits):
+            if _try_to_copy(source, target, progress):
+                return True
+        return False
+
+
+@contextmanager
+def read_only(folder: Path, *, checked: bool) -> Iterator[tuple[apsw.Connection, str]]:
+    """For a database that no process writes. Also describes any damage that reads would meet."""
+    with translated_errors(folder), _opened(folder, apsw.SQLITE_OPEN_READONLY) as (pages, reader):
+        yield reader, _check(folder, reader, pages, read_progress(folder)) if checked else ""
 
 
 def remove_idle_files(folder: Path) -> None:
@@ -199,15 +248,71 @@ def remove_idle_files(folder: Path) -> None:
         files.remove(folder / name)
 
 
-def _has_lost_a_commit(connection: apsw.Connection, commits: int, was_copying: bool) -> bool:
-    return connection.pragma("user_version") < commits or (
-        was_copying and not _has_log_frames(connection)
-    )
+def _try_to_copy(source: Path, target: Path, progress: Progress) -> bool:
+    """False if the writer has got in the way."""
+    with _opened(source, apsw.SQLITE_OPEN_READONLY) as (pages, reader):
+        frames = _log_frames(reader)
+        reader.execute("BEGIN")
+        commits, total = reader.pragma("user_version"), progress.total
+        try:
+            _require_last_commit(source, commits, frames, progress)
+            if commits > progress.commits and total != _UNKNOWN:
+                # The node has yet to report its last commit, or was killed before it could.
+                pages.load(frames, progress.commits)
+                shortfall = total - pages.total
+                pages.follow(frames, commits)
+                total = pages.total + shortfall
+                if read_progress(source) != progress or pages.last_commit != commits:
+                    return False
+        except (Damaged, struct.error):
+            if read_progress(source) == progress:
+                raise
+            return False
+        with _create_empty(target) as writer, writer.backup("main", reader, "main") as backup:
+            backup.step()
+    _write_progress(target, Progress(commits, total=total))
+    return True
 
 
-def _has_log_frames(connection: apsw.Connection) -> bool:
+@contextmanager
+def _opened(folder: Path, flags: int) -> Iterator[tuple[PageHashes, apsw.Connection]]:
+    if not (path := folder / MAIN_FILE).exists():
+        raise Damaged(f"{path} is missing")
+    with (
+        closing(PageHashes(path, folder / _LOG_FILE)) as pages,
+        closing(connect(path, flags)) as connection,
+    ):
+        yield pages, connection
+
+
+def _check(folder: Path, connection: apsw.Connection, pages: PageHashes, progress: Progress) -> str:
+    """Raises `Damaged` for what could change an answer, and describes any other damage."""
+    frames = _log_frames(connection)
+    _require_last_commit(folder, connection.pragma("user_version"), frames, progress)
+    pages.load(frames, progress.commits)
+    if pages.total == progress.total:
+        return ""
+    if progress.total == _UNKNOWN and pages.is_whole and _is_consistent(connection):
+        return ""
+    if not pages.has_evident_damage():
+        raise StalePage(f"the disk has lost a write to {folder / MAIN_FILE}")
+    return f"{folder / MAIN_FILE} fails a checksum, or cannot be read"
+
+
+def _is_consistent(connection: apsw.Connection) -> bool:
+    with suppress(apsw.CorruptError, apsw.IOError):
+        return bool(connection.pragma("integrity_check", 1) == "ok")
+    return False
+
+
+def _require_last_commit(folder: Path, commits: int, frames: int, progress: Progress) -> None:
+    if commits < progress.commits or (progress.is_copying and not frames):
+        raise Damaged(f"{folder / _LOG_FILE} has lost a commit")
+
+
+def _log_frames(connection: apsw.Connection) -> int:
     _, frames, _ = connection.pragma("wal_checkpoint", "NOOP")
-    return bool(frames > 0)
+    return max(int(frames), 0)
 
 
 @contextmanager
@@ -249,7 +354,7 @@ def _open(path: Path, flags: int) -> apsw.Connection:
 
 @contextmanager
 def _create_empty(folder: Path) -> Iterator[apsw.Connection]:
-    files.write_atomically(folder / PROGRESS_FILE, _PROGRESS.pack(0, False))
+    files.write_atomically(folder / PROGRESS_FILE, Progress().pack())
     for name in (_SHARED_MEMORY_FILE, _LOG_FILE, f"{MAIN_FILE}-journal", MAIN_FILE):
         files.remove(folder / name)
     # SQLite gives its other files this one's mode.
@@ -257,7 +362,8 @@ def _create_empty(folder: Path) -> Iterator[apsw.Connection]:
     files.sync(folder)
     connection = _open(folder / MAIN_FILE, apsw.SQLITE_OPEN_READWRITE)
     try:
-        connection.reserve_bytes("main", _CHECKSUM_BYTES)
+        connection.reserve_bytes("main", CHECKSUM_BYTES)
+        connection.pragma("page_size", PAGE_BYTES)
         yield connection
     finally:
         connection.close()
@@ -269,13 +375,13 @@ def _create(folder: Path, schema: str) -> None:
         connection.pragma("journal_mode", "WAL")
     # Makes the removal of SQLite's rollback journal durable.
     files.sync(folder)
-    _write_progress(folder, 1, is_copying=False)
+    _write_progress(folder, Progress(1))
 
 
-def _write_progress(folder: Path, commits: int, *, is_copying: bool) -> None:
+def _write_progress(folder: Path, progress: Progress) -> None:
     # In place: it is within one sector, so atomic, and it needs no free space.
     with files.opened(folder / PROGRESS_FILE, os.O_WRONLY | os.O_DSYNC) as descriptor:
-        os.pwrite(descriptor, files.seal(_PROGRESS.pack(commits, is_copying)), 0)
+        os.pwrite(descriptor, files.seal(progress.pack()), 0)
 
 
 @functools.cache

@@ -70,7 +70,7 @@ def tag_key(tag: str, tenant: str | None) -> bytes:
     return hashlib.blake2b(msgspec.msgpack.encode((tag, tenant)), digest_size=16).digest()
 
 
-def add(database: Database, rows: Mapping[int, Row]) -> None:
+def add_tags(database: Database, rows: Mapping[int, Row]) -> None:
     """Call this within the transaction that stores these rows, which are given by id."""
     entries: list[Any] = []
     for row_id, row in rows.items():
@@ -79,6 +79,10 @@ def add(database: Database, rows: Mapping[int, Row]) -> None:
             for tenant in row.tenant, None:
                 entries += (tag_key(tag, tenant), row.created_at, row.job_id, row_id)
     database.insert("tags", 4, entries)
+
+
+def add_sums(database: Database, rows: Mapping[int, Row]) -> None:
+    """As `add_tags`, but only once for each row."""
     for shard, ids in groupby(rows, lambda row_id: row_id >> INDEX_BITS):
         if groups := aggregate(map(rows.__getitem__, ids)):
             database.execute(_ADD_SUMS, shard, as_json([(*g, sums) for g, sums in groups.items()]))

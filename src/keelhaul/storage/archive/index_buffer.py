@@ -42,6 +42,13 @@ class IndexBuffer:
         for key_hash, row_id in entries:
             buckets[key_hash[0]] += _ENTRY.pack(key_hash, row_id)
 
+    def discard(self, key_hashes: Iterable[bytes]) -> None:
+        for key_hash in key_hashes:
+            for row_id in list(self.row_ids(key_hash)):
+                # A new bucket takes its place, since others may be reading this one.
+                bucket = self._buckets[key_hash[0]]
+                self._buckets[key_hash[0]] = bucket.replace(_ENTRY.pack(key_hash, row_id), b"")
+
     def restore(self, rows: Iterable[tuple[int, bytes, int]], stored: int) -> None:
         """Takes serials, key hashes and ids, and keeps those whose bucket has had no turn since."""
         turn = stored // _ROWS_A_TURN

@@ -9,18 +9,21 @@ from operator import itemgetter
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import astuple, replace
 from xxhash import xxh3_64_intdigest
 
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, Extent
-from keelhaul.storage.errors import Damaged, DamagedRow
+from keelhaul.storage.errors import Damaged, DamagedRow, is_unreadable
 
 FILE_BYTES = 32 << 20
+_FIELDS_IN_FORMAT_1 = 8
 # A row's extent (file number, offset and length), its checksum, and its id.
 Address = tuple[int, int, int, int, int]
 
 encode_row = msgspec.msgpack.Encoder().encode
+decode_addresses = msgspec.json.Decoder(list[Address]).decode
 _decode_row = msgspec.msgpack.Decoder(Row).decode
 
 
@@ -50,13 +53,21 @@ def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
     return rows
 
 
-def rewrite_row(folder: Path, address: Address, row: Row) -> bool:
-    """Writes `row` back in its place, if it is exactly what was first written there."""
-    number, offset, _, expected, _ = address
-    if checksum(encoded := encode_row(row)) != expected:
+def as_first_written(address: Address, row: Row) -> bytes | None:
+    """The bytes that were stored at `address`, if they were this row's in any disk format."""
+    bare = astuple(replace(row, facts=None))
+    encodings = map(encode_row, (row, bare, bare[:_FIELDS_IN_FORMAT_1]))
+    return next((encoded for encoded in encodings if checksum(encoded) == address[3]), None)
+
+
+def rewrite(folder: Path, address: Address, encoded: bytes) -> bool:
+    """Writes a row back in its place. False if the disk cannot keep it there."""
+    try:
+        with files.opened(file_path(folder, address[0]), os.O_WRONLY | os.O_DSYNC) as descriptor:
+            _write_all(descriptor, encoded, address[1])
+        read_rows(folder, [address])
+    except (OSError, DamagedRow):
         return False
-    with files.opened(file_path(folder, number), os.O_WRONLY | os.O_DSYNC) as descriptor:
-        _write_all(descriptor, encoded, offset)
     return True
 
 
@@ -74,13 +85,25 @@ def _adjacent_runs(addresses: Iterable[Address]) -> list[list[Address]]:
 
 def _read_run(descriptor: int, path: Path, run: list[Address]) -> Iterator[Row]:
     start = run[0][1]
-    content = memoryview(os.pread(descriptor, sum(address[2] for address in run), start))
+    try:
+        content = memoryview(os.pread(descriptor, sum(address[2] for address in run), start))
+    except OSError as error:
+        if not is_unreadable(error):
+            raise
+        if len(run) == 1:
+            raise _damaged(f"{path} cannot be read at byte {start}", run[0][-1]) from error
+        for address in run:
+            yield from _read_run(descriptor, path, [address])
+        return
     for _, offset, length, expected, row_id in run:
         encoded = content[offset - start : offset - start + length]
         if checksum(encoded) != expected:
-            message = f"{path} fails a checksum at byte {offset}"
-            raise DamagedRow(message, row_id >> INDEX_BITS, row_id & LAST_INDEX)
+            raise _damaged(f"{path} fails a checksum at byte {offset}", row_id)
         yield _decode_row(encoded)
+
+
+def _damaged(message: str, row_id: int) -> DamagedRow:
+    return DamagedRow(message, row_id >> INDEX_BITS, row_id & LAST_INDEX)
 
 
 @contextmanager
@@ -135,25 +158,40 @@ class RowFiles:
         """The next `remove` deletes every other file that is older than `newest`."""
         self._dead = [number for number in self._sizes if number < newest and number not in live]
 
-    def remove(self, extents: Sequence[Extent]) -> bool:
-        """Deletes the dead files and overwrites the extents. False if a backup has paused that."""
+    def remove(self, extents: Sequence[Extent]) -> tuple[Extent, ...]:
+        """Deletes the dead files and overwrites the extents. Returns those that must wait."""
         if not self._dead and not extents:
-            return True
+            return ()
         with files.opened(self._folder, os.O_RDONLY) as folder:
             try:
                 fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                return False
+                # A backup is running.
+                return tuple(extents)
             while self._dead:
                 self.cut(self._dead[-1], 0)
                 self._dead.pop()
-            for number, in_file in groupby(sorted(extents), itemgetter(0)):
-                if number in self._sizes:
-                    with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:
-                        for _, offset, length in in_file:
-                            _write_all(descriptor, bytes(length), offset)
-                        os.fdatasync(descriptor)
-        return True
+            return tuple(
+                extent
+                for number, in_file in groupby(sorted(extents), itemgetter(0))
+                if number in self._sizes
+                for extent in self._erase(number, in_file)
+            )
+
+    def _erase(self, number: int, extents: Iterable[Extent]) -> list[Extent]:
+        left = []
+        with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:
+            for extent in extents:
+                try:
+                    _write_all(descriptor, bytes(extent[2]), extent[1])
+                except OSError as error:
+                    # Writing part of a block means reading it, and one bad block must not stop
+                    # the archive.
+                    if not is_unreadable(error):
+                        raise
+                    left.append(extent)
+            os.fdatasync(descriptor)
+        return left
 
     def _note_size(self, number: int, size: int) -> None:
         self.used_bytes += size - self._sizes.get(number, 0)

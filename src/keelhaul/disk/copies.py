@@ -1,0 +1,91 @@
+"""Checks that a copy of a node's folder is one from which a cluster can be restored."""
+
+from pathlib import Path
+
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Stage
+from keelhaul.consensus.messages import NO_SERIAL
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.replay import replay
+from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.membership.identity import Identity, read_identity, worker_folder
+from keelhaul.storage.archive.copying import check_copy
+from keelhaul.storage.errors import Damaged, StorageError, WrongFolder
+from keelhaul.storage.log import read_copy
+
+_CHANGING = "A change of membership is under way, or this node has not caught up with one"
+
+
+def require_fit_to_copy(data: Path) -> None:
+    """Refuses at once what `check_backup` would refuse only after all the copying."""
+    if (identity := read_identity(data)) and identity.layout:
+        if identity.current.stage is not Stage.STABLE:
+            raise StorageError(_CHANGING)
+        _workers(data, identity)
+
+
+def check_backup(data: Path, copy: Path) -> None:
+    identity, now = _joined(copy), _joined(data)
+    if now.layout != identity.layout:
+        raise StorageError(f"{data} was repartitioned or replaced meanwhile")
+    versions = {version for each in _check_workers(copy, identity) for version in each}
+    if versions != {identity.current.version} or identity.current.stage is not Stage.STABLE:
+        raise StorageError(_CHANGING)
+
+
+def check_restored(copy: Path) -> None:
+    """Earlier releases made some backups that are of no use, and reported success."""
+    by_partition = _check_workers(copy, _joined(copy))
+    # The first partition leads each change, and the others follow one stage behind at most.
+    first = max(by_partition[0])
+    if not all(first - 1 <= version <= first for each in by_partition for version in each):
+        raise StorageError(
+            "This backup overlapped a change of membership, so its partitions disagree on who "
+            "the members are; use another"
+        )
+
+
+def _joined(folder: Path) -> Identity:
+    identity = read_identity(folder)
+    if identity is None or identity.layout is None:
+        raise WrongFolder("This is not the folder of a node that has joined a cluster")
+    return identity
+
+
+def _workers(folder: Path, identity: Identity) -> list[Path]:
+    assert identity.layout is not None
+    workers = [worker_folder(folder, number) for number in range(identity.layout.partitions)]
+    for worker in workers:
+        if not worker.is_dir():
+            raise Damaged(f"{worker} is missing")
+    return workers
+
+
+def _check_workers(folder: Path, identity: Identity) -> list[list[int]]:
+    """For each partition, the version of the membership in each of its logs."""
+    return [_check_worker(worker, identity) for worker in _workers(folder, identity)]
+
+
+def _check_worker(worker: Path, identity: Identity) -> list[int]:
+    archived, outbox = check_copy(worker / "archive"), Outbox()
+    shards = [
+        Shard(number, identity.founding, archived.get(number, Coverage()), outbox)
+        for number in range(identity.shards)
+    ]
+    last = replay(read_copy(worker / "log"), shards, outbox, Limits())
+    if (
+        last is None
+        or last.durable.serial == NO_SERIAL
+        or any(shard.log.position != last.durable.position(shard.number) for shard in shards)
+    ):
+        raise StorageError(
+            f"The node had lost the log of {worker.name} and not yet recovered, so this copy "
+            "lacks jobs"
+        )
+    if any(shard.lacks_rows for shard in shards):
+        raise StorageError(
+            f"The node had yet to copy ended jobs of {worker.name} from other nodes, so this copy "
+            "lacks them"
+        )
+    return [shard.membership.version for shard in shards]

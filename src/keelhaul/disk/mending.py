@@ -1,0 +1,107 @@
+"""Reading the archive in spite of damaged rows, which are repaired from the peers' copies."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.disk.thread import DiskThread
+from keelhaul.jobs.row import Row
+from keelhaul.peers.requests import CopyRow
+from keelhaul.storage.archive import Archive, StandIns
+from keelhaul.storage.errors import DamagedRow
+
+_log = logging.getLogger(__name__)
+# A read error may pass, so a peer is told that a row is lost only once the error has lasted.
+_LASTING_S = 10.0
+# Failures that are further apart than this say nothing of the time between them.
+_FORGOTTEN_S = 30.0
+
+_T = TypeVar("_T")
+
+
+class Mender:
+    def __init__(
+        self,
+        archive: Archive,
+        replica: Replica,
+        writer: DiskThread,
+        ask_peers: Callable[[CopyRow], Awaitable[list[msgspec.Raw]]],
+    ) -> None:
+        self._archive = archive
+        self._replica = replica
+        self._writer = writer
+        self._ask_peers = ask_peers
+        self._now = asyncio.get_running_loop().time
+        # The rows that could not be repaired lately: when that first happened, and last.
+        self._failing: dict[CopyRow, tuple[float, float]] = {}
+
+    async def read(
+        self, thread: DiskThread, call: Callable[[StandIns], _T], *, to_keep: bool = False
+    ) -> _T:
+        """Rows that cannot be repaired come as lost.
+
+        If a peer is `to_keep` them, that is only once no voter has a copy. Until then this raises.
+        """
+        mended: set[CopyRow] = set()
+        stand_ins: dict[tuple[int, int], Row] = {}
+        while True:
+            try:
+                return await thread.run(partial(call, stand_ins))
+            except DamagedRow as damage:
+                wanted = CopyRow(damage.shard, damage.index)
+                if wanted in mended:
+                    raise
+                replies = await self._ask_peers(wanted)
+                if await self._take(wanted, replies):
+                    mended.add(wanted)
+                    _log.warning("repaired a job from another node", extra={"cause": str(damage)})
+                    continue
+                is_lasting = self._note_failure(wanted, damage)
+                if to_keep and not (is_lasting and self._are_all_empty(replies)):
+                    raise
+                lost = await thread.run(partial(self._archive.stand_in, damage.shard, damage.index))
+                if lost is None:
+                    raise
+                stand_ins[damage.shard, damage.index] = lost
+
+    async def recover(self, thread: DiskThread, lost: Row) -> bool:
+        """Repairs a row that was stored as lost, if some peer can read it after all."""
+        for shard in self._replica.shards:
+            if await thread.run(partial(self._archive.stand_in, shard.number, lost.index)) == lost:
+                wanted = CopyRow(shard.number, lost.index)
+                return await self._take(wanted, await self._ask_peers(wanted))
+        return False
+
+    async def _take(self, wanted: CopyRow, replies: list[msgspec.Raw]) -> bool:
+        for reply in replies:
+            for row in msgspec.msgpack.decode(reply, type=list[Row]):
+                if await self._writer.run(partial(self._archive.mend, wanted.shard, row)):
+                    return True
+        return False
+
+    def _are_all_empty(self, replies: list[msgspec.Raw]) -> bool:
+        """Whether every other voter has answered, and no node has a copy."""
+        replica = self._replica
+        asked = replica.detector.in_reach().keys()
+        return (
+            replica.membership.voters - {replica.me} <= asked
+            and len(replies) == len(asked)
+            and not any(msgspec.msgpack.decode(reply) for reply in replies)
+        )
+
+    def _note_failure(self, wanted: CopyRow, damage: DamagedRow) -> bool:
+        """Returns whether the damage is known to last."""
+        now = self._now()
+        self._failing = {
+            row: times for row, times in self._failing.items() if now - times[1] < _FORGOTTEN_S
+        }
+        if wanted not in self._failing:
+            _log.error("no node in reach can read a job", extra={"cause": str(damage)})
+        since, _ = self._failing.get(wanted, (now, now))
+        self._failing[wanted] = since, now
+        return not isinstance(damage.__cause__, OSError) or now - since >= _LASTING_S

@@ -1,0 +1,97 @@
+"""Fills an archive's gaps from the archives that were set aside before it.
+
+What made one unreadable may have passed, and may have struck every node at once.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from keelhaul.consensus.replica import Replica
+from keelhaul.consensus.shard import Shard
+from keelhaul.disk.thread import DiskThread
+from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.remains import Remains, open_remains
+from keelhaul.storage.errors import Damaged, StalePage
+from keelhaul.storage.files import copies_set_aside
+
+_log = logging.getLogger(__name__)
+_ROUND_S = 1.0
+# Opening an archive reads its whole catalog, so the pause between tries is this many times a try.
+_RESTING = 10
+
+
+class Salvage:
+    def __init__(
+        self, folder: Path, replica: Replica, store: Callable[[RowRange], Awaitable[bool]]
+    ) -> None:
+        """`folder` is the archive's."""
+        self._folder = folder
+        self._replica = replica
+        self._store = store
+        self._thread = DiskThread("salvage")
+        self._now = asyncio.get_running_loop().time
+
+    async def run(self) -> None:
+        sources = copies_set_aside(self._folder)
+        while sources:
+            began = self._now()
+            if any(shard.archived.gaps for shard in self._replica.shards):
+                sources = [source for source in sources if await self._try(source)]
+            await asyncio.sleep(_ROUND_S + min(_RESTING * (self._now() - began), 60.0))
+
+    async def close(self) -> None:
+        await self._thread.close()
+
+    async def _try(self, source: Path) -> bool:
+        """False if it is of no use, now or later."""
+        opened = ExitStack()
+        try:
+            opening = partial(opened.enter_context, open_remains(source, checked=True))
+            remains = await self._thread.run(opening)
+            for number, held in (await self._thread.run(remains.archived)).items():
+                await self._fill(self._replica.shards[number], remains, held)
+        except StalePage:
+            return False
+        except (OSError, Damaged):
+            pass
+        finally:
+            self._thread.run(opened.close)
+        return source.exists()
+
+    async def _fill(self, shard: Shard, remains: Remains, held: Coverage) -> None:
+        history = replace(shard.history, commit=(0, 0), rows=(held.term, held.through))
+        if history.is_cut_by(shard.history.forks):
+            # A restore has given up some of its rows since.
+            return
+        for after, through in list(_overlaps(shard.archived, held)):
+            with suppress(OSError, Damaged):
+                # Peers fill the same gaps meanwhile.
+                while (after := shard.archived.end_of_run(after)) < through:
+                    page = partial(remains.page, shard.number, after, through)
+                    if not await self._store(await self._thread.run(page)):
+                        return
+
+
+def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:
+    """Closes the gap `run` for a lone node, with any rows in it that can still be read."""
+    for source in copies_set_aside(folder)[:1]:
+        with suppress(OSError, Damaged), open_remains(source, checked=False) as remains:
+            remains.archived()
+            for part in remains.all_that_is_left(run.shard, run.after, run.through):
+                archive.store([part._replace(term=run.term)])
+    archive.store([run])
+    _log.warning("gave up the ended jobs that cannot be read", extra={"shard": run.shard})
+
+
+def _overlaps(own: Coverage, other: Coverage) -> Iterator[tuple[int, int]]:
+    for low, high in own.gaps:
+        for after, through in other.ranges():
+            if max(low, after) < min(high, through):
+                yield max(low, after), min(high, through)

@@ -1,0 +1,181 @@
+"""Tells whether each page of an SQLite database is the version that was last written.
+
+A page's own checksum cannot: if a disk loses a write, the earlier version is still valid, and so is
+a page of zeros. So a hash of each page is taken from SQLite's log as it is committed. Their total
+is saved outside the database, and a start reads every page to arrive at the same.
+"""
+
+import os
+import struct
+import time
+from array import array
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from xxhash import xxh3_64_intdigest
+
+from keelhaul.storage.errors import Damaged, StalePage, is_unreadable
+
+PAGE_BYTES = 4096
+CHECKSUM_BYTES = 8
+_CHUNK_PAGES = 256
+# The first page begins with counters that differ in a copy of the database.
+_HEADER_BYTES = 100
+_USER_VERSION = slice(60, 64)
+_LOG_HEADER_BYTES = 32
+_LOG_SALT = slice(16, 24)
+# A page's number, and whether its frame ends a commit (https://sqlite.org/fileformat.html, 4.1).
+_FRAME_HEADER = struct.Struct(">II16x")
+_FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
+_ZEROS = bytes(PAGE_BYTES)
+# Each read waits for the GIL, so beside a busy loop a commit cannot afford one for every page.
+_CHECKING_A_COMMIT_S = 0.1
+
+
+class PageHashes:
+    """For one thread at a time. Pages are numbered from 0."""
+
+    def __init__(self, main: Path, log: Path) -> None:
+        self.total = 0
+        # False if some page could not be read.
+        self.is_whole = True
+        # The number of the last commit that was found in the log.
+        self.last_commit = 0
+        self._main, self._log = main, log
+        self._descriptor = os.open(main, os.O_RDONLY)
+        self._hashes = array("I")
+        # The pages whose newest version may be only in the log.
+        self._logged: set[int] = set()
+        self._salt, self._frames_seen = b"", 0
+        # The chunks that were written since they were last checked, oldest first.
+        self._written: dict[int, None] = {}
+        self._turn = 0
+
+    def load(self, frames: int, commit: int) -> None:
+        """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
+        for first in self._chunks():
+            self._take({n: _hash(n, page) for n, page in self._read(first, _CHUNK_PAGES)})
+        self._take_logged(self._read_log(frames, commit))
+
+    def follow(self, frames: int, commit: int) -> None:
+        """Takes in the commits through `commit`, before they are copied to the main file."""
+        hashes = self._read_log(frames, commit)
+        # A page that was made from a stale one would pass every later check.
+        until = time.monotonic() + _CHECKING_A_COMMIT_S
+        for number in sorted(hashes):
+            if number < len(self._hashes) and time.monotonic() < until:
+                self._find_damage(number, 1)
+        self._take_logged(hashes)
+
+    def copied(self) -> None:
+        """Notes that the main file has all that the log has."""
+        self._written.update(dict.fromkeys(n - n % _CHUNK_PAGES for n in self._logged))
+        self._logged = set()
+
+    def scrub(self) -> None:
+        """Checks a chunk that was written lately and the next in turn, as the disk has them."""
+        chunks = {self._turn}
+        if self._written:
+            chunks.add(next(iter(self._written)))
+        for first in chunks:
+            place = first * PAGE_BYTES, _CHUNK_PAGES * PAGE_BYTES
+            os.posix_fadvise(self._descriptor, *place, os.POSIX_FADV_DONTNEED)
+            if (number := self._find_damage(first, _CHUNK_PAGES)) is not None:
+                raise Damaged(f"page {number + 1} of {self._main} is damaged, or cannot be read")
+            self._written.pop(first, None)
+        self._turn += _CHUNK_PAGES
+        if self._turn >= len(self._hashes):
+            self._turn = 0
+
+    def has_evident_damage(self) -> bool:
+        """Whether some page is one that SQLite would refuse by itself."""
+        return any(
+            not page or (number not in self._logged and not _passes_checksum(page))
+            for first in self._chunks()
+            for number, page in self._read(first, _CHUNK_PAGES)
+        )
+
+    def close(self) -> None:
+        """Call this last, since closing a file drops the locks that SQLite holds on it."""
+        os.close(self._descriptor)
+
+    def _chunks(self) -> range:
+        return range(0, os.fstat(self._descriptor).st_size // PAGE_BYTES, _CHUNK_PAGES)
+
+    def _find_damage(self, first: int, count: int) -> int | None:
+        """A page with evident damage, if there is one. Raises `StalePage` for the other kind."""
+        damaged = None
+        for number, page in self._read(first, count):
+            is_known = number < len(self._hashes) and number not in self._logged
+            if not page or (is_known and _hash(number, page) != self._hashes[number]):
+                if _passes_checksum(page):
+                    raise StalePage(f"the disk has lost a write to {self._main}")
+                damaged = number
+        return damaged
+
+    def _read(self, first: int, count: int) -> Iterator[tuple[int, bytes]]:
+        """Yields no bytes for a page that cannot be read."""
+        try:
+            content = os.pread(self._descriptor, count * PAGE_BYTES, first * PAGE_BYTES)
+        except OSError as error:
+            if not is_unreadable(error):
+                raise
+            self.is_whole = False
+            yield first, b""
+            return
+        for at in range(len(content) // PAGE_BYTES):
+            yield first + at, content[at * PAGE_BYTES : (at + 1) * PAGE_BYTES]
+
+    def _read_log(self, frames: int, commit: int) -> dict[int, int]:
+        """The hashes of the pages in the frames that are new, through `commit`."""
+        hashes: dict[int, int] = {}
+        if frames <= 0:
+            return hashes
+        with self._log.open("rb", buffering=_CHUNK_PAGES * PAGE_BYTES) as log:
+            salt = log.read(_LOG_HEADER_BYTES)[_LOG_SALT]
+            # The salt changes when the log starts again.
+            seen = self._frames_seen if salt == self._salt else 0
+            log.seek(_LOG_HEADER_BYTES + seen * _FRAME_BYTES)
+            pending: dict[int, int] = {}
+            found = 0
+            for count in range(seen + 1, frames + 1):
+                number, ends_commit = _FRAME_HEADER.unpack(log.read(_FRAME_HEADER.size))
+                page = log.read(PAGE_BYTES)
+                # Every commit puts its number in the first page.
+                if number == 1 and (found := int.from_bytes(page[_USER_VERSION])) > commit:
+                    break
+                pending[number - 1] = _hash(number - 1, page)
+                if ends_commit:
+                    hashes |= pending
+                    pending, seen, self.last_commit = {}, count, found
+        self._salt, self._frames_seen = salt, seen
+        return hashes
+
+    def _take_logged(self, hashes: dict[int, int]) -> None:
+        self._take(hashes)
+        self._logged.update(hashes)
+
+    def _take(self, hashes: dict[int, int]) -> None:
+        self._hashes.extend([0] * (max(hashes, default=-1) + 1 - len(self._hashes)))
+        for number, value in hashes.items():
+            self.total += value - self._hashes[number]
+            self._hashes[number] = value
+
+
+def _hash(number: int, page: bytes) -> int:
+    # SQLite never writes the page that holds its lock bytes.
+    if page == _ZEROS:
+        return 0
+    # A page's checksum is filled in only as it reaches the main file.
+    content = page[0 if number else _HEADER_BYTES : -CHECKSUM_BYTES]
+    return xxh3_64_intdigest(content, number) >> 32
+
+
+def _passes_checksum(page: bytes) -> bool:
+    """The test that SQLite's `cksumvfs` makes."""
+    pairs: Iterable[tuple[int, int]] = struct.iter_unpack("<II", page[:-CHECKSUM_BYTES])
+    low = high = 0
+    for first, second in pairs:
+        low = (low + first + high) & 0xFFFFFFFF
+        high = (high + second + low) & 0xFFFFFFFF
+    return page[-CHECKSUM_BYTES:] == struct.pack("<II", low, high)

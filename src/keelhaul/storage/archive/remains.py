@@ -1,0 +1,85 @@
+"""What can still be read of an archive that was set aside. Nothing in it is changed."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import apsw
+
+from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.storage.archive import catalog, database
+from keelhaul.storage.archive.catalog import row_id
+from keelhaul.storage.archive.reading import NO_STAND_INS, ROWS_FOLDER, RowReader
+from keelhaul.storage.archive.row_files import decode_addresses
+from keelhaul.storage.errors import Damaged, DamagedRow
+
+_PAGE_ROWS = 2048
+_PAGE_BYTES = 4 << 20
+# Past a damaged part, at most one index in this many is skipped needlessly.
+_SKIPPING = 16
+
+
+class Remains:
+    def __init__(self, folder: Path, connection: apsw.Connection) -> None:
+        self._folder = folder
+        self._connection = connection
+        self._rows = RowReader(self._query, folder / ROWS_FOLDER)
+
+    def archived(self) -> dict[int, Coverage]:
+        state = catalog.decode_state(self._query(catalog.READ_STATE)[0][0])
+        return state.coverage(self._query(catalog.READ_SHARDS))
+
+    def page(self, shard: int, after: int, through: int) -> RowRange:
+        """The first rows in (after, through], short of any damage. Raises if that comes first."""
+        for most in _PAGE_ROWS, 64:
+            try:
+                return self._page(shard, after, through, most)
+            except DamagedRow as damage:
+                if damage.index == after + 1:
+                    raise
+                return self._page(shard, after, damage.index - 1, most)
+            except (OSError, Damaged):
+                continue
+        return self._page(shard, after, through, 1)
+
+    def all_that_is_left(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        """Covers (after, through], and leaves out the rows that cannot be found."""
+        start, skipped = after, 0
+        while after < through:
+            try:
+                run = self._page_or_lost_row(shard, after, through)
+            except (OSError, Damaged):
+                skipped += (step := 1 + skipped // _SKIPPING)
+                after += step
+                continue
+            yield run._replace(after=start)
+            start, after, skipped = run.through, run.through, 0
+        if start < through:
+            yield RowRange(shard, [], through, start)
+
+    def _page_or_lost_row(self, shard: int, after: int, through: int) -> RowRange:
+        try:
+            return self.page(shard, after, through)
+        except DamagedRow as damage:
+            lost = self._rows.stand_in(shard, damage.index)
+            return RowRange(shard, [lost] if lost else [], damage.index, after)
+
+    def _page(self, shard: int, after: int, through: int, most: int) -> RowRange:
+        ((expired,),) = self._query(catalog.READ_EXPIRED, shard)
+        first, last = row_id(shard, max(after, expired)), row_id(shard, through)
+        addresses = decode_addresses(self._query(catalog.PAGE, first, last, most)[0][0])
+        rows = self._rows.read_up_to(_PAGE_BYTES, addresses, NO_STAND_INS)
+        is_last = len(rows) == len(addresses) < most
+        return RowRange(shard, rows, through if is_last else rows[-1].index, after)
+
+    def _query(self, sql: str, *values: Any) -> list[Any]:
+        with database.translated_errors(self._folder):
+            return list(self._connection.execute(sql, values))
+
+
+@contextmanager
+def open_remains(folder: Path, *, checked: bool) -> Iterator[Remains]:
+    """Unless it is `checked` for lost writes, it may lack any row without a sign."""
+    with database.read_only(folder, checked=checked) as (connection, _):
+        yield Remains(folder, connection)
