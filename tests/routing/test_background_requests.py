@@ -117,12 +117,15 @@ def test_a_normal_step_that_the_only_free_server_has_failed_gets_a_background_sl
     assert normal in pool.completed
 
 
-def test_a_slot_that_moves_to_another_executor_is_freed_at_once():
+def test_a_slot_that_moves_to_another_executor_is_freed_once_it_is_wanted():
     pool = ScriptedPool(models(3, 4, ONE))
     jobs = fill(pool, 12)
     pool.run(0.5)
     draining = [replace(pool.models[0], draining=("only-2",))]
     pool.router.hold(pool.now, draining, {"only-0": 1})
+    pool.perform()
+    assert background_streams(pool) == [4, 4, 4]
+    pool.router.vacate(pool.now)
     pool.perform()
     assert background_streams(pool) == [1, 0, 4]
     pool.run(15)

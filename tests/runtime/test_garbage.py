@@ -39,8 +39,8 @@ async def test_a_full_scan_follows_growth_that_waiters_do_not_explain(collecting
     await asyncio.sleep(0.2)
     del cycle
     collecting += range(100_000)
-    grown_kib = garbage._peak_kib() + (1 << 20)
-    monkeypatch.setattr(garbage, "_peak_kib", lambda: grown_kib)
+    grown_kib = garbage._resident_kib() + (1 << 20)
+    monkeypatch.setattr(garbage, "_resident_kib", lambda: grown_kib)
     await asyncio.sleep(0.3)
     assert gone() is not None
     collecting.clear()

@@ -1,14 +1,18 @@
 """Refuses a flood in the process that it arrives at, where a refusal costs least.
 
 This is adaptive throttling. Each refusal says how many offers its leader wants to see for each job
-that it admits. A tenant's offers beyond that get the same refusal here, at once.
+that it admits. A tenant's offers beyond that get the same refusal here, at once, if they are like
+the job that was refused.
 """
 
 import random
+from collections.abc import Hashable
 from dataclasses import dataclass
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.sampling import extra_options
 
 # Submissions are forwarded as if this many more jobs had been admitted, so that new room is soon
 # found.
@@ -24,16 +28,29 @@ class _Lately:
     refused: float = 0.0
 
 
+def likeness(request: JobRequest) -> Hashable:
+    """What decides the models that a job can use, and how long it can wait for them."""
+    timeout_s, deadline_s = request.time_limits_s
+    bounds = frozenset(
+        (step.min_model, step.max_model, *extra_options(step.sampling)) for step in request.steps
+    )
+    most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
+    sizes = timeout_s, deadline_s, request.input_chars >> 10, most_tokens, len(request.steps)
+    trial = request.trial and request.trial.name
+    has_deadline = request.deadline_s is not None
+    return bounds, trial, request.live, has_deadline, *[int(size).bit_length() for size in sizes]
+
+
 class Door:
     def __init__(self) -> None:
-        # This holds only the tenants that were refused lately.
-        self._tenants: dict[str, _Lately] = {}
+        # This holds only the senders that were refused lately.
+        self._senders: dict[Hashable, _Lately] = {}
         self._aged_at = 0.0
 
-    def refusal(self, now: float, tenant: str) -> Refusal | None:
+    def refusal(self, now: float, sender: Hashable) -> Refusal | None:
         if now - self._aged_at >= _HALF_LIFE_S:
             self._age(now)
-        if (lately := self._tenants.get(tenant)) is None:
+        if (lately := self._senders.get(sender)) is None:
             return None
         passed = lately.admitted + (lately.offers_wanted - 1) * (lately.admitted + _PROBING_JOBS)
         if random.random() * (lately.admitted + lately.refused) < passed:
@@ -41,20 +58,20 @@ class Door:
         lately.refused += 1
         return lately.refusal
 
-    def admitted(self, tenant: str) -> None:
-        if (lately := self._tenants.get(tenant)) is not None:
+    def admitted(self, sender: Hashable) -> None:
+        if (lately := self._senders.get(sender)) is not None:
             lately.admitted += 1
 
-    def refused(self, tenant: str, busy: Problem) -> None:
+    def refused(self, sender: Hashable, busy: Problem) -> None:
         refusal = Refusal(busy.detail, busy.retry_after_s, over_share=busy.status == 429)
-        lately = self._tenants.setdefault(tenant, _Lately(refusal, busy.offers_wanted))
+        lately = self._senders.setdefault(sender, _Lately(refusal, busy.offers_wanted))
         lately.refusal, lately.offers_wanted = refusal, busy.offers_wanted
         lately.refused += 1
 
     def _age(self, now: float) -> None:
         kept = 0.5 ** ((now - self._aged_at) / _HALF_LIFE_S)
         self._aged_at = now
-        for lately in self._tenants.values():
+        for lately in self._senders.values():
             lately.admitted *= kept
             lately.refused *= kept
-        self._tenants = {t: lately for t, lately in self._tenants.items() if lately.refused >= 0.1}
+        self._senders = {s: lately for s, lately in self._senders.items() if lately.refused >= 0.1}

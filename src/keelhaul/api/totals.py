@@ -36,6 +36,7 @@ def _server_total(url: str, model: str, parts: list[ServerLoad]) -> ServerLoad:
 
 
 def _agreed_state(states: list[str]) -> str:
+    states = [state for state in states if state != "unknown"]
     if len(states) <= 1:
         return states[0] if states else "unknown"
     # A worker that cannot reach a server knows less about it than one that can.

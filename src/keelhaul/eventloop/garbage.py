@@ -9,9 +9,10 @@ All are scanned only when memory has grown by more than the jobs and waiters exp
 
 import asyncio
 import gc
-import resource
 import time
 from collections.abc import Callable
+
+import psutil
 
 _LOOK_S = 0.1
 # The time between samples, while the samples hold no garbage.
@@ -33,8 +34,8 @@ async def collect_garbage(items_in_hand: Callable[[], int] = lambda: 0) -> None:
     gc.disable()
     gc.freeze()
     while True:
-        most_kib = _peak_kib() + _GROWTH_KIB
-        while _peak_kib() < most_kib + _ITEM_KIB * items_in_hand():
+        most_kib = _resident_kib() + _GROWTH_KIB
+        while _resident_kib() < most_kib + _ITEM_KIB * items_in_hand():
             began_at = time.thread_time()
             found = gc.collect(0)
             gap_s = (time.thread_time() - began_at) / _MOST_SHARE
@@ -46,5 +47,9 @@ async def collect_garbage(items_in_hand: Callable[[], int] = lambda: 0) -> None:
         gc.collect()
 
 
-def _peak_kib() -> int:
-    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+def _resident_kib() -> int:
+    """Not the peak, which never falls, and so would put each collection later than the last."""
+    try:
+        return int(psutil.Process().memory_info().rss) >> 10
+    except (OSError, psutil.Error):  # No descriptor is free to read it with.
+        return 0

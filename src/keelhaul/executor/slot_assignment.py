@@ -94,6 +94,7 @@ class SlotAssignment:
         self.down = [s.url for s in loads if s.state in _TAKES_NO_WORK and s.url in slots]
         self.down += [url for url in self._long_unlisted(now) if url in slots]
         self._count_lacking(now)
+        loads = [server for server in loads if server.state != "unknown"]
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
         self._states = {server.url: server.state for server in loads}
         if now - self.reached_at < _SURVEY_S:

@@ -8,7 +8,7 @@ read yet. A read index shows that it has, and unlike a commit does not wait for 
 
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from typing import TypeVar
 
 from keelhaul.admission.controller import FEWEST_OFFERS_WANTED
@@ -41,27 +41,34 @@ class Intake:
         is_taken: Callable[[], Awaitable[bool]],
         *,
         keyed: bool,
+        likeness: Hashable = None,
     ) -> _T:
         """`is_taken` says, after a read index, whether a job already has the submission's key."""
-        refusal = self._door.refusal(self._now(), tenant)
+        refusal = self._refusal(tenant, likeness)
         if refusal is None and self._windows[partition].fits(tenant, 1):
-            return await self._send(partition, tenant, send)
+            return await self._send(partition, tenant, likeness, send)
         if refusal is not None and not keyed:
             raise _busy(refusal)
         # One limit covers both the wait and the submission.
         async with in_time(RELAY_S) as doubt:
-            await self._wait(partition, tenant, refusal, is_taken)
+            await self._wait(partition, tenant, likeness, refusal, is_taken)
             doubt.raised = True
             try:
-                return await self._send(partition, tenant, send)
+                return await self._send(partition, tenant, likeness, send)
             except Problem:
                 doubt.raised = False  # Its own code already says what is sure.
                 raise
+
+    def _refusal(self, tenant: str, likeness: Hashable) -> Refusal | None:
+        """A leader's refusal speaks for jobs like the one that it saw, and the window's for all."""
+        now = self._now()
+        return self._door.refusal(now, tenant) or self._door.refusal(now, (tenant, likeness))
 
     async def _wait(
         self,
         partition: int,
         tenant: str,
+        likeness: Hashable,
         refusal: Refusal | None,
         is_taken: Callable[[], Awaitable[bool]],
     ) -> None:
@@ -73,7 +80,7 @@ class Intake:
             window, rounds = self._windows[partition], rounds + 1
             # The door may have learned of a flood during the wait.
             if refusal is None and rounds > 1:
-                refusal = self._door.refusal(self._now(), tenant)
+                refusal = self._refusal(tenant, likeness)
             if refusal is not None:
                 raise _busy(refusal)
             if window.fits(tenant, 1):
@@ -83,18 +90,21 @@ class Intake:
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
 
-    async def _send(self, partition: int, tenant: str, send: Callable[[], Awaitable[_T]]) -> _T:
+    async def _send(
+        self, partition: int, tenant: str, likeness: Hashable, send: Callable[[], Awaitable[_T]]
+    ) -> _T:
         window = self._windows[partition]
         window.add(tenant, 1)
         try:
             sent = await send()
         except Problem as problem:
             if problem.code == "busy":
-                self._door.refused(tenant, problem)
+                self._door.refused((tenant, likeness), problem)
             raise
         finally:
             window.add(tenant, -1)
         self._door.admitted(tenant)
+        self._door.admitted((tenant, likeness))
         return sent
 
 

@@ -13,10 +13,10 @@ from keelhaul.consensus.shard import Shard
 from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.records import Accepted
 
-# These keep a tick to some milliseconds, however many jobs a new leader finds or time out at once.
+# These bound a tick's length, however many jobs a new leader finds or time out at once.
 _INHERITED_A_TICK = 4000
-_TIMED_OUT_A_TICK = 200
-_SWEEP_S = 2.0
+_TIMED_OUT_A_TICK = 1500
+_SWEEP_S = 1.0
 
 
 class BackgroundQueue:

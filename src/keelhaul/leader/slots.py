@@ -4,7 +4,6 @@ Each slot has one holder, so a router's count of the work on its slots is exact.
 server's cached prefixes and idles the slot for a while, so as few as possible are moved.
 """
 
-import itertools
 import math
 import zlib
 from collections.abc import Collection, Sequence
@@ -19,33 +18,27 @@ _LEAST_SERVERS = 3
 
 
 def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
-    """For each model, the partition's slots. With too few to go round, partitions share some."""
+    """For each model, the partition's slots. With too few to go round, partitions share some.
+
+    A job never leaves its partition, so each has slots on as many of the servers as it can.
+    """
     parts = []
     for model in models:
         # In hash order, so that neighbours in the file, which often fail together, land apart.
         serving = set(model.servers) - set(model.draining)
         urls = sorted(serving, key=lambda url: (zlib.crc32(url.encode()), url))
-        total = len(urls) * model.slots
-        start = total * partition // partitions
-        end = max(total * (partition + 1) // partitions, start + 1)
+        each, rest = divmod(model.slots, partitions)
         # A draining server has no slots, but somebody must still report on it.
         part = dict.fromkeys(model.draining[partition::partitions], 0)
-        first = 0
-        for count, url in itertools.product(_pieces(model.slots, len(urls), partitions), urls):
-            if (overlap := min(end, first + count) - max(start, first)) > 0:
-                part[url] = part.get(url, 0) + overlap
-            first += count
+        part |= dict.fromkeys(urls if each else (), each)
+        # What does not divide evenly is dealt in runs, which a new server shifts only a little.
+        total = len(urls) * rest
+        start, end = total * partition // partitions, total * (partition + 1) // partitions
+        for place in range(start, max(end, start + 1) if urls and not each else end):
+            url = urls[place % len(urls)]
+            part[url] = part.get(url, 0) + 1
         parts.append(part)
     return parts
-
-
-def _pieces(slots: int, servers: int, partitions: int) -> list[int]:
-    """How to cut up each server's slots, so that every partition has some on several servers.
-
-    A job never leaves its partition, so one with a single server would fail when that does.
-    """
-    count = min(math.ceil(_LEAST_SERVERS * partitions / max(servers, 1)), partitions, slots)
-    return [slots * (n + 1) // count - slots * n // count for n in range(count)]
 
 
 def assign(

@@ -233,6 +233,9 @@ class Router(Protocol):
         Those will soon be free.
         """
 
+    def vacate(self, now: float) -> None:
+        """Preempt the background requests on slots that have gone to another router."""
+
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""
 

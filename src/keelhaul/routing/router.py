@@ -60,7 +60,7 @@ class PolicyRouter:
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
         self.state.hold(now, models, slots)
-        self._watch.regroup()
+        self._watch.regroup(now)
         self.state.backlog.gauge()
         if [config for _, config in before] != list(models):
             for step in [step for model, _ in before for step in model.waiting]:
@@ -73,6 +73,9 @@ class PolicyRouter:
         for url, server in self.state.servers.items():
             server.occupied = slots.get(url, 0)
             server.model.recount(server)
+
+    def vacate(self, now: float) -> None:
+        pass
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         self.state.backlog.tenants.weigh(weights)
@@ -167,8 +170,8 @@ class PolicyRouter:
             self._dispatcher.fill(now, attempt.choice.model)
 
     def probed(self, now: float, server: str, alive: bool) -> None:
-        if server in self.state.servers:
-            self._watch.probed(now, self.state.servers[server], alive)
+        if (known := self.state.servers.get(server) or self.state.leaving.get(server)) is not None:
+            self._watch.probed(now, known, alive)
 
     def feedback(self, now: float, task: Task, correct: bool) -> None:
         self.state.predictor.feedback(task, correct)

@@ -15,8 +15,6 @@ from keelhaul.routing.pool.work import Step
 from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.predictor import Predictor
 
-FIRST_PROBES_S = 2.0
-
 
 class RouterState:
     def __init__(self, seed: int) -> None:
@@ -59,7 +57,7 @@ class RouterState:
                     continue
                 server = old_servers.pop(url, None)
                 if server is None:
-                    server = Server(url, model, now + self.rng.uniform(0, FIRST_PROBES_S))
+                    server = Server(url, model, now)
                 elif server.model is not model:
                     # It moves with its requests, which still take up its slots.
                     server.slots = 0

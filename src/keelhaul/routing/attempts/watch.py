@@ -43,7 +43,11 @@ class Watchdog:
         self._groups: list[list[Server]] = [[]] * TICKS_PER_ROUND
         self.clock = PauseAwareClock()
 
-    def regroup(self) -> None:
+    def regroup(self, now: float) -> None:
+        for server in self._state.servers.values():
+            # Its last holder may have found it dead, so it is not shown as up on trust.
+            if server.state == "unknown" and server.probed_at is None:
+                blame.probe(self._state, now, server)
         servers = [*self._state.servers.values(), *self._state.leaving.values()]
         self._groups = [servers[turn::TICKS_PER_ROUND] for turn in range(TICKS_PER_ROUND)]
         self._dispatcher.canaries.servers.clear()
@@ -102,7 +106,7 @@ class Watchdog:
             server.breaker.canary_at = now + SILENT_CANARY_S
 
     def _probe(self, now: float, server: Server) -> None:
-        if server.url not in self._state.servers:
+        if server.url not in self._state.servers and not server.runs:
             server.probe_at = now + QUIET_S[1]
         elif now - server.alive_at < QUIET_S[0] and not (server.breaker.strikes or server.lost):
             server.probe_at = server.alive_at + self._state.rng.uniform(*QUIET_S)

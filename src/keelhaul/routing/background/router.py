@@ -63,14 +63,18 @@ class BackgroundRouter(PolicyRouter):
             server.twin = twin = self._normal.servers[url]
             twin.twin, server.occupied = server, twin.occupied
             server.model.recount(server)
-        # A slot's new holder cannot preempt a request from here, and may have normal steps waiting.
+        self._review_quotas(now)
+
+    def vacate(self, now: float) -> None:
+        """A slot's new holder cannot preempt a request from here."""
+        models = [model.config for model in self.state.models]
         in_use = {url for model in models for url in model.servers if url not in model.draining}
         for url, server in (self.state.leaving | self.state.servers).items():
             if url in in_use and server.twin is not None:
                 kept = max(server.slots - len(server.twin.runs), 0)
                 for run in list(server.runs)[kept:]:
-                    self.preempt(now, run)
-        self._review_quotas(now)
+                    if not run.is_being_judged:
+                        self.preempt(now, run)
 
     def tick(self, now: float) -> None:
         if self.state.backlog.jobs:
@@ -164,7 +168,7 @@ class BackgroundRouter(PolicyRouter):
         server = self.state.servers.get(probe.server)
         if server is None or server.twin is None or server.runs or server.lost:
             return False
-        if server.down_at is not None or server.twin.down_at is not None:
+        if server.down_at is not None or server.twin.state in ("down", "unknown"):
             return False
         self.probed(now, probe.server, True)
         return True
@@ -188,6 +192,10 @@ class PriorityRouter(PolicyRouter):
         super().occupy(slots)
         if self._background is not None:
             self._background.occupy(slots)
+
+    def vacate(self, now: float) -> None:
+        if self._background is not None:
+            self._background.vacate(now)
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         return None if task.is_background else super().admit(now, task)
@@ -273,7 +281,7 @@ class PriorityRouter(PolicyRouter):
             if (load := loads.setdefault(more.url, more)) is not more:
                 load.running += more.running
                 load.reserved_tokens += more.reserved_tokens if load.state != "down" else 0
-                if load.state == "up":
+                if load.state in ("up", "unknown") and more.state != "unknown":
                     load.state, load.cause = more.state, load.cause or more.cause
         return list(loads.values())
 

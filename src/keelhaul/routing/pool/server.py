@@ -96,7 +96,9 @@ class Server:
             return "throttled"
         if self.degraded_until is not None:
             return "degraded"
-        return "draining" if self.draining else "up"
+        if self.draining:
+            return "draining"
+        return "unknown" if self.alive_at == -math.inf else "up"
 
     @property
     def cause(self) -> str:
