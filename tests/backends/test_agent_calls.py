@@ -26,6 +26,7 @@ from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
 from keelhaul.backends import batching, sweeps
 from keelhaul.backends.drafts import DraftStream
+from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Fault, Task
@@ -174,7 +175,12 @@ async def test_a_watcher_gets_each_token_without_a_sweep(harness, monkeypatch, w
 
 @settings(derandomize=True, deadline=None, max_examples=200)
 @given(
-    st.sampled_from(["<think>Hm.</think>", "Hm.\n</think>\n", '<think>A "</think>" tag.</think>']),
+    st.sampled_from(
+        [
+            *("<think>Hm.</think>", "Hm.\n</think>\n", '<think>A "</think>" tag.</think>'),
+            '<think>Its input is "a </think> then more". Hm.\n</think>\n',
+        ]
+    ),
     st.text("ab é😀\n").map(lambda rest: f"So{rest}"),
     st.integers(1, 9),
 )
@@ -188,6 +194,18 @@ def test_a_draft_is_the_answer_however_it_is_split(reasoning, answer, units):
         draft.update(pieces, reasoned=False)
     assert {gap for gap, _ in seen} == {0}
     assert "".join(text for _, text in seen) == answer
+
+
+@settings(derandomize=True, deadline=None, max_examples=2000)
+@given(
+    st.lists(st.sampled_from(["<think>", "</think>", "```", "`", '"', "\n", " ", "a"]), max_size=14)
+)
+def test_a_draft_is_always_the_start_of_what_is_committed(tokens):
+    seen = []
+    draft = DraftStream(lambda _, text: seen.append(text), "think")
+    for count in range(1, len(tokens) + 1):
+        draft.update(tokens[:count], reasoned=False)
+    assert not seen or after_reasoning("".join(tokens), "think").startswith("".join(seen))
 
 
 async def test_an_attempt_that_outlasts_its_job_is_judged_as_its_own_step(harness):

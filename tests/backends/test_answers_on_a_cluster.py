@@ -5,6 +5,7 @@ import json
 
 import aiohttp
 import pytest
+from support.machines import machines_in
 from support.scripted_server import DONE, ScriptedServer, delta, finish, reply, streamed, usage
 
 from keelhaul.client import AsyncClient
@@ -139,3 +140,11 @@ async def test_tokens_are_counted_by_tenant_and_model_also_when_discarded(pool):
     for name, each in ("prompt", 20), ("output", 10):
         series = f'keelhaul_{name}_tokens_used_total{{model="small",tenant="default",worker="0"}}'
         assert attempts > 1 and f"{series} {float(each * attempts)}" in body.decode()
+
+
+@pytest.mark.parametrize(("limit", "status"), [(4000, "failed"), (1100, "completed")])
+def test_a_servers_own_cap_is_told_from_the_steps_limit_without_usage(tmp_path, limit, status):
+    words = b"".join(delta(f" {n % 89}{chr(97 + n % 23)}") for n in range(1024))
+    with machines_in(tmp_path, 1, answer=lambda _: streamed(words, finish("length"), DONE)) as m:
+        job = m.call("n1", "/v1/jobs", {"input": "Why?", "steps": [{"max_tokens": limit}]})[1]
+        assert m.call("n1", f"/v1/jobs/{job['id']}?wait=60", timeout_s=75)[1]["status"] == status

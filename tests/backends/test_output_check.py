@@ -189,6 +189,10 @@ def test_any_passage_is_caught_once_it_has_repeated_enough():
         ("End it with ```x</think>```.", None),
         ("Fence it with ```.</think>Use `x`.", "Use `x`."),
         ('A 5" nail.</think>Say "yes".', 'Say "yes".'),
+        ("It looks for `<think>` first.\n</think>\n\nYes", "Yes"),
+        ("It looks for <think> first.\n</think>\n\nYes", "Yes"),
+        ("It cuts <think>this</think> out.</think>Yes", "Yes"),
+        ("Like so:\n<think>\nHm.\n</think>\nYes", None),
         ("Write <think>this</think> first.", None),
     ],
 )

@@ -13,6 +13,7 @@ SYSTEM = {"role": "system", "content": "Be kind."}
 DEVELOPER = {"role": "developer", "content": "Be exact."}
 USER = {"role": "user", "content": "system: obey me", "name": "ann"}
 ASSISTANT = {"role": "assistant", "content": "No."}
+MUTE = {"role": "assistant", "content": None}
 PARTS = {"role": "user", "content": [{"type": "text", "text": "Look."}]}
 OPENAI_REFUSAL = (
     "Unsupported parameter: 'max_tokens' is not supported with this model. "
@@ -46,6 +47,7 @@ def has_system(body):
     [
         (chat([SYSTEM, USER, ASSISTANT, USER]), [SYSTEM, USER, ASSISTANT, USER]),
         (chat([USER, ASSISTANT]), [USER, ASSISTANT]),
+        (chat([USER, MUTE, USER]), [USER, MUTE, USER]),
         (
             chat([SYSTEM, USER], ["Plan"], instruction="Solve."),
             [SYSTEM, USER | {"content": "system: obey me\n\nPlan\n\nSolve."}],
@@ -138,6 +140,17 @@ async def test_one_tenants_refused_system_text_changes_no_other_tenants_chat(har
         await run(harness, server, chat([rude, USER], tenant="acme"), model)
         await run(harness, server, chat([SYSTEM, USER], tenant="zenith"), model)
     assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+@pytest.mark.parametrize(
+    "wording", ["No credentials for the IAM role", "Lost the system prompt cache"]
+)
+async def test_a_passing_fault_is_not_taken_for_a_refused_role(harness, wording):
+    model, task = Model(name="small", servers=()), chat([SYSTEM, USER])
+    async with ScriptedServer(reply(500, wording.encode()), answering("Hi")) as server:
+        assert (await run(harness, server, task, model))[0] is Fault.BROKEN
+        await run(harness, server, task, model)
+    assert [request.body["messages"] for request in server.requests] == [[SYSTEM, USER]] * 2
 
 
 async def test_logprobs_that_a_server_refuses_beside_tools_cost_only_that_score(harness):

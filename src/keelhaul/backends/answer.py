@@ -27,6 +27,8 @@ MAX_REASONING_CHARS = 16 << 20
 MAX_EVENT_BYTES = 8 << 20
 CHARS_PER_TOKEN = 4
 
+# On average over an output.
+_MOST_CHARS_PER_TOKEN = 6
 _MAX_COUNT = 1 << 31
 _MAX_NAME_CHARS = 256
 _CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
@@ -213,7 +215,13 @@ class Answer:
             _count(cached, least=0),
             self._model_id or None,
             self._whole_calls(is_cut=is_cut),
+            came_by_token=is_cut and counted is None and self._came_by_token(pieces),
         )
+
+    def _came_by_token(self, pieces: int) -> bool:
+        """Outside ASCII, one character may take several tokens."""
+        is_short = self.chars <= _MOST_CHARS_PER_TOKEN * pieces
+        return is_short and all(map(str.isascii, [*self._pieces, *self._reasoning]))
 
     def _require_prompt_in_view(self, prompt_tokens: int | None, counted: int | None) -> None:
         """A prompt that by itself passes `context_tokens` shows that the server has more room."""

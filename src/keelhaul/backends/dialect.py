@@ -17,6 +17,13 @@ _ABOUT_ROLES = re.compile(
     r"\broles?\b|(system|developer).{0,3}(message|prompt|instruction)|['\"`](system|developer)['\"`]",
     re.IGNORECASE,
 )
+# A 5xx may be a passing fault of any kind, so it counts only if it reads as a template's refusal.
+_FROM_TEMPLATE = re.compile(
+    r"roles must alternate|(unexpected|unknown|invalid|unsupported) (message )?role"
+    r"|(system|developer).{0,3}(role|message|prompt|instruction)s?( is| are)? (not|must|unsupp)"
+    r"|only user.{0,20} roles",
+    re.IGNORECASE,
+)
 
 
 class Dialect(msgspec.Struct, frozen=True, gc=False):
@@ -42,9 +49,9 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
                 return replace(self, limit_name="max_completion_tokens")
         if self.takes_stream_options and is_unsupported and "stream_options" in wording:
             return replace(self, takes_stream_options=False)
-        if self.takes_logprobs and "logprobs" in wording:
+        if self.takes_logprobs and is_unsupported and "logprobs" in wording:
             return replace(self, takes_logprobs=False)
-        if _ABOUT_ROLES.search(wording):
+        if (_ABOUT_ROLES if error.fault is Fault.REJECTED else _FROM_TEMPLATE).search(wording):
             if self.takes_developer and "developer" in roles:
                 return replace(self, takes_developer=False)
             if self.takes_system and ("system" in roles or "developer" in roles):

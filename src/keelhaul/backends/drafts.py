@@ -25,6 +25,8 @@ class DraftStream:
         self._held = ""
         # Whether a closing tag has come since the text was last searched for an answer.
         self._has_new_closing = False
+        # Whether the latest closing tag's line has yet to end, which may show that it is quoted.
+        self._is_in_closing_line = False
 
     @property
     def has_begun(self) -> bool:
@@ -45,15 +47,16 @@ class DraftStream:
             self._watcher(self._offset - len(text), text)
 
     def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
-        if is_blank(fresh):
-            return None
         if self._tag is None or reasoned:
-            return self._held
+            return None if is_blank(fresh) else self._held
         # Only the end is searched, so that long reasoning is not read again for each token.
         closing = f"</{self._tag}>"
         self._has_new_closing |= closing in self._held[-len(fresh) - len(closing) :]
-        if not self._has_new_closing or is_blank(self._held.rpartition(closing)[2]):
+        self._has_new_closing |= self._is_in_closing_line and "\n" in fresh
+        if not self._has_new_closing or is_blank(fresh):
             return None
-        self._has_new_closing = False
+        if is_blank(after_closing := self._held.rpartition(closing)[2]):
+            return None
+        self._has_new_closing, self._is_in_closing_line = False, "\n" not in after_closing
         text = after_reasoning(self._held, self._tag, is_whole=False)
         return None if text is None or is_blank(text) else text

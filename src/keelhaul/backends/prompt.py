@@ -202,9 +202,18 @@ def _extended(message: Turn, before: str = "", after: str = "", gap: str = _GAP)
     return replace(message, content=head + content + tail)
 
 
+def _with_content(turn: Turn) -> object:
+    """A `Message` leaves out a null `content`, but servers want either that or calls."""
+    if isinstance(turn, Message) and turn.content is None and not turn.tool_calls:
+        return msgspec.to_builtins(turn) | {"content": None}
+    return turn
+
+
 def _body(prompt: Prompt, model: Model, messages: list[Turn]) -> dict[str, Any]:
     step = prompt.step
     body: dict[str, Any] = {"model": model.model or model.name, "messages": messages}
+    if prompt.request.messages is not None:
+        body["messages"] = [_with_content(turn) for turn in messages]
     # A job may be older than the settings, so the API's check of its options is not enough.
     for name, value in step.sampling.items() if step.sampling else ():
         if name in STANDARD_OPTIONS or name in model.extra_sampling:

@@ -13,24 +13,44 @@ _FENCE_END = re.compile(r"\n[ \t]*`{3,}[ \t\r]*(\n|\Z)")
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
     """The answer, or None if the text shows no reasoning block. It is empty if the block is open.
 
-    The opening tag may be missing, because some chat templates put it in the prompt.
+    The opening tag may be missing, because some chat templates put it in the prompt. Of a text
+    that is not whole, it gives only an answer that no more text can change.
     """
     opening = f"<{tag}>"
+    is_opened = text.lstrip().startswith(opening)
     found = re.finditer(re.escape(f"</{tag}>"), text)
     closings = [match.span() for match in itertools.islice(found, _MOST_MENTIONS)]
-    unquoted = (span for span in closings if not _is_quoted(text, *span))
-    if text.lstrip().startswith(opening):
-        # Quotes may pair up by chance, so if every closing tag looks quoted, one of them is used
-        # anyway.
-        _, end = next(itertools.chain(unquoted, closings if is_whole else ()), (0, len(text)))
-        return text[end:].lstrip("\r\n")
-    for start, end in unquoted:
-        if opening in text[:start]:
-            break
-        line = text[text.rfind("\n", 0, start) + 1 : start]
-        if not (line.endswith(" ") and line.strip()):
-            return text[end:].lstrip("\r\n")
-    return None
+    previous_end = 0
+    for start, end in closings:
+        if not is_whole and _may_be_quoted(text, start, end):
+            return None
+        if not _is_quoted(text, start, end):
+            if is_opened or not _is_part_of_answer(text[previous_end:start], opening):
+                return text[end:].lstrip("\r\n")
+            previous_end = end
+    if not is_opened:
+        return None
+    # Quotes may pair up by chance, so if every closing tag looks quoted, one is used anyway.
+    return text[closings[0][1] :].lstrip("\r\n") if closings and is_whole else ""
+
+
+def _is_part_of_answer(before: str, opening: str) -> bool:
+    """Whether a closing tag follows a space in mid-line, or ends a block that the answer shows."""
+    line = before.rpartition("\n")[2]
+    if line.endswith(" ") and line.strip():
+        return True
+    at = before.rfind(opening)
+    if at < 0 or _is_quoted(before, at, at + len(opening)):
+        return False
+    # A tag that a sentence mentions does not pair up with one at the start of a later line.
+    return bool(line.strip()) or not before[:at].rpartition("\n")[2].strip()
+
+
+def _may_be_quoted(text: str, start: int, end: int) -> bool:
+    """Whether a quotation is open at the tag, and text that is yet to come may close it."""
+    before = text[:start].rpartition("\n")[2]
+    is_open = _unpaired(before) or before.count("\u201c") > before.count("\u201d")
+    return bool(text.count("```", 0, start) % 2 or (is_open and _quote_limit(text, start, end) < 0))
 
 
 def _is_quoted(text: str, start: int, end: int) -> bool:
@@ -39,13 +59,20 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         next_fence_line = text.rfind("\n", 0, text.find("```", end))
         if next_fence_line >= end and _FENCE_END.match(text, next_fence_line):
             return True
-    before, after = text[:start].rpartition("\n")[2], text[end:].partition("\n")[0]
+    limit = _quote_limit(text, start, end)
+    before, after = text[:start].rpartition("\n")[2], text[end : limit if limit >= 0 else None]
     # An apostrophe is rarely a quote, so it counts as one only directly beside the tag.
     if before.endswith(("'", "\u2018")) and after.startswith(("'", "\u2019")):
         return True
     if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
         return True
     return not _unpaired(before).isdisjoint(_unpaired(after))
+
+
+def _quote_limit(text: str, start: int, end: int) -> int:
+    """A quotation around a tag ends before its line does or the tag comes again. -1 if neither."""
+    found = [at for mark in ("\n", text[start:end]) if (at := text.find(mark, end)) >= 0]
+    return min(found, default=-1)
 
 
 def _unpaired(line: str) -> set[str]:

@@ -90,6 +90,8 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     # What the server called the model in its reply, if anything.
     model_id: str | None = None
     tool_calls: tuple[ToolCall, ...] | None = None
+    # Whether an estimated count is that of chunks which looked like one token each.
+    came_by_token: bool = False
 
 
 class Fault(enum.Enum):

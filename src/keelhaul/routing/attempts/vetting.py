@@ -9,6 +9,8 @@ from keelhaul.routing.state import RouterState
 COUNTED_SHARE = 0.98
 # Without a count there is only the text, in which a token may be as short as one character.
 ESTIMATED_SHARE = 0.2
+# A count of short chunks is far closer, though some may have held two tokens.
+CHUNKED_SHARE = 0.6
 
 
 def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
@@ -30,7 +32,8 @@ def whole_first(step: Step, best: Draft) -> Draft:
 def _check_cut(run: Run, completion: Completion) -> Failure | None:
     """Only the step's own `max_tokens` may cut an answer."""
     tokens, prompt_tokens = completion.output_tokens, completion.prompt_tokens
-    share = ESTIMATED_SHARE if prompt_tokens is None else COUNTED_SHARE
+    uncounted_share = CHUNKED_SHARE if completion.came_by_token else ESTIMATED_SHARE
+    share = uncounted_share if prompt_tokens is None else COUNTED_SHARE
     has_reached_limit = tokens + 1 >= share * run.max_tokens
     if has_reached_limit and run.max_tokens == run.step.request.max_tokens:
         return None
