@@ -138,8 +138,8 @@ class ScriptedPool:
             case Fail(task, code, message):
                 self.failures[task], self.messages[task] = code, message
                 self.ended_at[task] = self.now
-            case SpendRetry(task):
-                self.spent[task] += 1
+            case SpendRetry(task, has_failed):
+                self.spent[task] += has_failed
             case Probe(_, url):
                 server = self.servers[url]
                 self.probes.append((self.now, url))

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState
-from keelhaul.jobs.ledger import acceptance
+from keelhaul.jobs.ledger import acceptance, crashes_met
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.records import Entry, StepDone, Summary
 from keelhaul.jobs.result import StepResult
@@ -56,6 +56,7 @@ class RunningJob(Task):
             accepted_at,
             job.results,
             inherited_failures=job.retries_spent,
+            crashes=crashes_met(history),
             key_hash=record.key_hash,
             nonce=record.nonce,
             tenant=record.tenant,
@@ -90,7 +91,7 @@ class RunningJob(Task):
     def commit(self, result: StepResult, output: Output) -> StepDone:
         self.results.append(result)
         self.history.append(Entry(0, 0.0, output.record))
-        self.pending, self.drafted_at = None, -math.inf
+        self.pending, self.drafted_at, self.crashes = None, -math.inf, ()
         self.failures = self.inherited_failures = self.sent = 0
         return output.record
 

@@ -15,6 +15,7 @@ from keelhaul.jobs.packing import (
 from keelhaul.jobs.records import (
     Accepted,
     Appended,
+    Crash,
     Deleted,
     Entry,
     Expired,
@@ -235,6 +236,17 @@ def retries_spent(history: list[Entry]) -> int:
     return spent
 
 
+def crashes_met(history: list[Entry]) -> tuple[Crash, ...]:
+    """The crashes of servers under the step that comes next."""
+    crashes: tuple[Crash, ...] = ()
+    for entry in reversed(history):
+        if isinstance(entry.record, RetrySpent):
+            crashes = max(crashes, entry.record.crashes, key=len)
+        elif not isinstance(entry.record, Appended):
+            break
+    return crashes
+
+
 def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: History) -> bool:
     """False for a record that is repeated, late or about another job."""
     if record.nonce and record.nonce != history.nonce:
@@ -244,5 +256,7 @@ def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: Hist
     if isinstance(record, Appended):
         return record.after == open_steps(history) != 0
     if isinstance(record, RetrySpent) and record.nonce:
-        return record.step == history.steps and record.failures > retries_spent(history)
+        is_more = record.failures > retries_spent(history)
+        is_more |= len(record.crashes) > len(crashes_met(history))
+        return record.step == history.steps and is_more
     return True

@@ -46,13 +46,19 @@ class StepDone(_Record, frozen=True, tag=2):
     attempt: int = 0
 
 
+# A server's crash under a step's request: the request's age in seconds, its characters so far, and
+# whether no other suspect was there.
+Crash = tuple[float, int, bool]
+
+
 class RetrySpent(_Record, frozen=True, tag=3):
-    """This step has had `failures` failed attempts, which its next executor must count."""
+    """This step has had these failed attempts and crashes, which its next executor must count."""
 
     key_hash: bytes
     nonce: str = ""
     step: int = 0
     failures: int = 0
+    crashes: tuple[Crash, ...] = ()
 
 
 class Failed(_Record, frozen=True, tag=4):

@@ -41,8 +41,9 @@ class LiveJob:
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
     steps: int = 0
-    # Failed attempts at the next step, as far as they have been proposed.
+    # Failed attempts and crashes at the next step, as far as they have been proposed.
     failures: int = 0
+    crashes: int = 0
     # The next step's output, while that is on its way through the log.
     output: Output | None = None
     # The record that ends the job is on its way, so no other may follow.

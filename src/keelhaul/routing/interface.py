@@ -15,6 +15,7 @@ import msgspec
 from keelhaul.admission.refusal import Refusal as Refusal
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.records import Crash
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.model_ids import ModelIds
@@ -32,6 +33,8 @@ class Task:
     results: list[StepResult] = field(default_factory=list)
     # Failed attempts at the current step on other executors, so the budget survives a fail-over.
     inherited_failures: int = 0
+    # The crashes of servers under the current step, here or elsewhere. The router adds to them.
+    crashes: tuple[Crash, ...] = field(default=(), kw_only=True)
     # What last held the current step up, written by the router for the message of a time-out.
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
@@ -152,9 +155,11 @@ class Commit:
 
 @dataclass(slots=True)
 class SpendRetry:
-    """Replicate that an attempt failed. The router does not wait for it."""
+    """Replicate the task's `crashes`, and that an attempt failed. The router does not wait."""
 
     task: Task
+    # False if only `crashes` has grown.
+    has_failed: bool = True
 
 
 @dataclass(slots=True)

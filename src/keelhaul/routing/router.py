@@ -26,6 +26,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.policy import Overload, Policy
+from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
 from keelhaul.routing.pool.speed import Speed
@@ -124,6 +125,10 @@ class PolicyRouter:
             job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
         )
         job.step.attempts, task.obstacle = spent, ""
+        if job.last_server:
+            task.crashes = ()
+        for age_s, streamed_chars, alone in task.crashes:
+            blame.suspect(now, job.step, Loss(now, age_s, streamed_chars, alone))
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:

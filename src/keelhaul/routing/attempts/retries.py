@@ -23,6 +23,8 @@ VERDICT_S = 0.5
 # A suspect waits for a server that has just shown life, so this many of each model are probed.
 PROBED_FOR_SUSPECT = 2
 MESSAGE_CHARS = 300
+# Each record repeats the earlier crashes, and a long step may meet any number.
+MOST_RECORDED_CRASHES = 16
 
 # The faults that count toward MAX_FAILURES, with the code that the job then fails with.
 _CODES = {
@@ -112,6 +114,10 @@ class Retries:
         for step in blame.note_crash(now, server, probed_at):
             if is_poison(step.crashes):
                 self._stop(now, step)
+            elif len(step.crashes) <= MOST_RECORDED_CRASHES:
+                task = step.job.task
+                task.crashes = tuple((c.age_s, c.streamed_chars, c.alone) for c in step.crashes)
+                self._state.actions.append(SpendRetry(task, has_failed=False))
 
     def _may_get_other_servers(self, now: float, run: Run, fault: Fault) -> bool:
         """Servers that answer as another model soon count as failing, and others are dealt out."""

@@ -79,12 +79,16 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     for step in suspects:
         # Where only this step had met a crash before, it may just have got further this time.
         losses[step].alone = repeaters <= {step}
-        step.crashes.append(losses[step])
-        step.suspected_until = now + suspected_s(step.crashes)
-        if len(step.crashes) >= ISOLATING_CRASHES:
-            step.needs_life_after = max(step.needs_life_after, losses[step].at)
+        suspect(now, step, losses[step])
         step.avoided.setdefault(server, now)
     return suspects
+
+
+def suspect(now: float, step: Step, crash: Loss) -> None:
+    step.crashes.append(crash)
+    step.suspected_until = now + suspected_s(step.crashes)
+    if len(step.crashes) >= ISOLATING_CRASHES:
+        step.needs_life_after = max(step.needs_life_after, crash.at)
 
 
 def silence(now: float, run: Run) -> Failure:
