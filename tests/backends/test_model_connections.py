@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import struct
-from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
@@ -23,6 +23,7 @@ from support.scripted_server import (
 
 from keelhaul.backends import client, exchange, pool, stream
 from keelhaul.config.schema import Model
+from keelhaul.eventloop.lookups import look_up
 from keelhaul.routing.interface import Fault
 
 MODEL = Model(name="small", servers=(), api_key="key")
@@ -232,21 +233,14 @@ async def test_sending_in_the_same_turn_as_a_reset_of_the_idle_connection(harnes
 
 
 async def test_a_host_name_is_not_looked_up_for_every_connection(harness, monkeypatch):
-    real, hosts = harness.client._pool.loop, []
-
-    async def create_connection(factory, host, port, **options):
-        hosts.append(host)
-        return await real.create_connection(factory, host, port, **options)
-
-    names = ("time", "call_later", "create_task")
-    spy = SimpleNamespace(
-        create_connection=create_connection, **{n: getattr(real, n) for n in names}
-    )
-    monkeypatch.setattr(harness.client._pool, "loop", spy)
+    spy, lookups = AsyncMock(wraps=look_up), []
+    monkeypatch.setattr("keelhaul.backends.pool.look_up", spy)
     async with ScriptedServer([CLOSE]) as server:
         url = f"http://localhost:{server.port}/v1"
         for _ in range(2):
-            await harness.run(url)
+            assert (await harness.run(url))[0] is not Fault.UNREACHABLE
+            lookups.append(spy.call_count)
     for _ in range(2):
         assert (await harness.run(url))[0] is Fault.UNREACHABLE
-    assert hosts == ["localhost", "127.0.0.1", "127.0.0.1", "localhost"]
+        lookups.append(spy.call_count)
+    assert lookups == [1, 1, 1, 2]

@@ -16,6 +16,8 @@ from support.scripted_server import (
 )
 
 from keelhaul.cli import main
+from keelhaul.config.schema import Model
+from keelhaul.local.layout import lay_out, write_config
 
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
 LISTING = reply(200, {"data": [{"id": "small", "max_model_len": 32768}]})
@@ -94,6 +96,13 @@ async def test_a_server_that_lists_models_but_generates_nothing_fails(check):
     report = json.loads(result.output)
     assert (result.exit_code, report["ok"]) == (1, False)
     assert report["servers"][0]["errors"] == ["did not finish a short request within 0.2 s"]
+
+
+def test_offline_an_unreadable_servers_file_holds_up_no_reload(tmp_path):
+    model = Model("only", servers_file="absent")
+    file = write_config(tmp_path / "keelhaul.toml", lay_out(1, [model]))
+    offline = CliRunner().invoke(main, ["check", "--offline", "--config", str(file)])
+    assert offline.exit_code == 0 and "warning: The servers of model only" in offline.output
 
 
 async def test_offline_contacts_nothing(check):

@@ -21,6 +21,11 @@ def test_a_file_as_people_save_it_adds_each_server_to_one_model(tmp_path):
     assert refreshed(Discovery(), *models) == [(A, B), (C,)]
 
 
+def test_a_trailing_slash_makes_no_second_server(tmp_path):
+    (path := tmp_path / "servers").write_text(f"{A}/\n{B}\n{B}/")
+    assert refreshed(Discovery(), Model("small", (A,), servers_file=str(path))) == [(A, B)]
+
+
 @pytest.mark.parametrize(("spoiled", "cause"), [(None, "No such file"), ("gpu1:80", "line 1")])
 def test_only_a_sound_file_that_says_so_twice_takes_a_server_away(tmp_path, spoiled, cause):
     path, discovery = tmp_path / "servers", Discovery()

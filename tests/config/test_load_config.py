@@ -1,5 +1,6 @@
 import pytest
 
+from keelhaul.config.addresses import api_url
 from keelhaul.config.load import ConfigError, load_config
 
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
@@ -110,6 +111,14 @@ def test_accepted_addresses(load, content):
         (MINIMAL + 'api_key = "a\\r\\nX: b"', "models[0].api_key: must be printable"),
         (MINIMAL + 'api_key = "file:absent.key"', "absent.key cannot be read: No such file"),
         (PUBLIC, "cluster.secret: is required, because 0.0.0.0:7400"),
+        (MINIMAL + '[[keys]]\ntoken = "t"', "cluster.secret: is required with keys"),
+        (MINIMAL + '[cluster]\nid = "blue"', "cluster.id: must be the 32 hex digits"),
+        (MINIMAL + f"slots = {10**12}", "models[0].slots: must be at most"),
+        (MINIMAL + f"context_tokens = {10**20}", "models[0].context_tokens: is too large"),
+        pytest.param(MINIMAL + f"slots = {'9' * 5000}", "is not valid TOML", id="5,000 digits"),
+        (MINIMAL + 'servers_file = "a\\u0000"', "holds a NUL character"),
+        (MINIMAL + 'api_key = "file:a\\u0000"', "holds a NUL character"),
+        (MINIMAL + WORKFLOW + 'tool_choice = "any"', "tool_choice: must be one of"),
         (PUBLIC + SECRET, "keys: at least one is required"),
         (MINIMAL.replace("http://", ""), "must be an http:// or https:// URL"),
         (MINIMAL.replace("v1/", "v1/chat/completions"), 'must stop before "/chat/completions"'),
@@ -150,6 +159,21 @@ def test_an_error_never_shows_a_secret(load, content):
     with pytest.raises(ConfigError) as raised:
         load(content)
     assert "hunter2" not in str(raised.value)
+
+
+def test_a_workflows_step_may_name_its_tool(load):
+    tool = '{ type = "function", function = { name = "run_tests" } }'
+    step = (
+        load(MINIMAL + WORKFLOW + f"tools = [{tool}]\ntool_choice = {tool}").workflows[0].steps[0]
+    )
+    assert step.tool_choice == {"type": "function", "function": {"name": "run_tests"}}
+
+
+def test_a_wildcard_api_is_reached_at_the_peers_host(load):
+    config = load(
+        PUBLIC.replace("127.0.0.1:7500", "a.example:7500") + SECRET + '[[keys]]\ntoken = "t"'
+    )
+    assert api_url(config, config.nodes[0]) == "http://a.example:7400"
 
 
 def test_a_missing_file_is_a_config_error(tmp_path):

@@ -1,14 +1,18 @@
 """A cluster gets more partitions than it was formed with, and keeps its jobs, keys and cursors."""
 
+import os
 import subprocess
+import tempfile
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 from support.local_cluster import eventually, running_cluster
+from support.machines import machines_in
 from support.stored_cluster import STEP, call, check
 
 from keelhaul.config.schema import Cluster
+from keelhaul.consensus.membership import Member
 from keelhaul.local.processes import KEELHAUL
 from keelhaul.membership.identity import read_identity
 from keelhaul.runtime import repartition
@@ -47,6 +51,33 @@ def test_a_cluster_of_disk_format_1_is_split_whole(tmp_path, from_backups):
         assert read_identity(data).layout.partitions == 4
 
     check(STORED / "cluster_format_1.tar.xz", tmp_path, from_backups=from_backups, prepare=prepare)
+
+
+@pytest.mark.parametrize("owner", [os.geteuid(), 4321])
+def test_the_new_files_are_private_to_the_folders_owner(owner):
+    if owner != os.geteuid() != 0:
+        pytest.skip("needs root")
+    with tempfile.TemporaryDirectory() as top, machines_in(Path(top), 1) as m:
+        m.completed("n1", 3)
+        assert m.stop("n1") == [0]
+        Path(top).chmod(0o711)
+        for path in m.folder("n1"), *m.folder("n1").rglob("*"):
+            os.chown(path, owner, -1)
+        done = split(m.folder("n1"), 2)
+        assert done.returncode == 0, done.stderr
+        files = {path.name: path.stat() for path in m.folder("n1").rglob("*")}
+        assert "learned" in files
+        assert {(file.st_uid, file.st_mode & 0o077) for file in files.values()} == {(owner, 0)}
+
+
+def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        assert m.stop("n1") == [0]
+        identity = read_identity(m.folder("n1"))
+        changing = identity.current.with_learners([Member("n1"), Member("n2")])
+        identity.with_membership(changing, ()).save(m.folder("n1"))
+        assert "under way" in split(m.folder("n1"), 2).stderr
+        assert read_identity(m.folder("n1")).layout.partitions == 1
 
 
 def test_nodes_that_stopped_at_different_points_agree_after_the_split(tmp_path):

@@ -39,11 +39,27 @@ async def test_a_full_scan_follows_growth_that_waiters_do_not_explain(collecting
     await asyncio.sleep(0.2)
     del cycle
     collecting += range(100_000)
-    grown_kib = garbage._resident_kib() + (1 << 20)
-    monkeypatch.setattr(garbage, "_resident_kib", lambda: grown_kib)
+    resident_kib = garbage._resident_kib
+    monkeypatch.setattr(garbage, "_resident_kib", lambda file: resident_kib(file) + (1 << 20))
     await asyncio.sleep(0.3)
     assert gone() is not None
     collecting.clear()
     async with asyncio.timeout(60):
         while gone() is not None:
             await asyncio.sleep(0.01)
+
+
+async def test_an_earlier_peak_does_not_put_off_the_next_full_scan(collecting, monkeypatch):
+    monkeypatch.setattr(garbage, "_GROWTH_KIB", 32 << 10)
+    # Each round stays below this peak.
+    assert b"x" * (128 << 20)
+    await asyncio.sleep(0.2)
+    for _ in range(3):
+        cycle = Cycle()
+        gone = weakref.ref(cycle)
+        await asyncio.sleep(0.2)
+        cycle.text = b"x" * (64 << 20)
+        del cycle
+        async with asyncio.timeout(20):
+            while gone() is not None:
+                await asyncio.sleep(0.01)

@@ -20,6 +20,12 @@ def test_a_file_for_loopback_cannot_take_the_keys_off_a_public_port():
         take_reloadable(RUNNING, Config(nodes=LOOPBACK, models=MODELS), RUNNING.nodes[0])
 
 
+def test_a_reload_never_removes_the_last_key():
+    running = replace(RUNNING, nodes=LOOPBACK)
+    with pytest.raises(ConfigError, match="only a restart removes the last"):
+        take_reloadable(running, replace(running, keys=()), LOOPBACK[0])
+
+
 def test_what_needs_a_restart_stays_as_it_was_and_is_named(caplog):
     read = replace(RUNNING, nodes=LOOPBACK, cluster=Cluster(secret="x" * 16, workers=2))
     taken = take_reloadable(RUNNING, read, RUNNING.nodes[0])

@@ -11,10 +11,10 @@ def self_signed(folder, name="node", names=LOOPBACK):
     return _certificate(folder, name, names, "-addext", "keyUsage=digitalSignature,keyCertSign")
 
 
-def signed_by(authority, folder, name="node"):
+def signed_by(authority, folder, name="node", names=LOOPBACK):
     certificate, key = authority
     leaf = ["-addext", "basicConstraints=CA:FALSE"]
-    return _certificate(folder, name, LOOPBACK, "-CA", certificate, "-CAkey", key, *leaf)
+    return _certificate(folder, name, names, "-CA", certificate, "-CAkey", key, *leaf)
 
 
 def _certificate(folder, name, names, *options):

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from keelhaul.backends.connection import Connection, SecureConnection
+from keelhaul.eventloop.lookups import connect_to_any, look_up
 
 # Idle connections are dropped before model servers close them, which is after 5 s. Expiry is
 # checked each second.
@@ -85,12 +86,12 @@ class ConnectionPool:
         now = self.loop.time()
         fresh_until, address = self._addresses.get(origin, (0.0, ""))
         try:
-            transport, connection = await self.loop.create_connection(
+            transport, connection = await connect_to_any(
                 lambda: (SecureConnection if origin.secure else Connection)(self.loop),
-                address if now < fresh_until else origin.host,
+                [address] if now < fresh_until else await look_up(origin.host),
                 origin.port,
-                ssl=self._tls if origin.secure else None,
-                server_hostname=origin.host if origin.secure else None,
+                host=origin.host,
+                tls=self._tls if origin.secure else None,
             )
         except BaseException:
             self._addresses.pop(origin, None)

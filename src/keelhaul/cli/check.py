@@ -15,6 +15,7 @@ from keelhaul.config.schema import Config, split_address
 from keelhaul.config.tls import renew_certificates
 
 URLS_SHOWN = 3
+_OFFLINE_S = 2.0
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -52,10 +53,12 @@ def command(path: Path, offline: bool, timeout_s: float, as_json: bool) -> None:
         report.errors.append(str(error))
     else:
         discovery = Discovery()
-        discovery.refresh(config)
-        config, report.errors = discovery.apply(config), list(discovery.errors(config).values())
+        discovery.refresh(config, _OFFLINE_S if offline else None)
+        config, unreadable = discovery.apply(config), discovery.errors(config).values()
         report.summary = f"{path} is valid: {_contents(config)}"
         report.warnings = _warnings(config)
+        # A node takes the file all the same, and a reload that revokes a key must not wait.
+        (report.warnings if offline else report.errors).extend(unreadable)
         if not offline:
             report.servers = uvloop.run(inspect_servers(config.models, timeout_s))
     report.ok = not report.errors and not any(finding.errors for finding in report.servers)

@@ -1,5 +1,6 @@
 """`keelhaul repartition`: give a stopped node's folder more partitions."""
 
+import os
 from pathlib import Path
 
 import click
@@ -30,8 +31,17 @@ def command(data: Path, partitions: int) -> None:
     space as the folder takes, may be interrupted and repeated, and cannot be undone.
     """
     try:
+        _become_owner(data)
         lock_folder(data)
         repartition(data, partitions)
     except (StorageError, OSError) as error:
         raise click.ClickException(f"{error}.") from error
     click.echo(f"{data} has {partitions} partitions.")
+
+
+def _become_owner(data: Path) -> None:
+    """The node could not read the private files that root would leave."""
+    if os.geteuid() == 0 and (folder := data.stat()).st_uid != 0:
+        os.setgroups([])
+        os.setgid(folder.st_gid)
+        os.setuid(folder.st_uid)

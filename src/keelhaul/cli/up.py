@@ -27,9 +27,11 @@ from keelhaul.local.ports import require_free
 def command(config: Path, data: Path) -> None:
     """Run every node of a config file on this machine, until Ctrl-C.
 
-    SIGHUP makes them reread the file. A node that ends is reported, and not restarted.
+    SIGHUP makes them reread the file. A node that ends is reported, and not restarted. Exits 1 if
+    any node ended with an error.
     """
     with supervising(), LocalCluster(config, data) as cluster:
+        _refuse_misplaced_data(cluster)
         # Otherwise a cluster that is already running would pass for ours.
         for node in cluster.config.nodes:
             require_free(*split_address(node.api))
@@ -42,7 +44,21 @@ def command(config: Path, data: Path) -> None:
             click.echo("The cluster is ready. Ctrl-C stops it.")
             _report_endings(cluster)
         click.echo("Stopping.")
-        cluster.stop()
+        codes = dict(zip(cluster.children, cluster.stop(), strict=True))
+    # SIGTERM itself ends a node that has only just been started.
+    if failed := [name for name, code in codes.items() if code not in (0, -signal.SIGTERM)]:
+        raise click.ClickException(f"These nodes ended with an error: {', '.join(failed)}.")
+
+
+def _refuse_misplaced_data(cluster: LocalCluster) -> None:
+    """The nodes' own folders would be empty, so they would form a new cluster beside the old."""
+    if not any((cluster.folder(name) / "identity").exists() for name in cluster.names):
+        for pattern in "identity", "*/identity", "*/*/identity":
+            if found := min(cluster.data.glob(pattern), default=None):
+                raise click.ClickException(
+                    f"{found.parent} is a node's folder, but {cluster.data} has none for a node of "
+                    "the file. Move it into place, or choose an empty folder."
+                )
 
 
 def _report_endings(cluster: LocalCluster) -> None:

@@ -32,6 +32,7 @@ def load_config(path: Path) -> Config:
     folder = path.absolute().parent
     try:
         document = _parse(_read_text(path))
+        _refuse_wide_numbers(document, "")
         _refuse_unknown_names(document, type_info(Config), "")
         _convert(document)  # so that the next two steps can rely on the shapes
         _resolve_secrets(document, folder)
@@ -40,6 +41,8 @@ def load_config(path: Path) -> Config:
         check_rules(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
+    except RecursionError:
+        raise ConfigError(f"{path}: is nested too deeply") from None
     return config
 
 
@@ -61,7 +64,7 @@ def _read_text(path: Path) -> str:
 def _parse(text: str) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
+    except (ValueError, RecursionError) as error:
         raise ConfigError(f"is not valid TOML: {error}{_culprit(text, str(error))}") from None
 
 
@@ -86,6 +89,18 @@ def _convert(document: dict[str, Any]) -> Config:
         raise ConfigError(f"{key.rstrip('`')}: {cause}" if key else cause) from None
 
 
+def _refuse_wide_numbers(value: object, key: str) -> None:
+    """TOML allows 64 bits, and no message between nodes holds more, but Python reads any size."""
+    if isinstance(value, dict):
+        for name, item in value.items():
+            _refuse_wide_numbers(item, f"{key}.{name}" if key else name)
+    elif isinstance(value, list):
+        for index, item in enumerate(value):
+            _refuse_wide_numbers(item, f"{key}[{index}]")
+    elif isinstance(value, int) and not -(1 << 63) <= value < 1 << 63:
+        raise ConfigError(f"{key}: is too large a number")
+
+
 def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
     if isinstance(kind, UnionType):
         for member in kind.types:
@@ -95,7 +110,7 @@ def _refuse_unknown_names(value: object, kind: Type, key: str) -> None:
             _refuse_unknown_names(item, kind.item_type, f"{key}[{index}]")
     elif isinstance(kind, VarTupleType) and isinstance(value, dict):
         raise ConfigError(f"{key}: expected a list; write [[{key}]] with two brackets")
-    elif isinstance(kind, LiteralType) and value not in kind.values:
+    elif isinstance(kind, LiteralType) and isinstance(value, str) and value not in kind.values:
         choices = ", ".join(f'"{choice}"' for choice in kind.values)
         raise ConfigError(f"{key}: must be one of {choices}")
     elif isinstance(kind, StructType) and isinstance(value, dict):
@@ -157,7 +172,7 @@ def _secret(written: str, folder: Path) -> str:
             raise ConfigError(f"{source} is not set")
         value = os.environ[variable]
     elif written.startswith("file:"):
-        source = str(folder / os.path.expanduser(written.removeprefix("file:").strip()))
+        source = _path(written.removeprefix("file:").strip(), folder)
         try:
             value = _read_text(Path(source))
         except ConfigError as error:
@@ -175,4 +190,10 @@ def _resolve_paths(document: dict[str, Any], folder: Path) -> None:
     places = [(tls, name) for name in tls]
     places += [(model, "servers_file") for model in document["models"] if "servers_file" in model]
     for table, name in places:
-        table[name] = str(folder / os.path.expanduser(table[name]))
+        table[name] = _path(table[name], folder)
+
+
+def _path(written: str, folder: Path) -> str:
+    if "\0" in written:
+        raise ConfigError(f"the path {written!r} holds a NUL character")
+    return str(folder / os.path.expanduser(written))

@@ -15,6 +15,7 @@ from keelhaul.jobs.steps import first_objection
 
 MIN_SECRET_CHARS = 16
 MAX_WORKERS = 16
+MAX_SLOTS = 1_000_000_000
 MAX_WEIGHT = 1_000_000
 
 # `keelhaul up` names a folder after each node.
@@ -153,6 +154,8 @@ def _check_access(config: Config) -> None:
     _require_distinct(tokens, secret=True)
     for node in config.nodes:
         _check_exposure(config, f"node {node.name}", node.api, node.peer)
+    cause = "is required with keys, or any user of the machine could get past them at a peer port"
+    _require(config.cluster.secret is not None or not config.keys, "cluster.secret", cause)
 
 
 def _check_exposure(config: Config, whose: str, *addresses: str) -> None:
@@ -167,6 +170,7 @@ def _check_model(model: Model, key: str) -> None:
     _require_label(model.name, f"{key}.name")
     _require(model.model != "", f"{key}.model", "must not be empty")
     _require(model.slots >= 1, f"{key}.slots", "must be 1 or more")
+    _require(model.slots <= MAX_SLOTS, f"{key}.slots", f"must be at most {MAX_SLOTS}")
     _require(model.context_tokens >= 1, f"{key}.context_tokens", "must be 1 or more")
     holds = bool(model.servers or model.servers_file or model.servers_dns)
     _require(holds, f"{key}.servers", "needs at least one server")

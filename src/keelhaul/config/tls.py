@@ -21,14 +21,17 @@ class _Contexts(NamedTuple):
 _in_force: dict[Tls, _Contexts] = {}
 
 
-def renew_certificates(config: Config) -> None:
+def renew_certificates(config: Config, *, is_runner: bool = False) -> None:
     """Read the files of `[tls]`, and use them for this process's new connections from now on.
 
     Raises ConfigError, and changes nothing, unless other nodes would accept the certificate.
     """
     if config.tls is not None:
         contexts = _read(config.tls)
+        # Nobody dials a runner's peer address, so no host name is checked in its certificate.
+        contexts.peer_client.check_hostname = not is_runner
         _rehearse_peer_handshake(contexts, config)
+        contexts.peer_client.check_hostname = True
         _in_force[config.tls] = contexts
 
 

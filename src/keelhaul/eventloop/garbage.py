@@ -8,11 +8,11 @@ All are scanned only when memory has grown by more than the jobs and waiters exp
 """
 
 import asyncio
+import ctypes
 import gc
+import os
 import time
 from collections.abc import Callable
-
-import psutil
 
 _LOOK_S = 0.1
 # The time between samples, while the samples hold no garbage.
@@ -33,23 +33,35 @@ async def collect_garbage(items_in_hand: Callable[[], int] = lambda: 0) -> None:
     """Runs until cancelled. The items are a process's waiters and jobs."""
     gc.disable()
     gc.freeze()
-    while True:
-        most_kib = _resident_kib() + _GROWTH_KIB
-        while _resident_kib() < most_kib + _ITEM_KIB * items_in_hand():
-            began_at = time.thread_time()
-            found = gc.collect(0)
-            gap_s = (time.thread_time() - began_at) / _MOST_SHARE
-            if not found:
-                await asyncio.sleep(_UNSEEN_S)
-                gc.freeze()
-            await asyncio.sleep(min(max(gap_s, _LOOK_S), _LONGEST_GAP_S))
-        gc.unfreeze()
-        gc.collect()
+    # It is opened once, since a busy process may have no descriptor to spare.
+    with open("/proc/self/statm", "rb", buffering=0) as statm:
+        while True:
+            least_kib = _resident_kib(statm.fileno())
+            while (kib := _resident_kib(statm.fileno())) < (
+                least_kib + _GROWTH_KIB + _ITEM_KIB * items_in_hand()
+            ):
+                least_kib = min(least_kib, kib)
+                await _sample()
+            gc.unfreeze()
+            gc.collect()
+            _return_free_memory()
 
 
-def _resident_kib() -> int:
-    """Not the peak, which never falls, and so would put each collection later than the last."""
-    try:
-        return int(psutil.Process().memory_info().rss) >> 10
-    except (OSError, psutil.Error):  # No descriptor is free to read it with.
-        return 0
+async def _sample() -> None:
+    began_at = time.thread_time()
+    found = gc.collect(0)
+    gap_s = (time.thread_time() - began_at) / _MOST_SHARE
+    if not found:
+        await asyncio.sleep(_UNSEEN_S)
+        gc.freeze()
+    await asyncio.sleep(min(max(gap_s, _LOOK_S), _LONGEST_GAP_S))
+
+
+def _resident_kib(statm: int) -> int:
+    return int(os.pread(statm, 128, 0).split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 10
+
+
+def _return_free_memory() -> None:
+    """What glibc kept would fill with new garbage unseen, and each scan would come later."""
+    if (trim := getattr(ctypes.CDLL(None), "malloc_trim", None)) is not None:
+        trim(0)

@@ -42,7 +42,9 @@ def resolve(host: str) -> list[str]:
         answers = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
     except UnicodeError:
         raise socket.gaierror(socket.EAI_NONAME, "Not a valid host name") from None
-    return list(dict.fromkeys(str(answer[4][0]) for answer in answers))
+    # A link-local IPv6 address is of no use without its interface.
+    scoped = (f"{at[0]}%{at[-1]}" if len(at) == 4 and at[-1] else str(at[0]) for *_, at in answers)
+    return list(dict.fromkeys(scoped))
 
 
 async def look_up(host: str) -> list[str]:

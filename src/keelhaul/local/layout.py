@@ -1,12 +1,14 @@
 """Writing the config of a cluster that runs on one machine."""
 
 import os
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import tomli_w
+from msgspec.structs import replace
 
 from keelhaul.config.addresses import join_address
 from keelhaul.config.schema import Config, Model, Node
@@ -35,7 +37,11 @@ def lay_out(
         )
         for index in range(nodes)
     )
-    return Config(nodes=laid_out, models=tuple(models), **settings)
+    config = Config(nodes=laid_out, models=tuple(models), **settings)
+    if config.keys and config.cluster.secret is None:
+        # A file with keys must have one.
+        return replace(config, cluster=replace(config.cluster, secret=secrets.token_hex(16)))
+    return config
 
 
 def write_config(path: Path, config: Config, *, heading: str = "") -> Path:

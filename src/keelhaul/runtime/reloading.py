@@ -22,6 +22,8 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
     wanted = next((node for node in read.nodes if node.name == own.name), own)
     if not read.keys and not is_loopback(split_address(own.api)[0]):
         raise ConfigError(f"keys: at least one is required while this node listens on {own.api}")
+    if running.keys and not read.keys:
+        raise ConfigError("keys: only a restart removes the last one, which lets in every caller")
     if read.cluster.secret is None and not is_loopback(split_address(own.peer)[0]):
         raise ConfigError(f"cluster.secret: is required while this node listens on {own.peer}")
     changed = {
@@ -37,7 +39,7 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
         tls=running.tls if changed["tls"] else read.tls,
     )
     if not changed["tls"]:
-        renew_certificates(taken)
+        renew_certificates(taken, is_runner=own.name not in node_names(read))
     if waiting := [setting for setting, differs in changed.items() if differs]:
         _log.warning("these settings change only at a restart", extra={"settings": waiting})
     if node_names(read) != node_names(running):

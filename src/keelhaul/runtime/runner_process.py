@@ -23,7 +23,7 @@ class RunnerProcess(Process):
     def __init__(self, file: Path, api: str, peer: str, worker: int, workers: int | None) -> None:
         config = load_config(file)
         name = check_runner(config, api, peer)
-        renew_certificates(config)
+        renew_certificates(config, is_runner=True)
         profile = Profile(name, worker, is_runner=True)
         super().__init__(file, config, Node(name, api, peer), profile, workers)
 

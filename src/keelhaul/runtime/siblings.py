@@ -31,6 +31,8 @@ class Siblings:
         )
         self._processes: list[subprocess.Popen[bytes]] = []
         self._stopping = False
+        # Further descriptors for the workers to inherit.
+        self.shared: list[int] = []
 
     async def run(self, arguments: list[str]) -> None:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
@@ -42,7 +44,7 @@ class Siblings:
                 # With -P, no file in the working directory can stand in for a module.
                 [sys.executable, "-P", "-m", "keelhaul", *arguments],
                 stdin=subprocess.PIPE,
-                pass_fds=self._barriers,
+                pass_fds=[*self._barriers, *self.shared],
                 env=os.environ | {_BARRIERS: " ".join(map(str, self._barriers))},
             )
         self._processes.append(process)

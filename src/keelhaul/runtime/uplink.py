@@ -1,6 +1,8 @@
 """A process's connections to the nodes' copies of one partition, as their guest."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -8,16 +10,19 @@ import msgspec
 
 from keelhaul.config.schema import Config
 from keelhaul.gateway.relay import Relay
+from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
-from keelhaul.peers.calls import CallMessage, Calls
+from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
+from keelhaul.peers.requests import Health
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest, Members
 from keelhaul.telemetry.alerts import Alert
 
+_HEALTH_S = 5.0
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members).decode
 
@@ -75,6 +80,25 @@ class Uplink:
             )
             for number, cause in self.mesh.probe_refusals.items()
         ]
+
+    async def health(self) -> msgspec.Raw:
+        """A ready node's view if any is ready, since requests go to whichever node takes them."""
+        links = self._links(is_own=False).values()
+        replies, view = [self._calls.call(link, Health()) for link in links], None
+        try:
+            for reply in asyncio.as_completed(replies, timeout=_HEALTH_S):
+                with suppress(Problem, Interrupted, TimeoutError):
+                    view = await reply
+                    if msgspec.msgpack.decode(view)[0] is None:
+                        break
+        finally:
+            for each in replies:
+                # A refusal that nobody looked at would be logged.
+                if not each.cancel() and not each.cancelled():
+                    each.exception()
+        if view is None:
+            raise unavailable("No node answers.")
+        return view
 
     def hear(self, node: str, members: Members) -> None:
         self._told[node] = members

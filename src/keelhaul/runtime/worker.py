@@ -31,7 +31,7 @@ from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.membership.rivals import Rivals
-from keelhaul.peers.requests import ForLeader, LearnMembership, Read, Request
+from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
@@ -166,6 +166,8 @@ class Worker:
         if number in self.kept:
             raise unavailable("This node is starting, and waits for its disk.")
         uplink = self.uplinks[number]
+        if self._profile.is_runner and isinstance(request, Health):
+            return msgspec.msgpack.decode(await uplink.health(), type=result)
         relay = uplink.to_others if self._profile.is_runner else uplink.to_own_node
         return await _pass_on(relay, request, result, wait_s)
 
