@@ -16,12 +16,17 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     type=click.Path(file_okay=False, path_type=Path),
     help="This node's own folder.",
 )
+# Lets a cluster go on that would otherwise wait for disks that are gone. That gain has no figure.
+# It is off because a wrong vouch loses jobs: use it only when the missing disks cannot return. See
+# journal/membership.md.
 @click.option(
     "--vouch",
     is_flag=True,
     help="Trust this disk as current, for this start. If it is not, jobs can be lost. "
     "Older copies of it must never be started again.",
 )
+# Ends the 503s for whatever may be among the missing jobs. It is off because it gives them up: use
+# it only when no disk that holds them can return. See journal/bug-L10-missing-jobs-given-up.md.
 @click.option(
     "--abandon-missing-jobs",
     "abandon",

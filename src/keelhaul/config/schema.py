@@ -19,7 +19,9 @@ class Cluster(Section, frozen=True):
     workers: int | None = None
     # 1 to 16, fixed when the cluster forms. Default: sized to the pool, or to `workers`.
     partitions: int | None = None
-    # The id of the existing cluster. With it, nodes never form a new one.
+    # The id of the existing cluster. With it, nodes never form a new one, so a start with every
+    # disk missing waits instead of serving an empty cluster. It is off because the id does not
+    # exist until the cluster has formed: set it then. See journal/bug-L11-every-mount-missing.md.
     id: str | None = None
 
     @property
@@ -47,12 +49,18 @@ class Model(Section, frozen=True):
     # Servers that finish what they run and get nothing new. Each is also in `servers`.
     draining: tuple[str, ...] = ()
     api_key: str | None = None
+    # "logprobs" and "url" give the router a score where servers send none. Their gain on real
+    # models was not measured; simulated scores are in journal/labels-and-weak-scores.md. They are
+    # off because not every server gives logprobs and "url" needs a service. Turn one on if steps
+    # have no final answers to compare, and jobs get no feedback.
     quality: Literal["field", "logprobs", "url", "none"] = "field"
     quality_url: str | None = None
     quality_timeout_s: float = 2.0
     # Whether its spare slots may run audits, exploration and agreement drafts.
     side_requests: bool = True
-    # Such as "think", for a server that leaves <think>...</think> in the content.
+    # Such as "think". It keeps reasoning out of outputs, which has no figure. It is off because
+    # committed text is otherwise unchanged. Set it for a server that leaves <think>...</think> in
+    # the content, as `keelhaul check` points out. See journal/stream-reading.md.
     reasoning_tag: str | None = None
     # Options that a step's `sampling` may send to this model, beside the standard ones.
     extra_sampling: tuple[str, ...] = ()
@@ -67,7 +75,10 @@ class Workflow(Section, frozen=True):
     deadline_s: float | None = None
     timeout_s: float | None = None
     prefer: Preference | None = None
-    # Whether a streamed chat carries the last step's tokens as they come.
+    # Whether a streamed chat carries the last step's tokens as they come. With 5,000 streams, the
+    # first reached its client in 33 to 53 ms at p99, where it would wait for the whole step. It is
+    # off because a step that has streamed cannot be tried again. Turn it on where a person watches
+    # the answer being written. See journal/draft-feed.md.
     live: bool = False
 
 
@@ -91,6 +102,9 @@ class Config(Section, frozen=True):
     workflows: tuple[Workflow, ...] = ()
     tenants: tuple[Tenant, ...] = ()
     trials: tuple[Trial, ...] = ()
+    # Encrypts the API, and has peers check certificates; its cost there was not measured. It is
+    # off because it needs certificates. Turn it on unless a proxy ends TLS or the network is
+    # private. See journal/sharing-the-api.md.
     tls: Tls | None = None
 
     @property

@@ -1,4 +1,9 @@
-"""Turns OpenTelemetry spans on when the standard variables name a collector."""
+"""Turns OpenTelemetry spans on when the standard variables name a collector.
+
+Spans show where each job's time went. They are off because they need a collector, and cost CPU:
+3.2 to 3.5 ms a step against 2.9 to 3.2, or 3.1 to 3.4 with 1% sampled. Turn them on to trace jobs
+together with their callers and model servers. See journal/agent-jobs.md.
+"""
 
 import functools
 import logging
