@@ -5,7 +5,7 @@ passed on: between leaders and executors, between a node's partitions, and throu
 """
 
 import itertools
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -50,12 +50,19 @@ class ModelIds:
         self._reloads += 1
         self.revision += 1
 
-    def accepts(self, model: Model, url: str, model_id: str) -> bool:
-        """Notes the id of a reply. False if the server gave another before."""
+    def accepts(self, model: Model, url: str, model_id: str, models: Iterable[Model]) -> bool:
+        """Notes the id of a reply. False if the server gave another before.
+
+        A new server that gives the id of another of `models` counts as having changed its own.
+        """
         seen = self._seen(model, url)
         if not seen.first:
-            self._update(model, url, first=model_id, accepted=model_id, latest=model_id)
-            return True
+            known = self._servers.get((asked_for(model), url))
+            is_new = known is None or not known[1].first
+            is_anothers = is_new and model_id in map(asked_for, models)
+            first = asked_for(model) if is_anothers else model_id
+            self._update(model, url, first=first, accepted=first, latest=model_id)
+            return model_id == first
         if seen.latest != model_id or seen.is_down:
             self._update(model, url, latest=model_id)
         return model_id in (seen.first, seen.accepted)

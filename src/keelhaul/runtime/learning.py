@@ -1,24 +1,49 @@
-"""What a node keeps on disk of its routing: what the router has learned, and the model ids."""
+"""Keeps what a router has learned and the model ids on disk, and the ids alike in all workers."""
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 
+from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.executor import Executor
-from keelhaul.routing.model_ids import IdNews
+from keelhaul.jobs.problem import Problem
+from keelhaul.peers.requests import ExchangeIds
+from keelhaul.routing.model_ids import IdNews, ModelIds
 
 _log = logging.getLogger(__name__)
 _ROUTER_SAVED_S = 30.0
 # A swapped server is told only by the id that it gave before, so a new id is saved at once.
 _IDS_SAVED_S = 0.25
 
+_Answer = tuple[int, IdNews]
+
 
 class _Saved(msgspec.Struct):
     model_ids: IdNews = IdNews()
     # Up to 0.4.0 the file held the router's state alone.
     router: bytes | None = None
+
+
+async def exchange_ids(
+    ids: ModelIds, ask: Callable[[ExchangeIds, type[_Answer]], Awaitable[_Answer]]
+) -> None:
+    """Servers move between partitions, so a node's workers pool their ids at its first one."""
+    told = heard = 0
+    while True:
+        revision = ids.revision
+        with suppress(Problem):
+            heard, news = await ask(ExchangeIds(ids.news(told), heard), _Answer)
+            ids.merge(news)
+            told = revision
+        await next_tick(_IDS_SAVED_S)
+
+
+def answer_exchange(ids: ModelIds, request: ExchangeIds) -> _Answer:
+    ids.merge(request.news)
+    return ids.revision, ids.news(request.after)
 
 
 class Learning:

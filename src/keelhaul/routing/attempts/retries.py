@@ -55,7 +55,11 @@ class Retries:
         if run is run.task.streaming:
             if fault is not Fault.CONTEXT:
                 blame.note_failure(self._state, now, run, failure)
-            self._dispatcher.end_live_step(now, step, _code(failure), said)
+            code = _code(failure)
+            if fitting.was_cut_by_default(run, failure):
+                code = _CODES[Fault.UNUSABLE]
+                said = f"The default limit of {run.max_tokens} tokens cut it. Set `max_tokens`."
+            self._dispatcher.end_live_step(now, step, code, said)
             return
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, failure, self._state.models)

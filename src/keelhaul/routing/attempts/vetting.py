@@ -16,7 +16,7 @@ CHUNKED_SHARE = 0.6
 def check(run: Run, completion: Completion, state: RouterState) -> Failure | None:
     """Why the output is no answer, or None. Also records what it shows of its server."""
     if completion.model_id is not None and not _accepts_id(run, completion.model_id, state):
-        return Failure(Fault.WRONG_MODEL, "the reply is from another model than before")
+        return Failure(Fault.WRONG_MODEL, "the reply is from another model")
     fitting.note_accepted(run, completion)
     return _check_cut(run, completion) if completion.finish_reason == "length" else None
 
@@ -53,7 +53,7 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
 def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
     model, ids = run.choice.model, state.model_ids
-    if ids.accepts(model.config, run.server, model_id):
+    if ids.accepts(model.config, run.server, model_id, (each.config for each in state.models)):
         return True
     others = [other.config for other in state.models if other is not model]
     is_down = {s.url: s.down_at is not None and s is not run.host for s in model.servers}

@@ -20,12 +20,12 @@ from keelhaul.routing.pool.work import Choice, Run, Step
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
 ESTIMATE_ERROR = 0.1
-# No tokenizer gives more characters to a token of ordinary text, so a prompt that is too long even
-# at this rate is not tried.
-MOST_CHARS_PER_TOKEN = 12
+# Even padding seldom has more characters to a token, so a prompt that is too long at this rate is
+# not tried.
+MOST_CHARS_PER_TOKEN = 64
 # An output is unlikely to pass this many times its predicted length.
 ROOM_MARGIN = 4
-# An output that was cut is made again only with this many times the room, or more.
+# Between a cut and a refusal, an output is made again only with this many times the room.
 LEAST_GROWTH = 1.1
 # The default limit grows by this factor when it has cut an output, up to about the largest output.
 DEFAULT_GROWTH = 4
@@ -202,6 +202,15 @@ def _is_within_accepted(run: Run) -> bool:
     )
 
 
+def was_cut_by_default(run: Run, failure: Failure) -> bool:
+    """Whether the default `max_tokens` cut the output, well before the end of the context."""
+    used_tokens = (
+        failure.prompt_tokens or _ample_prompt_tokens(run.step, run.choice.model)
+    ) + run.max_tokens
+    is_short = LEAST_GROWTH * used_tokens < run.choice.model.config.context_tokens
+    return failure.cut_tokens == run.max_tokens == run.step.default_tokens and is_short
+
+
 def guess_at_limit(run: Run) -> bool:
     """The request was rejected with no word of a limit. Returns whether to try it with less.
 
@@ -252,7 +261,8 @@ def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> N
         _ask_for_less(run, failure, fit)
     else:
         _ask_for_more(run, failure.cut_tokens, failure.prompt_tokens, fit)
-    if min(fit.room, step.wanted_tokens) <= LEAST_GROWTH * fit.cut_tokens:
+    growth = LEAST_GROWTH if fit.refusals else 1.0
+    if min(fit.room, step.wanted_tokens) <= growth * fit.cut_tokens:
         _give_up_on_server(run, fit)
     shown = profile_for(step, model, run.server).room(0)
     if not fit.cut_tokens and shown >= model.config.context_tokens:
