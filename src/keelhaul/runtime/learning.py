@@ -18,7 +18,10 @@ _ROUTER_SAVED_S = 30.0
 # A swapped server is told only by the id that it gave before, so a new id is saved at once.
 _IDS_SAVED_S = 0.25
 
-_Answer = tuple[int, IdNews]
+
+class _Answer(msgspec.Struct, array_like=True):
+    revision: int
+    news: IdNews
 
 
 class _Saved(msgspec.Struct):
@@ -35,15 +38,15 @@ async def exchange_ids(
     while True:
         revision = ids.revision
         with suppress(Problem):
-            heard, news = await ask(ExchangeIds(ids.news(told), heard), _Answer)
-            ids.merge(news)
-            told = revision
+            answer = await ask(ExchangeIds(ids.news(told), heard), _Answer)
+            ids.merge(answer.news)
+            told, heard = revision, answer.revision
         await next_tick(_IDS_SAVED_S)
 
 
 def answer_exchange(ids: ModelIds, request: ExchangeIds) -> _Answer:
     ids.merge(request.news)
-    return ids.revision, ids.news(request.after)
+    return _Answer(ids.revision, ids.news(request.after))
 
 
 class Learning:
