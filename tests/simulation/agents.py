@@ -13,6 +13,7 @@ from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended, StepDone
 from keelhaul.jobs.request import Append, SkipIf, StepRequest
+from keelhaul.jobs.result import SKIPPED
 from keelhaul.peers.requests import Read
 from simulation.checks import require
 from simulation.clients import JobWorkload
@@ -63,7 +64,7 @@ class AgentPromises(Promises):
     def check_output(self, job, record):
         step, result = self.steps(job)[record.step], unpack_result(record.body)
         if step.skip_if is not None and "1" in job.outputs[0]:
-            require(result.output == job.outputs[0], "a step whose test holds is skipped", job.id)
+            require(result.finish_reason == SKIPPED, "a step whose test holds is skipped", job.id)
             self._cluster.counters["steps skipped"] += 1
         elif step.output is not None:
             require(result.output == step.output, "a client's text is committed as it is", job.id)

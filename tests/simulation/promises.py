@@ -9,6 +9,7 @@ import msgspec
 from keelhaul.jobs.packing import unpack_request, unpack_result
 from keelhaul.jobs.records import Accepted, Deleted, Expired, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.result import SKIPPED
 from simulation.checks import require
 
 _ERASED_WITHIN_S = 5.0
@@ -118,7 +119,9 @@ class Promises:
         if isinstance(record, StepDone):
             require(record.step == len(job.outputs), "each step is committed once", job.id)
             self.check_output(job, record)
-            job.outputs.append(unpack_result(record.body).output)
+            # The log holds no text for a skipped step. These always use the first output.
+            result = unpack_result(record.body)
+            job.outputs.append(job.outputs[0] if result.finish_reason == SKIPPED else result.output)
             require(record.last == self.is_whole(job), "jobs run whole")
             self._cluster.counters["steps committed"] += 1
         elif isinstance(record, Failed):

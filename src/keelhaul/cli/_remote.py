@@ -104,8 +104,7 @@ def headline(job: Job) -> str:
     done = sum(step.status != "pending" for step in job.steps)
     line = f"{job.id} {job.status}, {done} of {len(job.steps)} steps"
     if job.duration_s is not None:
-        late = job.deadline_s is not None and job.duration_s > job.deadline_s
-        line += f", {job.duration_s:.1f} s" + (" (late)" if late else "")
+        line += f", {job.duration_s:.1f} s" + (" (late)" if job.late_s else "")
     if job.waiting:
         line += ", waiting for more"
     if job.truncated:

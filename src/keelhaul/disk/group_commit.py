@@ -28,6 +28,7 @@ _SHORTER_CYCLES = (3, CYCLE_S / 4), (6, CYCLE_S / 2)
 _MOST_STRETCH, _LATE_AT_LONGEST_S = 3, AIM_S / 2
 _OVERDUE_S = 0.12
 _RETRY_S = 0.5
+_HUNG_S = 20.0
 # How far the log grows between checkpoints, unless the live jobs alone come near that.
 _LEAST_GROWTH_BYTES, _MOST_GROWTH_BYTES = 4 << 20, 256 << 20
 # The log holds the text of deleted and expired jobs until its segment goes.
@@ -59,7 +60,7 @@ class GroupCommit:
         self._timer: asyncio.Handle | None = None
         self._writing_since: float | None = None
         self._compacted_at = self._loop.time()
-        self._compacted_bytes = 0
+        self._compacted_bytes = self._compacted_live_bytes = 0
         self._compacting = False
         # Every node's log grows alike, and commits would stall if a majority compacted at once.
         nodes = list(replica.detector.peers)
@@ -70,6 +71,17 @@ class GroupCommit:
     def _usual_cycle_s(self) -> float:
         nodes = len(self._replica.detector.peers)
         return next((cycle_s for most, cycle_s in _SHORTER_CYCLES if nodes <= most), CYCLE_S)
+
+    @property
+    def live_bytes(self) -> int:
+        return sum([shard.ledger.live_bytes for shard in self._replica.shards])
+
+    @property
+    def hang(self) -> str:
+        """A write that never returns gives no error, and no time for the statistics."""
+        since = self._writing_since
+        is_hung = since is not None and self._loop.time() - since > _HUNG_S
+        return f"A write to the log has not ended in {_HUNG_S:g} s." if is_hung else ""
 
     def show_life(self, now: float) -> None:
         """In a long turn of the loop no timer runs, and peers would take the silence for death."""
@@ -98,12 +110,14 @@ class GroupCommit:
     def compact_if_due(self, now: float, *, short_of_space: bool) -> None:
         grown = self._wal.segment_bytes - self._compacted_bytes
         # A checkpoint costs in proportion to the live jobs, and holds up this node's other work.
-        live = sum([shard.ledger.live_bytes for shard in self._replica.shards])
+        live = self.live_bytes
         usual = min(_LEAST_GROWTH_BYTES + 8 * live, _MOST_GROWTH_BYTES)
-        least = _LEAST_GROWTH_BYTES // 4 if short_of_space else usual
+        is_large = grown > self._stagger * max(usual, 3 * live)
+        # Jobs that end leave the log no smaller, and fill the archive.
+        needless = grown + self._compacted_live_bytes - live
+        frees_room = short_of_space and needless > max(_LEAST_GROWTH_BYTES // 4, live)
         if not self._compacting and (
-            grown > self._stagger * max(least, 3 * live)
-            or now - self._compacted_at > self._stagger * _SEGMENT_S
+            is_large or frees_room or now - self._compacted_at > self._stagger * _SEGMENT_S
         ):
             self._compacting = True
             # That takes several syncs, for which no append should wait.
@@ -184,6 +198,7 @@ class GroupCommit:
         if write.frees_older:
             self._compacting = False
             self._compacted_at, self._compacted_bytes = now, self._wal.segment_bytes
+            self._compacted_live_bytes = self.live_bytes
             self._janitor.run(partial(self._drop_older, self._wal.segment_number))
         self._replica.synced(now, write)
         if not self._replica.elections.led:

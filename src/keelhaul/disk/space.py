@@ -1,12 +1,16 @@
 """Watches the room left on a node's disk, and forecasts when it runs out."""
 
+import math
 import shutil
 from collections import deque
+from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-# Kept free so that jobs already accepted can finish and the log can be compacted.
+# An unfinished job is written again to the archive, and to a checkpoint before the old log goes.
+_COPIES_TO_COME = 2
+# Kept free beyond that, for the outputs of the jobs that were accepted.
 _RESERVE_BYTES = 2 << 30
 _RESERVE_SHARE = 0.15
 _SAMPLE_EVERY_S = 5.0
@@ -24,15 +28,24 @@ class _Sample(NamedTuple):
 
 
 class DiskSpace:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, live_bytes: Callable[[], int] = int) -> None:
+        """`live_bytes` gives the size of the unfinished jobs."""
         self.free_bytes = 0
-        self.low = False
         self.full_in_s: float | None = None
         self._folder = folder
+        self._live_bytes = live_bytes
+        # At the last measurement: the room beyond the reserve, and the size of the unfinished jobs.
+        self._room, self._live_then = math.inf, 0
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLES)
         # How many of the newest samples were taken while no node on this disk was copying ended
         # jobs.
         self._shared_samples = 0
+
+    @property
+    def low(self) -> bool:
+        # Jobs can come much faster than measurements.
+        logged_since = max(0, (live := self._live_bytes()) - self._live_then)
+        return self._room - logged_since < _COPIES_TO_COME * live
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""
@@ -40,7 +53,7 @@ class DiskSpace:
         reserve = min(_RESERVE_BYTES, _RESERVE_SHARE * usage.total)
         room = usage.free + reusable_bytes - reserve
         self.free_bytes = usage.free
-        self.low = room < 0 or usage.free < reserve / 2
+        self._room, self._live_then = min(room, usage.free - reserve / 2), self._live_bytes()
         if not self._samples or now - self._samples[-1].at >= _SAMPLE_EVERY_S:
             self._samples.append(_Sample(now, used_bytes, room))
             self._shared_samples = min(self._shared_samples + 1, len(self._samples))

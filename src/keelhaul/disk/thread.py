@@ -1,7 +1,9 @@
 """A thread for blocking calls that are so frequent that a thread pool's futures cost too much."""
 
 import asyncio
+import math
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
@@ -18,8 +20,14 @@ class DiskThread:
     def __init__(self, name: str) -> None:
         self._loop = asyncio.get_running_loop()
         self._calls = SimpleQueue[tuple[Callable[[], Any], _Done] | None]()
+        self._began_at = math.inf
         self._thread = threading.Thread(target=self._work, name=name, daemon=True)
         self._thread.start()
+
+    @property
+    def busy_s(self) -> float:
+        """How long the present call has been running."""
+        return max(0.0, time.monotonic() - self._began_at)
 
     def run(self, call: Callable[[], _T]) -> asyncio.Future[_T]:
         """Calls run one at a time, in order. One that is cancelled before its turn is skipped."""
@@ -38,10 +46,12 @@ class DiskThread:
     def _work(self) -> None:
         while (item := self._calls.get()) is not None:
             call, done = item
+            self._began_at = time.monotonic()
             try:
                 self._loop.call_soon_threadsafe(done, call(), None)
             except Exception as error:
                 self._loop.call_soon_threadsafe(done, None, error)
+            self._began_at = math.inf
             end_batch_wait()
 
 

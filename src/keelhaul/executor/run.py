@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.facts import untimed_facts
@@ -11,6 +12,7 @@ from keelhaul.jobs.ledger import acceptance, crashes_met
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.records import Entry, StepDone, Summary
 from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Task
 
@@ -42,11 +44,16 @@ class RunningJob(Task):
     # The requests made for the current step, and whether somebody watches their text.
     sent: int = 0
     is_watched: bool = False
+    # Of its results.
+    shown_bytes: int = 0
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
         job = JobState.from_history(history)
         record, request = job.accepted, job.request
+        if request.metadata:
+            # It is only passed on, and parsed it can take 40 times the room.
+            request = replace(request, metadata=msgspec.Raw(msgspec.json.encode(request.metadata)))
         if job.appended_after_s:
             deadline_s = job.appended_after_s + request.time_limits_s[1]
             request = replace(request, deadline_s=deadline_s)
@@ -63,6 +70,7 @@ class RunningJob(Task):
             history=history,
             failures=job.retries_spent,
             sent=job.retries_spent,
+            shown_bytes=sum(map(shown_bytes, job.results)),
         )
 
     @property
@@ -73,6 +81,9 @@ class RunningJob(Task):
         attempt = 0 if self.pending is None else self.pending[1].record.attempt
         records = fingerprints(self.history)
         return Claim(self.key_hash, self.nonce, len(self.results), attempt, self.handout, records)
+
+    def has_room_for(self, result: StepResult) -> bool:
+        return self.shown_bytes + shown_bytes(result) <= MAX_SHOWN_BYTES
 
     def output(self, result: StepResult, attempt: int) -> Output:
         """The message that carries the current step's result, which is pending from now on."""
@@ -90,6 +101,7 @@ class RunningJob(Task):
 
     def commit(self, result: StepResult, output: Output) -> StepDone:
         self.results.append(result)
+        self.shown_bytes += shown_bytes(result)
         self.history.append(Entry(0, 0.0, output.record))
         self.pending, self.drafted_at, self.crashes = None, -math.inf, ()
         self.failures = self.inherited_failures = self.sent = 0

@@ -7,8 +7,9 @@ import msgspec
 import zstandard
 from msgspec.structs import replace
 
+from keelhaul.jobs.lateness import late_s
 from keelhaul.jobs.packing import model_and_tokens, unpack_history, unpack_request
-from keelhaul.jobs.records import Accepted, Appended, Entry, Facts, Failed, StepDone
+from keelhaul.jobs.records import Accepted, Entry, Facts, Failed, StepDone
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, JobRequest
 from keelhaul.jobs.row import Row
 
@@ -75,11 +76,7 @@ def timed(facts: Facts, accepted: Accepted, history: list[Entry]) -> Facts:
     """Add the part that depends on the shard's clock."""
     if accepted.is_background:
         return Facts(facts.workflow, 0, False, {}, is_reported=False)
-    due_from_s, ended_s = history[0].time_s, history[-1].time_s
-    for entry in history if accepted.open_steps else ():
-        if isinstance(entry.record, Appended) and entry.record.count:
-            due_from_s = entry.time_s
     deadline_s = accepted.deadline_s or unpack_request(accepted.body).time_limits_s[1]
-    is_early = ended_s - due_from_s <= deadline_s
-    on_time = is_early and not isinstance(history[-1].record, Failed)
+    on_time = not late_s(history, deadline_s) and not isinstance(history[-1].record, Failed)
+    ended_s = history[-1].time_s
     return replace(facts, milliseconds=round(1000 * (ended_s - history[0].time_s)), on_time=on_time)

@@ -1,12 +1,14 @@
 """Reading a job back from its records."""
 
 import hashlib
+import math
 from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.jobs.lateness import due_from_s, late_s
 from keelhaul.jobs.ledger import acceptance, retries_spent
 from keelhaul.jobs.packing import (
     expanded_bytes,
@@ -20,6 +22,7 @@ from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, Ste
 from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.row import LOST, Row
+from keelhaul.jobs.steps import skipped_result
 from keelhaul.jobs.view import (
     CompletedStep,
     Job,
@@ -92,8 +95,9 @@ class JobState:
     # On the shard's clock.
     accepted_s: float = 0.0
     changed_s: float = 0.0
-    # From its acceptance until steps were last appended, after which its deadline counts afresh.
+    # From its acceptance until its last append, after which its deadline counts afresh.
     appended_after_s: float = 0.0
+    late_s: float = 0.0
     appends: int = 0
     retries_spent: int = 0
     error: JobError | None = None
@@ -117,16 +121,23 @@ class JobState:
         for entry in history:
             record = entry.record
             if isinstance(record, StepDone):
-                job.results.append(unpack_result(record.body))
+                job.results.append(job._unpack_next(record.body))
             elif isinstance(record, Failed):
                 job.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
                 steps = job.request.steps + unpack_steps(record.body)
                 job.request = replace(job.request, steps=steps, open=not record.close)
                 job.appends += 1
-                if record.count:
-                    job.appended_after_s = entry.time_s - job.accepted_s
+        job.appended_after_s = due_from_s(history) - job.accepted_s
+        if job.ended:
+            job.late_s = late_s(history, job.request.time_limits_s[1])
         return job
+
+    def _unpack_next(self, body: bytes) -> StepResult:
+        result = unpack_result(body)
+        if result.finish_reason == SKIPPED and not result.output:
+            return skipped_result(self.request, self.results)
+        return result
 
     @property
     def status(self) -> Status:
@@ -173,6 +184,7 @@ class JobState:
             priority=request.priority,
             trial=request.trial.name if request.trial else None,
             correct=self.correct,
+            late_s=math.ceil(1000 * self.late_s) / 1000 if ended else None,
         )
         if with_request:
             fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))

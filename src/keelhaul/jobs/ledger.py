@@ -49,11 +49,12 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("_workflow", "nonce", "size", "steps")
+    __slots__ = ("_workflow", "is_background", "nonce", "size", "steps")
 
     def __init__(self, entries: list[Entry]) -> None:
         super().__init__(entries)
         self.nonce = acceptance(entries).nonce
+        self.is_background = acceptance(entries).is_background
         self.steps = steps_done(entries)
         self.size = sum([entry.size for entry in entries])
 
@@ -71,12 +72,12 @@ class Ledger:
         image = image or LedgerImage({}, [], 0, -1.0, -1.0, Expired(-1.0, settled_s=0.0))
         self.live = {key_hash: History(entries) for key_hash, entries in image.live.items()}
         self.live_bytes = sum(history.size for history in self.live.values())
-        # The part of that which is background jobs' requests, and their unpacked size by tenant.
+        # The part of that which is background jobs, and their unpacked size by tenant.
         self.background_packed_bytes = 0
         self.background_bytes = Counter[str]()
         for history in self.live.values():
-            if acceptance(history).is_background:
-                self._count_background(history, 1)
+            if history.is_background:
+                self._count_background(history, history, 1)
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
         self.row_bytes = 0
@@ -99,6 +100,8 @@ class Ledger:
             history.steps += isinstance(record, StepDone)
             history.size += (size := entry.size)
             self.live_bytes += size
+            if history.is_background:
+                self._count_background(history, [entry], 1)
             if ends_job(record):
                 self._end(index, record.key_hash)
         elif isinstance(record, Accepted):
@@ -106,7 +109,7 @@ class Ledger:
                 history = self.live[record.key_hash] = History([entry])
                 self.live_bytes += history.size
                 if record.is_background:
-                    self._count_background(history, 1)
+                    self._count_background(history, history, 1)
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s))
         elif isinstance(record, Labelled):
@@ -163,7 +166,7 @@ class Ledger:
         self.live_bytes -= history.size
         job, end = acceptance(history), history[-1]
         if job.is_background:
-            self._count_background(history, -1)
+            self._count_background(history, history, -1)
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
         is_foreseen = end.repacked_entries == len(history) - 1
@@ -173,10 +176,12 @@ class Ledger:
         listed = job.job_id, job.tenant, failed, job.created_at
         self._add_row(Row(index, key_hash, end.time_s, records, *listed, facts, job.tags))
 
-    def _count_background(self, history: History, sign: int) -> None:
+    def _count_background(self, history: History, entries: list[Entry], sign: int) -> None:
         job, by_tenant = acceptance(history), self.background_bytes
-        self.background_packed_bytes += sign * history[0].size
-        by_tenant[job.tenant] += sign * max(expanded_bytes(job.body), LEAST_BACKGROUND_BYTES)
+        for entry in entries:
+            least = LEAST_BACKGROUND_BYTES if entry.record is job else 0
+            self.background_packed_bytes += sign * entry.size
+            by_tenant[job.tenant] += sign * max(held_bytes(entry.record), least)
         if not by_tenant[job.tenant]:
             del by_tenant[job.tenant]
 
@@ -185,6 +190,12 @@ class Ledger:
         self.newest_row[row.key_hash] = row
         self.row_bytes += len(row.records)
         self.last_ended_s = row.ended_s
+
+
+def held_bytes(record: Record | None) -> int:
+    """The memory that a record takes where its job runs, which counts toward its tenant's share."""
+    objects: int = getattr(record, "object_bytes", 0)
+    return expanded_bytes(getattr(record, "body", b"")) + objects
 
 
 def acceptance(history: list[Entry]) -> Accepted:

@@ -18,7 +18,7 @@ from keelhaul.jobs.compression import compress, compress_harder, decompress
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.records import Accepted, Appended, Entry, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
-from keelhaul.jobs.result import Decision, Option, StepResult
+from keelhaul.jobs.result import SKIPPED, Decision, Option, StepResult
 
 # Larger jobs compress well enough record by record, and would hold up a process for over 0.5 ms.
 _MOST_REPACKED_BYTES = 64 << 10
@@ -90,6 +90,9 @@ def unpack_steps(body: bytes) -> tuple[StepRequest, ...]:
 
 def pack_result(result: StepResult) -> bytes:
     """Fields go by position, so a new one must come last in its class and have a default."""
+    if result.finish_reason == SKIPPED:
+        # Its output is an earlier step's, and `JobState` takes it from there.
+        result = replace(result, output="")
     fields = list(astuple(result))
     fields[_ROUTING] = decisions = [list(astuple(decision)) for decision in result.routing]
     for decision in decisions:

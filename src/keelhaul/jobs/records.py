@@ -30,6 +30,8 @@ class Accepted(_Record, frozen=True, tag=1):
     tags: tuple[str, ...] = ()
     is_background: bool = False
     workflow: str | None = None
+    # See `sizes.object_bytes`. 0 before format 3.
+    object_bytes: int = 0
 
     @property
     def nonce(self) -> str:
@@ -79,6 +81,7 @@ class Appended(_Record, frozen=True, tag=7):
     body: bytes
     # Set by the leader if it closes a job that has nothing left to do, which ends the job.
     last: bool = False
+    object_bytes: int = 0
 
 
 class Deleted(_Record, frozen=True, tag=5):

@@ -4,11 +4,14 @@ import json
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from msgspec import UNSET
+import msgspec
 
 from keelhaul.jobs import template
 from keelhaul.jobs.request import JobBody, SkipIf, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
+from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
+
+_decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class Objection(NamedTuple):
@@ -25,7 +28,11 @@ def first_objection(
 ) -> tuple[int, Objection] | None:
     """The first of `steps` that cannot follow those before it, and why."""
     names = {step.name for step in earlier}
+    marks = 0
     for index, step in enumerate(steps):
+        if (marks := marks + (step.prompt or "").count("{{")) > template.MAX_MARKS:
+            cause = f"passes the limit of {template.MAX_MARKS} `{{{{` in one request's prompts"
+            return index, Objection("prompt", cause)
         if objection := _objection(step, names):
             return index, objection
         names.add(step.name)
@@ -36,6 +43,8 @@ def _objection(step: StepRequest, names: set[str | None]) -> Objection | None:
     if step.name is not None and (step.name in names or step.name == template.INPUT):
         return Objection("name", f"is {step.name!r}, which is taken")
     if step.output is not None:
+        if len(step.output.encode(errors="replace")) > MAX_OUTPUT_BYTES:
+            return Objection("output", f"passes the size limit of {MAX_OUTPUT_BYTES >> 20} MiB")
         bare = StepRequest()
         for field in step.__struct_fields__:
             is_allowed = field in ("name", "kind", "skip_if", "output", "tool_call_id")
@@ -79,15 +88,20 @@ def caller_of(call_id: str, results: Sequence[StepResult]) -> int | None:
 def local_result(request: JobBody, results: Sequence[StepResult]) -> StepResult | None:
     """The next step's result if it needs no server. Raises UnknownCallError."""
     step = request.steps[len(results)]
-    if step.skip_if is not None:
-        texts = named_texts(request, results)
-        if _holds(step.skip_if, texts[step.skip_if.step]):
-            return StepResult(texts[step.skip_if.use], "", None, 0, SKIPPED, 0)
+    if (test := step.skip_if) and _holds(test, named_texts(request, results)[test.step]):
+        return skipped_result(request, results)
     if step.output is None:
         return None
     if step.tool_call_id is not None and caller_of(step.tool_call_id, results) is None:
         raise UnknownCallError(f"No earlier step made the tool call {step.tool_call_id!r}.")
     return StepResult(step.output, "", None, 0, "stop", 0)
+
+
+def skipped_result(request: JobBody, results: Sequence[StepResult]) -> StepResult:
+    """The next step's result if it is skipped."""
+    test = request.steps[len(results)].skip_if
+    assert test is not None
+    return StepResult(named_texts(request, results)[test.use], "", None, 0, SKIPPED, 0)
 
 
 def _holds(test: SkipIf, output: str) -> bool:
@@ -96,10 +110,14 @@ def _holds(test: SkipIf, output: str) -> bool:
     if test.contains is not None:
         return test.contains in output
     try:
-        members = json.loads(output)
-    except (ValueError, RecursionError):
+        # Only the member is parsed, since many steps may test one large output.
+        member = bytes(_decode_members(output).get(test.field or "", b""))
+        is_plain = not isinstance(test.equals, dict | list)
+        if not member or (is_plain and member.startswith((b"{", b"["))):
+            return False
+        return _is_same(json.loads(member), test.equals)
+    except (ValueError, msgspec.DecodeError, RecursionError):
         return False
-    return isinstance(members, dict) and _is_same(members.get(test.field, UNSET), test.equals)
 
 
 def _is_same(found: Any, wanted: Any) -> bool:

@@ -4,6 +4,8 @@ import re
 from collections.abc import Mapping
 
 INPUT = "input"
+# Each costs time whenever its prompt is checked, measured or sent.
+MAX_MARKS = 20_000
 
 _ESCAPED_BRACES = "{{{{"
 _SPECIAL = re.compile(r"\{\{\{\{|\{\{([^\W\d]\w*)\}\}")

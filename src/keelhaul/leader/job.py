@@ -4,6 +4,7 @@ import enum
 from dataclasses import dataclass
 
 from keelhaul.jobs.history import unpacked_bytes
+from keelhaul.jobs.ledger import held_bytes
 from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted, Appended
 from keelhaul.leader.drafts import LatestDraft
@@ -33,6 +34,8 @@ class LiveJob:
     affinity: int = 0
     # Why it was refused. None if judging it raised an error.
     refusal: Refusal | None = None
+    # What it counts for in its tenant's share: its outputs too.
+    held_bytes: int = 0
     # The connection of the executor that has it.
     executor: int | None = None
     handout: int = 0
@@ -55,7 +58,7 @@ class LiveJob:
     is_open: bool = False
     # Appends on their way through the log.
     appending: int = 0
-    # From its acceptance until steps were last appended, after which its deadline counts afresh.
+    # From its acceptance until its last append. See `lateness.due_from_s`.
     appended_after_s: float = 0.0
     # Set while somebody watches its provisional text.
     drafting: LatestDraft | None = None
@@ -68,8 +71,7 @@ class LiveJob:
 
     def note_append(self, record: Appended, after_s: float) -> None:
         self.total_steps, self.is_open = record.after + record.count, not record.close
-        if record.count:
-            self.appended_after_s = after_s
+        self.appended_after_s = after_s
 
     @classmethod
     def of(cls, record: Accepted, shard: int, accepted_at: float, stage: JobStage) -> "LiveJob":
@@ -79,4 +81,5 @@ class LiveJob:
         size = unpacked_bytes(record)
         job = cls(record, record.nonce, shard, accepted_at, timeout_s, deadline_s, size, stage)
         job.total_steps, job.is_open = record.open_steps, record.open_steps > 0
+        job.held_bytes = held_bytes(record)
         return job

@@ -2,8 +2,6 @@
 
 import { byId, colourOf, el, meter, modelName, price, seconds, span, table, whole } from "./elements.js";
 
-// What routing aims at for a job that has no deadline.
-const USUAL_DEADLINE_S = 60;
 const ASKED_CHARS = 400;
 let drawn = { id: null, version: null };
 
@@ -32,9 +30,8 @@ export function showJob(job) {
   );
 }
 
-function headline({ status, duration_s, deadline_s, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
+function headline({ status, duration_s, deadline_s, late_s, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
   const isBackground = priority === "background";
-  const late_s = duration_s - (deadline_s ?? (isBackground ? Infinity : USUAL_DEADLINE_S));
   const labels = [tenant, workflow, isBackground && "background", trial && `trial ${trial}`, ...tags.map((tag) => `tag ${tag}`)];
   return [
     span(status, status.replace("_", " ")),

@@ -19,6 +19,7 @@ from keelhaul.storage.errors import Damaged, StalePage, is_unreadable
 PAGE_BYTES = 4096
 CHECKSUM_BYTES = 8
 _CHUNK_PAGES = 256
+SCRUBBED_BYTES = _CHUNK_PAGES * PAGE_BYTES
 # The first page begins with counters that differ in a copy of the database.
 _HEADER_BYTES = 100
 _USER_VERSION = slice(60, 64)
@@ -78,7 +79,7 @@ class PageHashes:
         if self._written:
             chunks.add(next(iter(self._written)))
         for first in chunks:
-            place = first * PAGE_BYTES, _CHUNK_PAGES * PAGE_BYTES
+            place = first * PAGE_BYTES, SCRUBBED_BYTES
             os.posix_fadvise(self._descriptor, *place, os.POSIX_FADV_DONTNEED)
             if (number := self._find_damage(first, _CHUNK_PAGES)) is not None:
                 raise Damaged(f"page {number + 1} of {self._main} is damaged, or cannot be read")
