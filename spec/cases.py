@@ -12,6 +12,8 @@ class Case:
     # The test suite runs the others.
     large: bool = False
     model: str = "replication.pml"
+    # The longest path that the search has room for.
+    depth: int = 10_000
 
 
 LOST = "committed_entry_is_in_every_later_log"
@@ -22,6 +24,9 @@ TWO_LEADERS = "newest["
 HARM = "ONLY_VISIBLE_HARM"
 LEAN = "UNSYNCED=0 READS=0"
 THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
+FORGOTTEN = "recovered_node_holds_what_it_acked"
+TWIN = "M=4 ENTRIES=4 RESTORES=2"
+BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 
 
@@ -44,6 +49,18 @@ def large(name, switches, breaks=None):
 
 def executors(name, switches="", breaks=None):
     return Case(name, switches, breaks, model="executors.pml")
+
+
+def epochs(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "epochs.pml", depth=200_000)
+
+
+def restarts(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "restarts.pml", 20_000_000 if large else 1_000_000)
+
+
+def copies(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "copies.pml", 40_000_000 if large else 100_000)
 
 
 MUST_HOLD = [
@@ -78,10 +95,19 @@ MUST_HOLD = [
     large("1 to 4, 2 crashes", change("0", "0123", crashes=2, victims="3")),
     large("3 to 3, two replaced", change("012", "234", victims="2", entries=3)),
     large("4 to 5", change("0123", "01234", victims="1", entries=3)),
+    large("an old disk beside an empty one", BESIDE),
     executors("two executors"),
+    epochs("one restore", "ENTRIES=3 RESTORES=1"),
+    epochs("a machine restored twice over", "M=4 ENTRIES=3 RESTORES=1", large=True),
+    epochs("two restores", "ENTRIES=4 RESTORES=2", large=True),
+    restarts("restarts of 3", "N=3"),
+    restarts("restarts of 4", "N=4", large=True),
+    restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
+    copies("copies on 3", "N=3"),
+    copies("copies on 4", "N=4", large=True),
 ]
 
-# Each removes one safeguard, but for the last, which shows a stated limit.
+# Each removes one safeguard, but for those that show a stated limit.
 MUST_FAIL = [
     Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
     Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),
@@ -133,6 +159,24 @@ MUST_FAIL = [
     executors("a result names no job", "NO_JOB_IN_RECORD", "output_is_for_this_job"),
     executors("a result names no step", "NO_STEP_IN_RECORD", "step_is_committed_once"),
     executors("a loser goes on", "ASSUME_OWN_RESULT_WON", "step_saw_the_committed_output"),
+    large("a stand-in is ahead", f"RELAY_IGNORES_POSITION {STOP} CRASHES=2", THIN),
+    large("a stand-in has started", f"RELAY_AFTER_A_START {STOP} CRASHES=2", THIN),
+    large("an empty disk trusts an old one", f"EMPTY_TRUSTS_RECOVERING {BESIDE}", THIN),
+    restarts("too few witnesses", "FEW_WITNESSES N=5 STOPPERS=1", FORGOTTEN, large=True),
+    restarts("one witness speaks for all", "ANY_RELAY N=5 STOPPERS=1", FORGOTTEN, large=True),
+    epochs("no epochs", f"NO_EPOCH {TWIN}", "", large=True),
+    epochs("the higher epoch wins", f"HIGHER_WINS {TWIN}", "", large=True),
+    epochs("epochs count up", f"COUNTED_EPOCH {TWIN}", "", large=True),
+    epochs("the vouched node draws", f"VOUCHER_DRAWS {TWIN}", "", large=True),
+    epochs("archives are not compared", f"NO_ARCHIVE_CHECK {TWIN}", "", large=True),
+    epochs("no skip past the archive", "NO_SKIP ENTRIES=3", ""),
+    epochs("reporters are judged once", "NO_RECHECK ENTRIES=3", "", large=True),
+    epochs("a reporter's vouch is ignored", "ONLY_OWN_VOUCH ENTRIES=3", "", large=True),
+    copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
+    copies("a lost disk takes hearsay", "RECOVERY_TAKES_HEARSAY", "ended_job_is_on_enough_disks"),
+    restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
+    restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
+    restarts("limit: two old disks of four", "TWO_OLD N=4", FORGOTTEN, large=True),
     large("limit: old and lost disks", f"OLD_DISK_OVERLAPS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
 ]
 

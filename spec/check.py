@@ -42,7 +42,7 @@ def search(case, trace=False):
             "pan",
             "pan.c",
         )
-        output = run(folder, "./pan", "-w27" if case.large else "-w22")
+        output = run(folder, "./pan", "-w27" if case.large else "-w22", f"-m{case.depth}")
         violation = re.search(r"assertion violated (.*) \(at depth", output)
         if violation and trace:
             print(run(folder, "spin", *defines, "-t", "-p", "-g", case.model))

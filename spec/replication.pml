@@ -120,6 +120,8 @@ typedef Node {
     bool as_stopped;            /* its disk is, or is a copy of, the one of the planned stop */
     byte successor;             /* as witness, in memory: 0, UNBOUND or the incarnation that followed */
     byte attested;              /* the witnesses that named this incarnation */
+    byte relayed;               /* the reporters that had heard of no start since the planned stop */
+    byte shaky;                 /* as an empty disk: the reporters that were recovering */
     byte stage_at_start         /* only for the switch OWN_MEMBERSHIP */
 }
 Node node[N];
@@ -150,7 +152,9 @@ hidden byte committed_entry_is_in_every_later_log, committed_entry_is_on_a_quoru
 inline forget_replies(n) {
     for (i : 0 .. N - 1) { node[n].tally[i] = 0; node[n].confirmed[i] = false }
     node[n].commit = 0;
-    node[n].attested = 0
+    node[n].attested = 0;
+    node[n].relayed = 0;
+    node[n].shaky = 0
 }
 
 inline sync(n) {
@@ -185,7 +189,7 @@ inline merge_vector(n, m) {
 #ifdef WITNESS_TELLS_EVERY_START
             :: i == stopper && node[n].successor % UNBOUND -> node[n].successor = known(n, i)
 #else
-            :: i == stopper && node[n].successor != UNBOUND -> node[n].successor = 0
+            :: i == stopper && node[n].successor < known(n, i) -> node[n].successor = 0
 #endif
             :: else
             fi
@@ -381,6 +385,11 @@ inline stop(n, named) {
 #ifdef OLD_DISK_OVERLAPS
 #define may_empty(n) true
 #define may_age(n) true
+#elif defined(OLD_BESIDE_EMPTY)
+/* Two lost disks at once, of which one may be old. That leaves a copy if there are four nodes. */
+#define lost(n, m) (other_is(n, m, OLD) || other_is(n, m, EMPTY))
+#define may_empty(n) (lost(n, 0) + lost(n, 1) + lost(n, 2) + lost(n, 3) + lost(n, 4) < 2)
+#define may_age(n) (may_empty(n) && !another_is(n, OLD))
 #else
 #define may_empty(n) (!another_is(n, OLD))
 #define may_age(n) (!another_is(n, OLD) && !another_is(n, EMPTY) && FROM != 1 << n && TO != 1 << n)
@@ -402,11 +411,25 @@ inline report(n, m) {
     written(n);
     node[n].tally[m] = 1 + node[m].position;
     node[n].confirmed[m] = true;
+#ifdef RELAY_AFTER_A_START
+    set = has(stop_witnesses, m);
+#else
+    set = node[m].successor == UNBOUND;
+#endif
+    node[n].relayed = node[n].relayed & ~(1 << m) | (n != stopper && set) << m;
+#ifndef EMPTY_TRUSTS_RECOVERING
+    node[n].shaky = node[n].shaky & ~(1 << m) | (node[n].disk == EMPTY && !is_up(m)) << m
+#endif
+}
+
+/* A witness attests from memory. It saves nothing, so its disk may be full. */
+inline attest(n, m) {
     if
-    :: n == stopper && node[m].successor == known(n, n) ->
-        node[n].attested = node[n].attested | 1 << m
+    :: node[m].successor == UNBOUND && known(n, n) > known(m, n) -> node[m].successor = known(n, n)
     :: else
-    fi
+    fi;
+    merge_vector(n, m);
+    node[n].attested = node[n].attested | (node[m].successor == known(n, n)) << m
 }
 
 /* A disk that every witness attests is current, so its node completes a quorum of reporters. */
@@ -415,7 +438,17 @@ inline report(n, m) {
 #elif defined(ANY_WITNESS)
 #define is_attested(n, set) (node[n].attested & set)
 #else
-#define is_attested(n, set) ((node[n].attested & set) == stop_witnesses && set == stop_witnesses)
+#define is_attested(n, set) (node[n].attested == stop_witnesses)
+#endif
+
+/* A node that stopped counts with its last position, if no reporter has heard of it starting. */
+#define is_relayed(n, set) (set && (node[n].relayed & set) == set && is_quorum(set | 1 << n, stage(n)))
+#ifdef RELAY_IGNORES_POSITION
+#define may_stand_in(n, set) is_relayed(n, set)
+#else
+#define may_stand_in(n, set) (is_relayed(n, set) && node[n].position >= stop_position && \
+    node[n].term >= stop_term && stage(n) == stage_of[stop_position] && \
+    enough_reports(n, set | 1 << stopper, stage(n)))
 #endif
 #ifdef WITNESS_OUTLIVES_CHANGE
 #define may_resume(n, set) (node[n].as_stopped && is_attested(n, set) && \
@@ -436,19 +469,32 @@ inline report(n, m) {
 #ifdef OWN_MEMBERSHIP
 #define may_finish(n, set) (enough_reports(n, set, node[n].stage_at_start) || may_resume(n, set))
 #else
-#define may_finish(n, set) (enough_reports(n, set, stage(n)) || may_resume(n, set))
+#define may_finish(n, set) (enough_reports(n, set, stage(n)) || may_resume(n, set) || \
+    may_stand_in(n, set))
 #endif
 
 /* The second round. A reporter that has restarted since its report cannot answer it. */
 inline close_poll(n) {
     set = 0;
     for (i : 0 .. N - 1) { set = set | node[n].confirmed[i] << i }
+    /* An empty disk counts recovering reporters only if every node is in reach, and copies the best. */
+    walk = set;
+    for (i : 0 .. N - 1) { walk = walk | (node[i].disk == EMPTY) << i }
+    if
+    :: walk != EVERYONE -> set = set & ~node[n].shaky
+    :: else ->
+        highest = 0;
+        for (i : 0 .. N - 1) {
+            if :: has(set, i) && node[n].tally[i] > highest -> highest = node[n].tally[i] :: else fi
+        }
+        for (i : 0 .. N - 1) { if :: has(node[n].shaky, i) -> node[n].tally[i] = highest :: else fi }
+    fi;
     if
     :: enough_reports(n, set, BEFORE) || enough_reports(n, set, AFTER) ||
-       node[n].as_stopped && is_attested(n, set) ->
+       node[n].as_stopped && is_attested(n, set) || is_relayed(n, set) ->
         node[n].role = CATCHING_UP;
         for (i : 0 .. N - 1) {
-            node[n].tally[i] = node[n].tally[i] * node[n].confirmed[i];
+            node[n].tally[i] = node[n].tally[i] * has(set, i);
             node[n].confirmed[i] = false
         }
     :: else
@@ -514,6 +560,9 @@ inline finish_recovery(n) {
 
 #define GET_REPORT(x) node[me].role == POLLING && x < N && x != me && hears(me, x) && \
     hears(x, me) && trusted(x) && synced(x) -> report(me, x)
+
+#define GET_ATTESTATION(x) me == stopper && node[me].role == POLLING && x < N && hears(x, me) && \
+    node[x].successor -> attest(me, x)
 
 #define each(STEP) d_step { STEP(0) } :: d_step { STEP(1) } :: d_step { STEP(2) } \
     :: d_step { STEP(3) } :: d_step { STEP(4) }
@@ -582,6 +631,7 @@ end:
     }
     :: each_position(PICK_INCARNATION)
     :: each(GET_REPORT)
+    :: each(GET_ATTESTATION)
     :: d_step { node[me].role == POLLING -> close_poll(me) }
     :: d_step { node[me].role == CATCHING_UP && synced(me) -> finish_recovery(me) }
     od
