@@ -104,7 +104,7 @@ MUST_HOLD = [
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
     copies("copies on 3", "N=3"),
-    copies("copies on 4", "N=4", large=True),
+    copies("copies on 4", "N=4 LOSSES=2", large=True),
 ]
 
 # Each removes one safeguard, but for those that show a stated limit.
@@ -173,7 +173,7 @@ MUST_FAIL = [
     epochs("reporters are judged once", "NO_RECHECK ENTRIES=3", "", large=True),
     epochs("a reporter's vouch is ignored", "ONLY_OWN_VOUCH ENTRIES=3", "", large=True),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
-    copies("a lost disk takes hearsay", "RECOVERY_TAKES_HEARSAY", "ended_job_is_on_enough_disks"),
+    copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
     restarts("limit: two old disks of four", "TWO_OLD N=4", FORGOTTEN, large=True),

@@ -7,6 +7,7 @@ so no two shards are ever more than one stage apart.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Set as AbstractSet
 
 import msgspec
 
@@ -22,9 +23,11 @@ from keelhaul.consensus.membership import (
     is_majority,
 )
 from keelhaul.consensus.membership_log import as_record
+from keelhaul.consensus.messages import DurableState
 from keelhaul.consensus.shard import Shard
 
 _NOT_SETTLED = "every shard to commit the last stage of a change"
+_NO_QUORUM = "a majority of the new membership to reach each other and save to their disks"
 
 
 class UnsafeChange(Exception):
@@ -58,20 +61,21 @@ class Changes:
         self._ordering = shards[0].number if partition == 0 else None
         # Since when a change has lacked a node that it needs, on the pause-aware clock.
         self._lacking_since = math.inf
+        self._saved: DurableState | None = None
 
     @property
     def coordinates(self) -> bool:
         """Whether this replica leads the shard that orders the stages."""
         return self._ordering is not None and self._elections.serves(self._ordering)
 
-    def review(self, now: float) -> None:
+    def review(self, now: float, saved: DurableState) -> None:
         """Copy a newly ordered stage to the other shards that this node leads."""
-        detector = self._detector
+        detector, self._saved = self._detector, saved
         ordered = detector.membership
         for number in self._elections.led:
             if number != self._ordering and self._may_follow(self._shards[number], ordered):
                 self._elections.led[number].propose(now, as_record(ordered))
-        is_lacking = ordered.stage is Stage.LEARNING and self._absent(ordered)
+        is_lacking = ordered.stage is Stage.LEARNING and self._lacking(ordered)
         self._lacking_since = (
             min(self._lacking_since, detector.waking_s) if is_lacking else math.inf
         )
@@ -84,6 +88,8 @@ class Changes:
         if membership.stage is Stage.LEARNING:
             is_hopeless = self._detector.waking_s - self._lacking_since > self._limits.absence_s
             return Progress(version, self._learners_lack(membership), is_hopeless)
+        if membership.stage is not Stage.STABLE and not self._can_go_on_alone(membership):
+            return Progress(version, _NO_QUORUM)
         if membership.stage is Stage.RETIRING and not self._rows_are_copied(membership):
             return Progress(version, "a majority of the remaining nodes to copy the ended jobs")
         if membership.stage is Stage.STABLE and not membership.is_quorum(self._whole()):
@@ -124,6 +130,14 @@ class Changes:
         if not is_majority(present, first.after):
             down = ", ".join(first.names(first.after - present))
             raise UnsafeChange(f"The new membership would have no majority without {down}.")
+        stuck = {
+            node
+            for node, heartbeat in self._detector.up_peers().items()
+            if not heartbeat.saving and heartbeat.sync_s > self._limits.stuck_disk_s
+        }
+        if not is_majority(present - stuck, first.after):
+            names = ", ".join(first.names(first.after & stuck))
+            raise UnsafeChange(f"The new membership would need {names}, whose disk is stuck.")
         return first
 
     def advance(self, now: float, others: Sequence[Progress]) -> None:
@@ -152,23 +166,49 @@ class Changes:
             and self._elections.serves(shard.number)
         )
 
-    def _absent(self, membership: Membership) -> list[str]:
-        """The nodes out of reach without which the change cannot go on."""
+    def _lacking(self, membership: Membership) -> str:
+        """What the change needs and no copying will bring about, so that it may be called off."""
         present = {self._detector.me, *self._detector.in_reach()}
         learners = membership.after - membership.before
         needed = learners if is_majority(present, membership.after) else membership.after
-        return membership.names(needed - present)
+        if absent := membership.names(needed - present):
+            return f"{', '.join(absent)} to be in reach"
+        is_recovering = not present & membership.after <= self._detector.up_nodes()
+        return "" if is_recovering or self._can_go_on_alone(membership) else _NO_QUORUM
+
+    def _can_go_on_alone(self, membership: Membership) -> bool:
+        """Whether one of the new voters reaches a majority of them that have saved this stage.
+
+        A leader that is on its way out could commit every stage for nodes that never meet.
+        """
+        detector, voters = self._detector, membership.after
+        misses: dict[int, AbstractSet[int]] = {
+            node: set(heartbeat.misses)
+            for node, heartbeat in detector.up_peers().items()
+            if heartbeat.membership_version >= membership.version
+            and self._has_saved_stage(heartbeat.durable)
+        }
+        if self._saved is not None and self._has_saved_stage(self._saved):
+            misses[detector.me] = voters - detector.up_nodes()
+        able = misses.keys() & voters
+        return any(is_majority(able - misses[node], voters) for node in able)
+
+    def _has_saved_stage(self, durable: DurableState) -> bool:
+        return not durable.recovering and all(
+            durable.last_indexes[shard.number] >= shard.memberships.newest_index
+            for shard in self._shards
+        )
 
     def _learners_lack(self, membership: Membership) -> str:
-        if absent := self._absent(membership):
-            return f"{', '.join(absent)} to be in reach"
+        if lacking := self._lacking(membership):
+            return lacking
         up = self._detector.up_peers()
         learners = membership.after - membership.before
         if behind := [node for node in learners if node not in up or up[node].backfilling]:
             return f"{', '.join(membership.names(behind))} to copy the jobs"
         if not is_majority(self._detector.up_nodes(), membership.after):
             return "a majority of the new membership to recover"
-        return ""
+        return "" if self._can_go_on_alone(membership) else _NO_QUORUM
 
     def _whole(self) -> set[int]:
         """The nodes that are up and have every ended job."""

@@ -1,0 +1,31 @@
+"""Tells a process that is denied the CPU from one that has too much to do.
+
+Both run their timers late. Only the first gains from handing its shards to another node.
+"""
+
+import math
+
+from keelhaul.admission.load import AIM_S
+
+_LEAST_CPU_SHARE = 0.25
+_AVERAGED_S = 3.0
+# One pause counts for no more than this, however long it was.
+_MOST_WEIGHT_S = 0.5
+# A node may look sound as soon as it no longer leads, so its worst is forgotten slowly.
+_REMEMBERED_S = 120.0
+
+
+class Starvation:
+    def __init__(self, now: float, cpu_s: float) -> None:
+        # The share of its time in which the process was starved, at its recent worst.
+        self.share = 0.0
+        self._average = 0.0
+        self._observed_at, self._cpu_s = now, cpu_s
+
+    def observe(self, now: float, cpu_s: float, late_s: float) -> None:
+        """Call on each tick, with the process's CPU time and how late its timers run."""
+        gap_s, used_s = now - self._observed_at, cpu_s - self._cpu_s
+        self._observed_at, self._cpu_s = now, cpu_s
+        is_starved = late_s > AIM_S and used_s < _LEAST_CPU_SHARE * gap_s
+        self._average += (is_starved - self._average) * min(gap_s, _MOST_WEIGHT_S) / _AVERAGED_S
+        self.share = max(self._average, self.share * math.exp(-gap_s / _REMEMBERED_S))
