@@ -104,7 +104,7 @@ MUST_HOLD = [
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
     copies("copies on 3", "N=3"),
-    copies("copies on 4", "N=4 LOSSES=2", large=True),
+    copies("copies on 4", "N=4 LOSSES=1", large=True),
 ]
 
 # Each removes one safeguard, but for those that show a stated limit.

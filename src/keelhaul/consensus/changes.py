@@ -61,16 +61,18 @@ class Changes:
         self._ordering = shards[0].number if partition == 0 else None
         # Since when a change has lacked a node that it needs, on the pause-aware clock.
         self._lacking_since = math.inf
+        # This node's own, as its peers' are in their heartbeats.
         self._saved: DurableState | None = None
+        self._audited_version = -1
 
     @property
     def coordinates(self) -> bool:
         """Whether this replica leads the shard that orders the stages."""
         return self._ordering is not None and self._elections.serves(self._ordering)
 
-    def review(self, now: float, saved: DurableState) -> None:
+    def review(self, now: float, saved: DurableState, audited_version: int) -> None:
         """Copy a newly ordered stage to the other shards that this node leads."""
-        detector, self._saved = self._detector, saved
+        detector, self._saved, self._audited_version = self._detector, saved, audited_version
         ordered = detector.membership
         for number in self._elections.led:
             if number != self._ordering and self._may_follow(self._shards[number], ordered):
@@ -208,7 +210,16 @@ class Changes:
             return f"{', '.join(membership.names(behind))} to copy the jobs"
         if not is_majority(self._detector.up_nodes(), membership.after):
             return "a majority of the new membership to recover"
-        return "" if self._can_go_on_alone(membership) else _NO_QUORUM
+        if not self._can_go_on_alone(membership):
+            return _NO_QUORUM
+        # The nodes that leave may have the only good copy of a row. A learner's copy is fresh.
+        audited = {node: heartbeat.audited_version for node, heartbeat in up.items()}
+        audited[self._detector.me] = self._audited_version
+        checked = [n for n in self._whole() & membership.after if audited[n] >= membership.version]
+        if not learners and not checked:
+            names = ", ".join(membership.names(membership.after))
+            return f"one of {names} to check its copy of the ended jobs"
+        return ""
 
     def _whole(self) -> set[int]:
         """The nodes that are up and have every ended job."""
