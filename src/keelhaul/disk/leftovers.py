@@ -30,7 +30,7 @@ class Leftovers:
         for path, set_aside_at in list(self._paths.items()):
             if disk.is_only_copy:
                 # The operator may want what it holds, but no longer than those jobs would be kept.
-                has_expired = time.time() - set_aside_at > replica.retention_s
+                has_expired = time.time() - set_aside_at > replica.means.retention_s
                 is_due = is_whole and (has_expired or disk.archive.oldest_erased_at < set_aside_at)
             else:
                 is_due = is_whole or (short_of_space and replica.can_spare_archive)
