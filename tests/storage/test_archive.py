@@ -254,7 +254,9 @@ def test_many_slots_are_found_at_once(archive, small_limits):
     for start in range(0, 600, 50):
         archive.store([RowRange(0, rows[start : start + 50], start + 50)])
     stored = {row.key_hash: row for row in rows}
-    assert archive.find_all([*stored, b"a" * 16, b"\0" * 16]) == stored
+    assert archive.find_all([*stored, b"a" * 16, b"\0" * 16], 1 << 30) == (stored, True)
+    some, is_all = archive.find_all(stored, 0)
+    assert (len(some), is_all) == (1, False) and some.items() <= stored.items()
 
 
 def test_a_slot_is_not_mistaken_for_the_bytes_between_two_others():

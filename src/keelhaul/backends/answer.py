@@ -19,9 +19,9 @@ from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 from keelhaul.routing.interface import Completion, Fault
 
-MAX_OUTPUT_BYTES = 1 << 20
 MAX_REASONING_CHARS = 16 << 20
 # The whole output in one event, with every byte escaped as \u00XX, still fits.
 MAX_EVENT_BYTES = 8 << 20

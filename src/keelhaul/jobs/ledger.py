@@ -40,6 +40,7 @@ class LedgerImage(msgspec.Struct, array_like=True):
     expired_through_s: float
     last_ended_s: float
     last_expiry: Expired = Expired(-1.0)
+    last_created_at: float = 0.0
 
 
 class History(list[Entry]):
@@ -88,6 +89,8 @@ class Ledger:
         self.expired_through_s = image.expired_through_s
         self.last_ended_s = image.last_ended_s
         self.last_expiry = image.last_expiry
+        # That of the job which was accepted last.
+        self.last_created_at = image.last_created_at
 
     def apply(self, index: int, entry: Entry) -> None:
         """The first record to decide something wins, and any later rival changes nothing."""
@@ -108,6 +111,7 @@ class Ledger:
             if record.key_hash not in self.live:
                 history = self.live[record.key_hash] = History([entry])
                 self.live_bytes += history.size
+                self.last_created_at = record.created_at
                 if record.is_background:
                     self._count_background(history, history, 1)
         elif isinstance(record, Deleted):
@@ -157,9 +161,8 @@ class Ledger:
         """The whole state, for a reader whose archive is complete through `archived`."""
         live = {key_hash: list(history) for key_hash, history in self.live.items()}
         rows, after = self.rows_since(archived), max(archived, self.rows_after)
-        return LedgerImage(
-            live, rows, after, self.expired_through_s, self.last_ended_s, self.last_expiry
-        )
+        times = self.expired_through_s, self.last_ended_s, self.last_expiry, self.last_created_at
+        return LedgerImage(live, rows, after, *times)
 
     def _end(self, index: int, key_hash: bytes) -> None:
         history = self.live.pop(key_hash)
