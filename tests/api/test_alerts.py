@@ -8,7 +8,7 @@ from keelhaul.config.schema import Config, Key, Model
 from keelhaul.routing.interface import ModelLoad, ServerLoad
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.counters import Counters, Histogram
-from keelhaul.telemetry.vitals import SettingsVersion, Vitals, VitalsRecorder
+from keelhaul.telemetry.vitals import Vitals, VitalsRecorder
 
 HEALTHY = [
     ServerLoad(url, model, "up", 0, 0)
@@ -59,26 +59,54 @@ async def test_a_workers_own_alert_shows_once(api):
     assert (await api.ask("GET", "/v1/status")).data["warnings"].count(alert.message) == 1
 
 
-@pytest.mark.parametrize(("age_s", "differs"), [(9.0, False), (11.0, True)])
-async def test_settings_may_differ_for_ten_seconds(api, age_s, differs):
-    def node(name, digest, age_s):
-        return report(name, vitals=Vitals(settings={"models": SettingsVersion(digest, age_s)}))
-
-    api.service.worker_reports = [node("a", b"new", age_s), node("c", b"old", 5000.0)]
-    kinds = {alert["kind"] for alert in (await api.ask("GET", "/v1/status")).data["alerts"]}
-    assert ("models_differ" in kinds) == differs
-
-
-def test_vitals_cover_a_minute_and_age_each_section_from_its_own_change():
-    counters, models, keys = Counters(), (Model("m", ("http://m",)),), (Key("a"), Key("b"))
+def recorded(seconds, config_at):
+    counters = Counters()
     recorder = VitalsRecorder(counters)
-    for second in range(200):
-        now_keys = keys if second < 100 else keys[::-1] if second < 150 else keys[:1]
-        recorder.observe(second, Config(nodes=(), models=models, keys=now_keys))
-        counters.jobs_accepted += 1
-    vitals = recorder.report(200)
+    for second in range(seconds + 1):
+        recorder.observe(second, config_at(second))
+        counters.jobs_accepted += second < seconds
+    return recorder.report(seconds)
+
+
+def with_servers(count, **fields):
+    return Config((), (Model("m", tuple(f"http://{n}" for n in range(count)), **fields),))
+
+
+async def named_as_differing(api, seconds, **configs_at):
+    api.service.worker_reports = [
+        report(name, vitals=recorded(seconds, config_at)) for name, config_at in configs_at.items()
+    ]
+    alerts = (await api.ask("GET", "/v1/status")).data["alerts"]
+    return [alert["message"].split(" running")[0] for alert in alerts if "_differ" in alert["kind"]]
+
+
+@pytest.mark.parametrize(("age_s", "named"), [(9, []), (11, ["Node c is"])])
+async def test_settings_may_differ_for_ten_seconds(api, age_s, named):
+    def reloaded(second):
+        return with_servers(1 + (second >= 100))
+
+    assert (
+        await named_as_differing(api, 100 + age_s, a=reloaded, c=lambda _: with_servers(1)) == named
+    )
+    assert await named_as_differing(api, age_s, a=reloaded, c=lambda _: with_servers(3)) == named
+
+
+@pytest.mark.parametrize("seconds", range(60, 66))
+async def test_a_stale_node_is_named_while_the_servers_keep_changing(api, seconds):
+    def scaled(lag_s, **fields):
+        return lambda second: with_servers(9 + (second - lag_s) // 6, **fields)
+
+    sound = {"b": scaled(0), "c": scaled(3, servers_file="/elsewhere/servers")}
+    assert await named_as_differing(api, seconds, a=scaled(4), **sound) == []
+    for stale in lambda _: with_servers(1), scaled(0, slots=7):
+        assert await named_as_differing(api, seconds, a=stale, **sound) == ["Node a is"]
+
+
+def test_vitals_cover_a_minute_and_the_order_of_keys_means_nothing():
+    keys = Key("a"), Key("b")
+    vitals = recorded(200, lambda second: Config((), (), keys=keys[:: 1 if second < 195 else -1]))
     assert 60 <= vitals.recent_s == vitals.recent.jobs_accepted <= 66
-    assert (vitals.settings["keys"].age_s, vitals.settings["models"].age_s) == (50, 200)
+    assert len(vitals.settings["keys"]) == 1
 
 
 async def test_servers_are_named_with_their_cause_and_a_changed_model_id(api):

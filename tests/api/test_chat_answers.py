@@ -144,3 +144,9 @@ def test_a_streamed_response_repeats_its_format(running):
     body = {"model": "auto", "input": "Hi", "stream": True, "text": {"format": form}}
     last = json.loads(post(running, "responses", body)[1].rpartition("data: ")[2])
     assert (last["type"], last["response"]["text"]) == ("response.completed", {"format": form})
+
+
+def test_a_reference_to_a_stored_item_is_refused_with_its_remedy(running):
+    body = {"model": "auto", "input": [{"type": "item_reference", "id": "msg_1"}]}
+    status, refusal = post(running, "responses", body)
+    assert (status, "`store: false`" in refusal["detail"]) == (422, True)

@@ -261,11 +261,13 @@ async def test_a_reply_that_keeps_moving_may_take_longer_than_an_answer(monkeypa
             assert (await client.jobs()).jobs == []
 
 
-async def test_a_number_that_json_cannot_hold_is_refused(api, client):
+async def test_a_value_that_json_cannot_hold_is_refused(api, client):
     with pytest.raises(InvalidRequest, match="`timeout_s` must be a finite"):
         await client.submit("x", STEPS, timeout_s=math.inf)
     with pytest.raises(InvalidRequest, match=r"`steps\[0\].sampling.logit_bias.7`"):
         await client.submit("x", [Step(sampling={"logit_bias": {"7": -math.inf}})])
+    with pytest.raises(InvalidRequest, match=r"`steps\[1\].output` must be text"):
+        await client.submit("x", [Step(), Step(output=b"FAIL: 3 tests")])
     assert not api.service.jobs
 
 

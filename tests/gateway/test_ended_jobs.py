@@ -21,7 +21,9 @@ def backfilling_node(claims, call, own=None):
     """It has archived through 12, but for a gap from 3 to 9."""
     shard = SimpleNamespace(number=0, archived=Coverage(12, ((3, 9),)), missing_through=9)
     frames = {node: SimpleNamespace(archived=[index]) for node, index in claims.items()}
-    replica = SimpleNamespace(shards=[shard], detector=SimpleNamespace(in_reach=lambda: frames))
+    replica = SimpleNamespace(
+        shards=[shard], is_stranded=False, detector=SimpleNamespace(in_reach=lambda: frames)
+    )
     mesh = SimpleNamespace(outgoing={node: node for node in claims})
     archiver = AsyncMock(**{"find.return_value": own})
     return EndedJobs(replica, archiver, mesh, SimpleNamespace(call=call))

@@ -18,7 +18,7 @@ from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem, deletion_in
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
-from keelhaul.peers.requests import Accept, Cancel, Erase, Label
+from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read
 from keelhaul.routing.interface import BackgroundRoom, Refusal
 
 
@@ -31,7 +31,8 @@ class Alone(ScriptedPartition):
         )
         super().__init__(make_router=lambda seed: self.router)
         self.executor = self.add_executor()
-        self.jobs, self.trouble = LocalJobs(self.replica, None), None
+        whole = SimpleNamespace(stranded_through=lambda shard: 0)
+        self.jobs, self.trouble = LocalJobs(self.replica, whole), None
         self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
         self.read_barrier = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
         admission = controller.Controller(self.leader.account)
@@ -99,9 +100,9 @@ async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
 
 
 async def test_the_loop_turns_between_the_readers_of_a_large_job(alone):
-    shard, key_hash, _ = await alone.accept("a" * 1_000_000)
-    history = alone.jobs.live(shard, key_hash)
-    readers = [asyncio.create_task(alone.jobs.unpack(history)) for _ in range(10)]
+    shard, key_hash, job_id = await alone.accept("a" * 1_500_000)
+    read = Read(key_hash, job_id, None)
+    readers = [asyncio.create_task(alone.jobs.load(shard, read)) for _ in range(10)]
     done = [0]
     while done[-1] < len(readers):
         await asyncio.sleep(0)

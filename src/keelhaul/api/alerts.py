@@ -15,8 +15,6 @@ from keelhaul.routing.interface import ServerLoad
 from keelhaul.telemetry.alerts import Alert, Severity
 from keelhaul.telemetry.counters import Counters
 
-# Nodes are reloaded one after another, so their settings may differ for a moment.
-_SETTINGS_MAY_DIFFER_S = 10.0
 _SERVERS_OUT_SHARE = 0.2
 # A suspect server is still `up`, but its latest requests have all failed.
 _NOT_OUT = ("draining", "suspect")
@@ -91,18 +89,18 @@ def _about_nodes(nodes: list[NodeStatus]) -> Iterator[Alert]:
 
 
 def _about_settings(reports: Sequence[WorkerReport]) -> Iterator[Alert]:
-    """Two processes have differed for at least as long as both have had their versions."""
-    sections = defaultdict(list)
+    """Two processes have differed throughout if their recent versions have none in common."""
+    sections = defaultdict[str, defaultdict[frozenset[bytes], set[str]]](lambda: defaultdict(set))
     for report in reports:
-        for section, version in report.vitals.settings.items():
-            sections[section].append((report.node, version))
-    for section, versions in sections.items():
-        if len({v.digest for _, v in versions if v.age_s >= _SETTINGS_MAY_DIFFER_S}) > 1:
-            groups = defaultdict(set)
-            for name, version in versions:
-                groups[version.digest].add(name)
-            usual, *others = sorted(map(sorted, groups.values()), key=lambda n: (-len(n), n))
-            odd = sorted({name for names in others for name in names})
+        for section, digests in report.vitals.settings.items():
+            sections[section][digests].add(report.node)
+    for section, nodes in sections.items():
+        agreeing = {
+            digests: sorted({name for other in nodes if other & digests for name in nodes[other]})
+            for digests in nodes
+        }
+        common, usual = min(agreeing.items(), key=lambda pair: (-len(pair[1]), pair[1]))
+        if odd := sorted({name for other in nodes if not other & common for name in nodes[other]}):
             message = (
                 f"{_subject('Node', odd)} running with other {section} than {_listed(usual)}. "
                 "Give every node the same file, and reload them all."

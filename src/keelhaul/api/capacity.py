@@ -50,6 +50,15 @@ class SharedLimit(FairShare):
         claim.amount = amount
         return True
 
+    def overdraw(self, claim: Claim, amount: int) -> bool:
+        """For what cannot be refused any more. This may take the total up to twice the limit."""
+        if not self.take(claim, amount):
+            if self.used + amount > 2 * self.limit:
+                return False
+            self.add(claim.holder, amount)
+            claim.amount = amount
+        return True
+
     def release(self, claim: Claim) -> None:
         if claim.amount:
             self.mark_busy(claim)

@@ -38,7 +38,7 @@ class ChatStream:
     async def end(self, events: bytes) -> None:
         call = self._call
         await self.write(b"")
-        call.reserve_reply(len(events), urgent=True)
+        call.reserve_reply(len(events), is_owed=True)
         await call.send(self.response, events)
         if self._ends_by_closing:
             await call.connection.flush()

@@ -86,6 +86,11 @@ def as_chat(given: _Fields) -> _Fields:
         raise invalid(f"`{name}` is not supported. Send the whole history in `input`.")
     if isinstance(given.get("input"), list):
         given["input"] = [_with_type(item) for item in given["input"]]
+        if any(isinstance(i, dict) and i["type"] == "item_reference" for i in given["input"]):
+            raise invalid(
+                "`input` cannot hold an `item_reference`. Set `store: false` in your client, "
+                "so that it sends each item whole."
+            )
     try:
         request = msgspec.convert(given, ResponsesRequest)
     except msgspec.ValidationError as error:

@@ -9,7 +9,7 @@ import msgspec
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.archiver import Archiver
-from keelhaul.gateway.condition import BACKFILLING
+from keelhaul.gateway.condition import BACKFILLING, STRANDED
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.jobs.row import Row
 from keelhaul.peers.calls import Calls, Interrupted
@@ -40,10 +40,16 @@ class EndedJobs:
         """False only if `find` has no row for it."""
         return self._archiver.may_hold(key_hash) or self._replica.shards[number].lacks_rows
 
-    async def find(self, number: int, key_hash: bytes) -> Row | None:
+    def stranded_through(self, number: int) -> int:
+        """The end of the rows that this node lacks, if no peer in reach has them. Otherwise 0."""
+        missing_through = self._replica.shards[number].missing_through
+        return missing_through if missing_through and self._replica.is_stranded else 0
+
+    async def find(self, number: int, key_hash: bytes, after: int = 0) -> Row | None:
+        """The newest row. If that is not past the index `after`, any older one or None will do."""
         missing_through = self._replica.shards[number].missing_through
         row = await self._archiver.find(key_hash)
-        if not missing_through or (row is not None and row.index > missing_through):
+        if missing_through <= after or (row is not None and row.index > missing_through):
             return row
         reply = await self._ask_a_peer(ReadArchive({number: missing_through}, key_hash))
         return msgspec.msgpack.decode(reply, type=Row | None)
@@ -76,6 +82,8 @@ class EndedJobs:
         now = asyncio.get_running_loop().time
         until = now() + _LAST_TRY_S
         while now() < until:
+            if self._replica.is_stranded:
+                raise unavailable(STRANDED)
             links = [
                 self._mesh.outgoing[node]
                 for node, heartbeat in self._replica.detector.in_reach().items()

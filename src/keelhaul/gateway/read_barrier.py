@@ -2,10 +2,17 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.problem import unavailable
+
+
+async def all_of(calls: list[Awaitable[None]]) -> None:
+    """Raises the first error only when all have ended, so that none is left running."""
+    for outcome in await asyncio.gather(*calls, return_exceptions=True):
+        if outcome is not None:
+            raise outcome
 
 
 class ReadBarrier:
@@ -37,10 +44,7 @@ class ReadBarrier:
             raise unavailable(cause)
 
     async def catch_up_all(self) -> None:
-        shards = range(len(self._replica.shards))
-        for outcome in await asyncio.gather(*map(self.catch_up, shards), return_exceptions=True):
-            if outcome is not None:
-                raise outcome
+        await all_of([self.catch_up(shard) for shard in range(len(self._replica.shards))])
 
     def review(self) -> None:
         """Call whenever the replica may have heard something."""

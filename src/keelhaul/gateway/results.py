@@ -11,8 +11,11 @@ from keelhaul.gateway.leader_calls import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
+from keelhaul.gateway.room import Room
+from keelhaul.gateway.summing import add_up
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.history import JobState, history_of
+from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.row import Row
 from keelhaul.jobs.view import Rendered
@@ -22,6 +25,9 @@ from keelhaul.peers.requests import ArchiveRows, ArchiveSums, ReadFeed, SumUp
 PAGE_BYTES = 8 << 20
 # The loop turns after this much, which takes about two milliseconds to render.
 _BYTES_A_TURN = 256 << 10
+_PAGES_AT_ONCE = 2
+# About how much larger a job is when shown than when stored.
+_EXPANSION = 4
 _ORDER = ("tenant", "workflow", "trial")
 
 
@@ -41,10 +47,16 @@ class Results:
         self._jobs = jobs
         self._archived = archived
         self._read_barrier = read_barrier
+        self._pages = Room(_PAGES_AT_ONCE * PAGE_BYTES)
+        # The archive sums one report at a time anyway, and a large one takes much memory.
+        self._reports = Room(1)
         self._now = asyncio.get_running_loop().time
 
     async def feed(self, read: ReadFeed) -> FeedPart:
-        """Every replica has the same rows at the same indexes, so a position holds at any node."""
+        """Every replica has the same rows at the same indexes, so a position holds at any node.
+
+        With a limit of 0 it only passes over rows that hold no job for the reader.
+        """
         shards = self._replica.shards
         part = FeedPart([], list(read.positions or [0] * len(shards)), is_at_end=True)
         if len(part.positions) != len(shards):
@@ -54,39 +66,56 @@ class Results:
             # Starting with the one that is furthest behind, so that none is starved.
             for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
                 end = shard.commit
-                if not _is_full(part, read) and part.positions[shard.number] < end:
+                if part.positions[shard.number] < end:
                     await self._read_on(shard, read, part)
                 part.is_at_end &= part.positions[shard.number] >= end
         return part
 
     async def sums(self, query: SumUp) -> dict[str, aggregates.Sums]:
-        parts: list[tuple[str, aggregates.Sums]] = []
+        totals: dict[str, aggregates.Sums] = {}
         async with in_time():
             await self._read_barrier.catch_up_all()
-            for shard in self._replica.shards:
-                since_s = shard.clock(self._now()) - query.since_s
-                first = int(max(since_s, shard.ledger.expired_through_s, 0) // aggregates.TICK_S)
-                # Taken first, since the ledger may let go of these while the archive is read.
-                recent = shard.ledger.rows_since(0)
-                stored = await self._archived.sums(
-                    ArchiveSums(shard.number, first, query.by, query.tenant)
-                )
-                parts += stored.by_name.items()
-                groups = aggregates.aggregate(row for row in recent if row.index > stored.through)
-                parts += [
-                    (names[_ORDER.index(query.by)], sums)
-                    for (tick, *names), sums in groups.items()
-                    if tick >= first and query.tenant in (None, names[0])
-                ]
-        return aggregates.merged(parts)
+            async with self._reports.holding(query.tenant, 1):
+                for shard in self._replica.shards:
+                    await self._add_sums(shard, query, totals)
+        return totals
+
+    async def _add_sums(
+        self, shard: Shard, query: SumUp, totals: dict[str, aggregates.Sums]
+    ) -> None:
+        since_s = shard.clock(self._now()) - query.since_s
+        first = int(max(since_s, shard.ledger.expired_through_s, 0) // aggregates.TICK_S)
+        # Taken first, since the ledger may let go of these while the archive is read.
+        recent = shard.ledger.rows_since(0)
+        stored = await self._archived.sums(ArchiveSums(shard.number, first, query.by, query.tenant))
+        await add_up(totals, stored.by_name.items())
+        groups = aggregates.aggregate(row for row in recent if row.index > stored.through)
+        await add_up(
+            totals,
+            (
+                (names[_ORDER.index(query.by)], sums)
+                for (tick, *names), sums in groups.items()
+                if tick >= first and query.tenant in (None, names[0])
+            ),
+        )
 
     async def _read_on(self, shard: Shard, read: ReadFeed, part: FeedPart) -> None:
-        after, ledger, room = (
-            part.positions[shard.number],
-            shard.ledger,
-            read.limit - len(part.jobs),
-        )
-        newest, through = ledger.newest_row, shard.commit
+        """Readers that have jobs to fetch take turns, so that some finish and memory is bounded."""
+        after, ledger, size = part.positions[shard.number], shard.ledger, PAGE_BYTES
+        if after >= ledger.rows_after:
+            rows = _jobs_among(ledger.rows_since(after), read, ledger, ledger.newest_row)
+            if not rows:
+                part.positions[shard.number] = shard.commit
+                return
+            size = min(size, _EXPANSION * sum([len(row.records) for row in rows[: read.limit]]))
+            del rows
+        if not _is_full(part, read):
+            async with self._pages.holding(read.tenant, size):
+                await self._add_jobs(shard, read, part)
+
+    async def _add_jobs(self, shard: Shard, read: ReadFeed, part: FeedPart) -> None:
+        after, ledger = part.positions[shard.number], shard.ledger
+        newest, through, room = ledger.newest_row, shard.commit, read.limit - len(part.jobs)
         if after < ledger.rows_after:
             # Deletions are looked for as of now, since the archive may be read before it has them.
             newest = newest.copy()
@@ -94,14 +123,7 @@ class Results:
             rows, through = await self._archived.rows(wanted)
         else:
             rows = ledger.rows_since(after)
-        rows = [
-            row
-            for row in rows
-            if row.records
-            and read.tenant in (None, row.tenant)
-            and row.ended_s > ledger.expired_through_s
-            and newest.get(row.key_hash, row).index <= row.index
-        ]
+        rows = _jobs_among(rows, read, ledger, newest)
         verdicts = await self._verdicts(shard, rows[:room])
         turn_at = part.size + _BYTES_A_TURN
         for count, row in enumerate(rows):
@@ -130,7 +152,7 @@ class Results:
 
     async def _verdict(self, shard: int, row: Row) -> bool | Problem | None:
         try:
-            return await self._jobs.correct(shard, row.key_hash, row.job_id, row.ended_s)
+            return await self._jobs.correct(shard, row)
         except Problem as problem:
             return problem
 
@@ -151,6 +173,19 @@ class Results:
         )
         job.correct = verdict
         return job.render()
+
+
+def _jobs_among(
+    rows: list[Row], read: ReadFeed, ledger: Ledger, newest: dict[bytes, Row]
+) -> list[Row]:
+    return [
+        row
+        for row in rows
+        if row.records
+        and read.tenant in (None, row.tenant)
+        and row.ended_s > ledger.expired_through_s
+        and newest.get(row.key_hash, row).index <= row.index
+    ]
 
 
 def _is_full(part: FeedPart, read: ReadFeed) -> bool:

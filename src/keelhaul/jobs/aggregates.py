@@ -56,15 +56,6 @@ def aggregate(rows: Iterable[Row]) -> dict[Group, Sums]:
     return groups
 
 
-def merged(parts: Iterable[tuple[str, Sums]]) -> dict[str, Sums]:
-    by_name: dict[str, Sums] = {}
-    for name, sums in parts:
-        totals = by_name.setdefault(name, {})
-        for measure, amount in sums.items():
-            totals[measure] = totals.get(measure, 0) + amount
-    return by_name
-
-
 def report_row(name: str, sums: Sums) -> ReportRow:
     """At least one job in the group must have ended."""
     ended = int(sums["ended"])

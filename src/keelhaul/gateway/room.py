@@ -1,0 +1,96 @@
+"""A limit on the bytes that reads handle at once, for which the others wait their turn."""
+
+import asyncio
+import heapq
+import itertools
+from collections.abc import AsyncIterator, Hashable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+
+from keelhaul.jobs.problem import unavailable
+
+# Early enough that a request fails with this cause, and not with its general time-out.
+_MOST_WAIT_S = 4.5
+# Claims over this size queue apart from their tenant's smaller ones.
+_LARGE_BYTES = 64 << 10
+
+
+@dataclass(slots=True, order=True)
+class _Waiter:
+    # How many bytes its queue will have had by the end of its turn.
+    finish: int
+    number: int
+    size: int = field(compare=False)
+    queue: Hashable = field(compare=False)
+    granted: asyncio.Future[bool] = field(compare=False)
+
+
+class Room:
+    """Waiters are served by fair queuing, so a crowd holds up only its own tenant's like reads."""
+
+    def __init__(self, limit: int) -> None:
+        self._limit = limit
+        self._used = 0
+        self._waiters: list[_Waiter] = []
+        self._numbers = itertools.count()
+        self._served = 0
+        self._last_finish: dict[Hashable, int] = {}
+
+    def is_free(self, size: int) -> bool:
+        """Whether `take` would return at once."""
+        return not self._waiters and self._fits(size)
+
+    async def take(self, tenant: str | None, size: int) -> None:
+        """A claim that passes the limit by itself is granted when the room is empty."""
+        if self.is_free(size):
+            self._used += size
+            return
+        loop, queue = asyncio.get_running_loop(), (tenant, size > _LARGE_BYTES)
+        finish = self._last_finish.get(queue, self._served) + max(size, 1)
+        self._last_finish[queue] = finish
+        waiter = _Waiter(finish, next(self._numbers), size, queue, loop.create_future())
+        heapq.heappush(self._waiters, waiter)
+        self._grant()
+        timer = loop.call_later(_MOST_WAIT_S, _refuse, waiter.granted)
+        try:
+            if not await waiter.granted:
+                raise unavailable("This node has too many large reads to serve at once.")
+        except asyncio.CancelledError:
+            if not waiter.granted.cancelled() and waiter.granted.result():
+                self._used -= size
+            raise
+        finally:
+            timer.cancel()
+            self._grant()
+
+    @asynccontextmanager
+    async def holding(self, tenant: str | None, size: int) -> AsyncIterator[None]:
+        await self.take(tenant, size)
+        try:
+            yield
+        finally:
+            self.release(size)
+
+    def release(self, size: int) -> None:
+        self._used -= size
+        self._grant()
+
+    def _fits(self, size: int) -> bool:
+        return not self._used or self._used + size <= self._limit
+
+    def _grant(self) -> None:
+        while self._waiters:
+            waiter = self._waiters[0]
+            if not waiter.granted.done():
+                if not self._fits(waiter.size):
+                    return
+                self._used += waiter.size
+                waiter.granted.set_result(True)
+            self._served = max(self._served, heapq.heappop(self._waiters).finish)
+            if self._last_finish[waiter.queue] == waiter.finish:
+                del self._last_finish[waiter.queue]
+
+
+def _refuse(granted: asyncio.Future[bool]) -> None:
+    if not granted.done():
+        granted.set_result(False)
