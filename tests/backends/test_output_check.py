@@ -68,7 +68,10 @@ async def test_blank_text_is_no_answer(harness, text, reason):
         (["stop", "eos_token", "stop_sequence", "end_turn", "STOP", "novel"], "stop"),
         (["length", "max_tokens", "MAX_TOKENS", "model_length"], "length"),
         (["content_filter", "SAFETY", "repetition"], Fault.UNUSABLE),
-        (["abort", "error", "cancelled", "timeout", "time_out"], Fault.BROKEN),
+        (
+            ["abort", "error", "cancelled", "timeout", "time_out", "MALFORMED_FUNCTION_CALL"],
+            Fault.BROKEN,
+        ),
     ],
 )
 async def test_every_ending_becomes_one_of_openais_or_a_fault(harness, reasons, expected):

@@ -16,7 +16,7 @@ from keelhaul.routing.interface import Fault
 # "stop".
 _BROKEN_OFF = re.compile(
     r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
-    r"|insufficient|incomplete|unfinished|overload|unload"
+    r"|insufficient|incomplete|unfinished|overload|unload|malformed"
 )
 _WITHHELD = re.compile(
     r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
