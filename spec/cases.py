@@ -18,6 +18,7 @@ class Case:
 
 LOST = "committed_entry_is_in_every_later_log"
 THIN = "committed_entry_is_on_a_quorum"
+ACTS_LATE = "answered_call_does_nothing_more"
 STALE = "read_is_stale"
 TWO_LEADERS = "newest["
 
@@ -49,6 +50,11 @@ def large(name, switches, breaks=None):
 
 def executors(name, switches="", breaks=None):
     return Case(name, switches, breaks, model="executors.pml")
+
+
+def late(name, switches, breaks=None, *, large=False):
+    bounds = "" if large else " CALLS=3 TRIES=2"
+    return Case(name, switches + bounds, breaks, large, "late_tries.pml", depth=1_000_000)
 
 
 def epochs(name, switches, breaks=None, *, large=False):
@@ -97,6 +103,10 @@ MUST_HOLD = [
     large("4 to 5", change("0123", "01234", victims="1", entries=3)),
     large("an old disk beside an empty one", BESIDE),
     executors("two executors"),
+    late("late tries", ""),
+    late("late tries, a plain caller", "PLAIN"),
+    late("late tries, 4 calls", "", large=True),
+    late("late tries, plain, 4 calls", "PLAIN", large=True),
     epochs("one restore", "ENTRIES=3 RESTORES=1"),
     epochs("a machine restored twice over", "M=4 ENTRIES=3 RESTORES=1", large=True),
     epochs("two restores", "ENTRIES=4 RESTORES=2", large=True),
@@ -174,6 +184,17 @@ MUST_FAIL = [
     epochs("a reporter's vouch is ignored", "ONLY_OWN_VOUCH ENTRIES=3", "", large=True),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
+    late("doubt is forgotten", "FORGET_DOUBT", "refusal_did_nothing"),
+    late("any 404 is a deletion", "ANY_404", "confirmed_deletion"),
+    late("a submit names no deletion", "NO_FOLLOWS", ACTS_LATE),
+    late("a change names no version", "NO_VERSION", ACTS_LATE),
+    late("a tag call has no bound", "NO_BOUND", ACTS_LATE),
+    late("any node renews a name", "NODE_RENEWS", ACTS_LATE),
+    late("no look for a hang-up", "PLAIN NO_CHECK", ACTS_LATE),
+    late("one look for a hang-up", "PLAIN CHECK_FIRST", ACTS_LATE),
+    late("reached: a key is used again", "NO_REUSE", "no_key_is_used_again"),
+    late("limit: a late hang-up", "PLAIN LATE_HANG_UP", ACTS_LATE),
+    late("limit: later than retention", "EXPIRY", ACTS_LATE),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
     restarts("limit: two old disks of four", "TWO_OLD N=4", FORGOTTEN, large=True),

@@ -1,6 +1,7 @@
 """A leader's side of clients' requests, on one node whose disk and network take no time."""
 
 import asyncio
+import time
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -47,7 +48,7 @@ class Alone(ScriptedPartition):
 
     async def accept(self, text, tenant="tenant", keyed=False, **options):
         record = self.record(text, 1, tenant, **options)
-        return 0, record.key_hash, await self.requests.serve(Accept(0, record, keyed))
+        return 0, record.key_hash, (await self.requests.serve(Accept(0, record, keyed)))[0]
 
 
 @pytest.fixture
@@ -130,9 +131,9 @@ async def test_an_impossible_deadline_does_not_pass_for_a_process_that_is_behind
 async def test_a_try_that_was_overtaken_finds_its_job_or_creates_nothing(alone):
     first = alone.record("Why?", 1)
     late = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), keyed=False)
-    job = 0, first.key_hash, await alone.requests.serve(Accept(0, first, keyed=False))
+    job = 0, first.key_hash, (await alone.requests.serve(Accept(0, first, keyed=False)))[0]
     await alone.requests.serve(Cancel(*job))
-    assert await alone.requests.serve(late) == first.job_id
+    assert (await alone.requests.serve(late))[0] == first.job_id
 
     names = [0]
     for _ in range(2):
@@ -149,6 +150,14 @@ async def test_a_try_that_was_overtaken_finds_its_job_or_creates_nothing(alone):
             assert (refusal.value.code, alone.jobs.live(*job[:2])) == ("key_ended", None)
         names.append(deletion_in(refusal.value.detail))
         again = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), True, 0, names[-1])
-        job = 0, first.key_hash, await alone.requests.serve(again)
+        job = 0, first.key_hash, (await alone.requests.serve(again))[0]
         assert job[2] == again.record.job_id
         await alone.requests.serve(Cancel(*job))
+
+
+async def test_a_job_is_created_after_the_last_whatever_the_wall_clock_says(alone):
+    earlier = replace(alone.record("Why?", 1), created_at=time.time() + 60)
+    alone.replica.propose(alone.now, 0, earlier)
+    alone.settle()
+    shard, key_hash, _ = await alone.accept("How?")
+    assert alone.jobs.live(shard, key_hash)[0].record.created_at > earlier.created_at

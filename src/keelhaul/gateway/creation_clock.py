@@ -1,0 +1,24 @@
+"""The times at which jobs are created, by which lists and tag calls order them."""
+
+import math
+import time
+
+# Ahead of the wall clock, this one runs at this rate until the two meet.
+_SLOW_RATE = 0.5
+# A time that is further ahead came from a clock that was wrong, and must not hold for good.
+_MOST_AHEAD_S = 2 * 86_400
+
+
+class CreationClock:
+    """The wall clock, except that it is never set back."""
+
+    def __init__(self) -> None:
+        self._last, self._read_at = time.time(), time.monotonic()
+
+    def read(self, after: float = 0.0) -> float:
+        """Also call this often when idle, so that a machine's partitions stay in step."""
+        wall, now = time.time(), time.monotonic()
+        floors = self._last + _SLOW_RATE * (now - self._read_at), after
+        later = [math.nextafter(at, math.inf) for at in floors if at < wall + _MOST_AHEAD_S]
+        self._last, self._read_at = max([wall, *later]), now
+        return self._last

@@ -1,0 +1,32 @@
+from types import SimpleNamespace
+
+import pytest
+
+from keelhaul.gateway import creation_clock
+from keelhaul.gateway.creation_clock import CreationClock
+
+
+@pytest.fixture
+def machine(monkeypatch):
+    machine = SimpleNamespace(now=0.0, offset=1.8e9)
+    clocks = SimpleNamespace(
+        time=lambda: machine.now + machine.offset, monotonic=lambda: machine.now
+    )
+    monkeypatch.setattr(creation_clock, "time", clocks)
+    return machine
+
+
+def test_it_goes_on_when_the_wall_clock_is_set_back_and_meets_it_again(machine):
+    clocks, times = (CreationClock(), CreationClock()), []
+    for second in range(200):
+        machine.now, machine.offset = second, 1.8e9 - 60 * (second > 10)
+        idle, busy = clocks[:: (-1) ** second]
+        idle.read()
+        times.append(busy.read())
+    assert times == sorted(set(times))
+    assert times[-1] == machine.now + machine.offset
+
+
+def test_it_follows_an_earlier_leader_unless_that_was_days_ahead(machine):
+    assert CreationClock().read(after=1.8e9 + 3600) > 1.8e9 + 3600
+    assert CreationClock().read(after=1.9e9) == pytest.approx(1.8e9, abs=1)
