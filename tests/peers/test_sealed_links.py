@@ -18,9 +18,11 @@ HOST, SECRET, MIB = "127.0.0.1", b"sixteen-or-more-characters", 1 << 20
 class Peer:
     def __init__(self, number, port, dials):
         self.port, self.dials, self.secrets = port, dials, [SECRET]
-        self.heard, self.connections = [], []
+        self.heard, self.connections, self.spares = [], [], []
         self.mesh = Mesh(
-            lambda: {n: ((HOST, at),) for n, at in self.dials.items()},
+            lambda: {
+                n: tuple((HOST, p) for p in (at, *self.spares)) for n, at in self.dials.items()
+            },
             lambda: b"private greeting %d" % number,
             Security(lambda: self.secrets),
             self,
@@ -151,6 +153,18 @@ async def test_a_link_moves_with_its_peers_address(start):
     await until(lambda: old.connections)
     node.dials[1] = new.port
     await until(lambda: new.connections and old.connections[0].closed)
+
+
+async def test_a_peer_at_a_spare_address_counts_only_while_none_is_at_the_first(start):
+    spare, first = start(1), start(1)
+    first.secrets = [b"not-yet-the-right-one"]
+    node = start(0, {1: first.port})
+    node.spares = [spare.port]
+    await until(lambda: spare.connections)
+    first.secrets = [SECRET]
+    await until(lambda: first.connections)
+    await asyncio.sleep(0.6)
+    assert [link.closed for link in spare.connections + first.connections] == [True, False]
 
 
 @pytest.mark.parametrize("opening", [b"", framed(FORMAT + b"n" * 16)])

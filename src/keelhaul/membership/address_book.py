@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Self
 
 import msgspec
-from msgspec.structs import replace
 
 from keelhaul.config.schema import Config, split_address
 from keelhaul.consensus.epochs import epoch_of
@@ -24,19 +23,22 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, identity: Identity, config: Config) -> Self:
         epoch = epoch_of(identity.forks[-1].term) if identity.forks else 0
-        saved = cls((epoch, identity.current.version), identity.peers, identity.returned)
-        first = {name: addresses[0] for name, addresses in saved.addresses(config).items()}
-        return replace(saved, peers=saved.peers | first)
+        returned, listed = identity.returned, {node.name: node.peer for node in config.nodes}
+        peers = {
+            name: recorded if name in returned else listed.get(name, recorded)
+            for name, recorded in identity.peers.items()
+        }
+        return cls((epoch, identity.current.version), peers, returned)
 
     def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
-        """For each member that has any, the peer addresses to try in turn.
+        """For each member that has any, the peer addresses to try, best first.
 
         The file's wins, since editing it is how a machine is replaced. But a file may just as well
         be older than a name's return, so such a name is looked for at both.
         """
         listed, found = {node.name: node.peer for node in config.nodes}, {}
         for name, recorded in self.peers.items():
-            both = recorded if name in self.returned else "", listed.get(name, recorded)
+            both = listed.get(name, recorded), recorded if name in self.returned else ""
             if known := tuple(dict.fromkeys(filter(None, both))):
                 found[name] = known
         return found

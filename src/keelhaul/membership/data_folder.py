@@ -99,7 +99,10 @@ def _wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> I
             met=saved.met,
             addresses=saved.addresses,
         )
-    waiting = replace(waiting, addresses=waiting.addresses | _listed(config))
+    # To the other nodes, whose files may lack the id, this says that it founds nothing.
+    named = None if config.cluster.id is None else bytes.fromhex(config.cluster.id)
+    addresses = waiting.addresses | _listed(config)
+    waiting = replace(waiting, met=waiting.met or named, addresses=addresses)
     waiting.save(data)
     return waiting
 

@@ -27,7 +27,7 @@ from keelhaul.runtime import signals, tracing
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.reloading import take_reloadable
 from keelhaul.runtime.service import NodeService
-from keelhaul.runtime.siblings import Siblings, follow_parent
+from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
 from keelhaul.runtime.worker import Worker
 from keelhaul.telemetry.alerts import Alert
 from keelhaul.telemetry.logs import configure_logging
@@ -112,7 +112,7 @@ class Process(ABC):
     def _terminate(self) -> None:
         if self._profile.worker and not self._stop.is_set():
             # The workers stop together, whichever of them was told to.
-            os.kill(os.getppid(), signal.SIGTERM)
+            stop_parent()
         self.stop()
         self._starts_again = False
 

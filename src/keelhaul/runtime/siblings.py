@@ -16,6 +16,7 @@ from keelhaul.runtime import signals
 
 _log = logging.getLogger(__name__)
 _BARRIERS = "KEELHAUL_STOP_BARRIERS"
+_PARENT = "KEELHAUL_FIRST_WORKER"
 _MEETINGS = 2
 _POLL_S = 0.02
 
@@ -45,7 +46,8 @@ class Siblings:
                 [sys.executable, "-P", "-m", "keelhaul", *arguments],
                 stdin=subprocess.PIPE,
                 pass_fds=[*self._barriers, *self.shared],
-                env=os.environ | {_BARRIERS: " ".join(map(str, self._barriers))},
+                env=os.environ
+                | {_BARRIERS: " ".join(map(str, self._barriers)), _PARENT: str(os.getpid())},
             )
         self._processes.append(process)
         code = await asyncio.wrap_future(on_own_thread(process.wait))
@@ -86,6 +88,12 @@ class Siblings:
             if process.returncode is None:
                 _log.error("a worker did not stop in time, and is killed")
                 process.kill()
+
+
+def stop_parent() -> None:
+    # If worker 0 has died, the parent is some other program.
+    if (parent := os.getppid()) == int(os.environ[_PARENT]):
+        os.kill(parent, signal.SIGTERM)
 
 
 def follow_parent(stop: Callable[[], None]) -> None:

@@ -31,7 +31,7 @@ from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.membership.rivals import Rivals
-from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request
+from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request, Stop
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
@@ -143,7 +143,7 @@ class Worker:
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""
-        if not (wait_s or isinstance(request, ForLeader)):
+        if not (wait_s or isinstance(request, ForLeader | Stop)):
             return await self._ask_as_usual(number, request, result, wait_s)
         uplink, until = self.uplinks[number], self._now() + wait_s
         if not uplink.is_removed:
@@ -152,7 +152,8 @@ class Worker:
             except Problem as problem:
                 if problem.code != "unavailable" or not uplink.is_removed:
                     raise
-        # A removed node hears of no more commits, so it finishes its waits as a runner would.
+        # A removed node hears of no more commits, so it sees its waits and chats to their end as
+        # a runner would.
         wait_s = max(until - self._now(), 0.0)
         if isinstance(request, Read):
             request = replace(request, wait_s=wait_s)

@@ -144,13 +144,15 @@ async def reconfigure(stage: Stage, nodes: list[str]) -> AsyncIterator[None]:
     def add() -> None:
         for node in nodes:
             cluster.machines[node].empty(stage.rng)
-        # Otherwise the others would dial their real addresses, which no later partition could cut.
-        cluster.reload(*kept)
         cluster.start(*nodes)
         cluster.reconfigure(stage.nodes, at=kept[0])
 
-    async with stage.applying(fault, lambda: None, lambda: asyncio.to_thread(add)):
-        await asyncio.to_thread(remove)
+    async def change(work: Callable[[], None]) -> None:
+        with stage.network.open_to_operator():
+            await asyncio.to_thread(work)
+
+    async with stage.applying(fault, lambda: None, partial(change, add)):
+        await change(remove)
         yield
 
 

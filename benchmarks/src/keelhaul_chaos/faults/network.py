@@ -9,7 +9,8 @@ import contextlib
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from itertools import permutations
 from urllib.parse import urlsplit
@@ -25,6 +26,8 @@ from keelhaul.sim.servers.connection import HELD_SINCE
 Link = tuple[str, str]
 SERVERS = "(servers)"
 
+# Stands for a node as the source of a link. No node can have this name.
+OPERATOR = "the operator"
 _HOST = "127.0.0.1"
 # Seconds of delay that a lagging link gains for each second of traffic.
 _LAG_GROWTH = 3.0
@@ -39,6 +42,7 @@ class Network:
         self.server_proxies: dict[str, str] = {}
         self._open: dict[Link, asyncio.Event] = defaultdict(_set_event)
         self._connections: dict[Link, set[asyncio.WriteTransport]] = defaultdict(set)
+        self._serves_operator = False
         self._listeners: list[asyncio.Server] = []
         # A cap for each connection on these links.
         self.bytes_per_s: dict[Link, float] = {}
@@ -57,6 +61,24 @@ class Network:
             self._peers[link] = f"{_HOST}:{port}"
             for worker in range(workers):
                 await self._listen(port + worker, (host, real_port + worker), link)
+        for node in nodes:
+            (host, real_port), ports = split_address(node.peer), free_ports(PORTS_PER_PEER)
+            self._peers[OPERATOR, node.name] = f"{_HOST}:{ports[0]}"
+            for worker in range(workers):
+                await self._listen(ports[worker], (host, real_port + worker), (OPERATOR, node.name))
+
+    @contextmanager
+    def open_to_operator(self) -> Iterator[None]:
+        """The addresses of the operator's file work only in here.
+
+        A change of nodes records them, and through one that worked, a node could get round a cut.
+        """
+        self._serves_operator = True
+        try:
+            yield
+        finally:
+            self._serves_operator = False
+            self.mend([link for link in self._peers if link[0] == OPERATOR], reset=True)
 
     async def intercept_servers(self) -> None:
         urls = [url for model in self._config.models for url in model.servers]
@@ -117,6 +139,8 @@ class Network:
                 head = await reader.readuntil(b"\r\n\r\n")
                 key = _KEY.search(head)
                 link = key[1].decode() if key else "", SERVERS
+            if link[0] == OPERATOR and not self._serves_operator:
+                return
             self._connections[link].add(writer.transport)
             head = await self._hold(link, head)
             far_reader, far_writer = await asyncio.open_connection(*target)

@@ -21,7 +21,7 @@ from keelhaul.sim.servers.control import PoolControl
 from keelhaul_chaos.checks.timeline import READY_S
 from keelhaul_chaos.checks.timing import EXIT_S
 from keelhaul_chaos.faults.machine import Machine
-from keelhaul_chaos.faults.network import Network
+from keelhaul_chaos.faults.network import OPERATOR, Network
 from keelhaul_chaos.record import Fault, Server, Writer
 
 
@@ -31,6 +31,7 @@ class RiggedCluster(LocalCluster):
     def __init__(self, config: Config, network: Network, folder: Path) -> None:
         super().__init__(write_config(folder / "cluster.toml", config), folder / "nodes")
         self.machines = {n: Machine(self.folder(n), self.data / f"{n}.rig") for n in self.names}
+        self._operators_nodes = network.config_for(OPERATOR).nodes
         self._config_paths = {
             name: write_config(self.data / f"{name}.toml", network.config_for(name))
             for name in self.names
@@ -46,7 +47,7 @@ class RiggedCluster(LocalCluster):
         return super().stop(*names, timeout_s=timeout_s)
 
     def reconfigure(self, names: list[str], at: str) -> None:
-        nodes = tuple(node for node in self.config.nodes if node.name in names)
+        nodes = tuple(node for node in self._operators_nodes if node.name in names)
         file = write_config(self.data / "members.toml", replace(self.config, nodes=nodes))
         operator = next(key.token for key in self.config.keys if key.tenant is None)
         subprocess.run(

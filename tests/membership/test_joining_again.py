@@ -1,0 +1,126 @@
+"""Nodes that return with an empty folder, or an identity file that cannot be read or saved."""
+
+import resource
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+from support.machines import Machines, machines_in
+from support.reconfiguring import change_to, statuses, why_unready
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+from keelhaul.consensus.epochs import Fork, History
+from keelhaul.consensus.membership import Member, Membership
+from keelhaul.membership.formation import _best_supported
+from keelhaul.membership.identity import DISK_FORMAT, Identity, read_identity
+
+NODES = ["n1", "n2", "n3"]
+# While the file `slow` exists, each fsync takes 0.8 s longer.
+SLOW_FSYNC = """
+import os, time
+real = os.fsync
+def fsync(descriptor):
+    if os.path.exists(os.path.join(os.path.dirname(__file__), "slow")):
+        time.sleep(0.8)
+    real(descriptor)
+os.fsync = fsync
+"""
+
+
+@pytest.mark.parametrize("count", [4, 5])
+def test_one_surviving_disk_and_vouched_empty_nodes_bring_the_cluster_back(tmp_path, count):
+    with machines_in(tmp_path, count) as m:
+        jobs = m.completed("n1", 1)
+        m.kill(*m.founders)
+        for node in m.founders[1:]:
+            shutil.rmtree(m.folder(node))
+        majority = m.founders[: count // 2 + 1]
+        m.start(*majority, vouch=True)
+        m.wait_ready(*majority, timeout_s=25)
+        assert statuses(m, "n2", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_a_wiped_node_that_took_a_removed_id_from_a_stale_peer_joins_again(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        jobs = m.completed("n1", 3)
+        m.stop("n2")
+        shutil.copytree(m.folder("n2"), tmp_path / "stale")
+        m.start("n2")
+        m.wait_ready(*NODES)
+        change_to(m, ["n1", "n2"], "n1")
+        assert m.children["n3"].wait(35) == 0
+        shutil.rmtree(m.folder("n3"))
+        change_to(m, NODES, "n1")
+
+        m.pause("n1")
+        m.kill("n2", "n3")
+        shutil.rmtree(m.folder("n3"))
+        m.start("n2", data=tmp_path / "stale")
+        m.start("n3")
+        assert within(60, lambda: (own := read_identity(m.folder("n3"))) and own.id == 2)
+        m.resume("n1")
+        assert within(60, lambda: (own := read_identity(m.folder("n3"))) and own.id == 3)
+        assert m.alive("n3")
+        m.kill("n2")
+        m.start("n2", vouch=True)
+        m.wait_ready(*NODES)
+        assert statuses(m, "n3", jobs) == {200}
+
+
+def test_an_empty_node_takes_no_membership_that_a_restore_gave_up():
+    founding, fork = Membership.founding(NODES), Fork(5 << 32, 11, (1, 10))
+    changed = founding.with_learners([Member("n2"), Member("n3")])
+    member = Identity(DISK_FORMAT, "n1", tuple(NODES), b"")
+    restored = replace(member, forks=(fork,), history=History((fork,), (fork.term, 12)))
+    given_up = replace(member, membership=changed, history=History((), (1, 20)))
+    assert _best_supported([member, given_up]) is given_up
+    assert _best_supported([given_up, restored, restored]) is restored
+    assert _best_supported([given_up, restored]) is None
+
+
+def test_nodes_keep_their_data_while_their_identity_files_cannot_be_read(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        job_id = m.submit("n1", open=True)
+        m.kill(*NODES)
+        saved = {node: (m.folder(node) / "identity").read_bytes() for node in ("n2", "n3")}
+        for node in saved:
+            (m.folder(node) / "identity").unlink()
+            # Reading this fails with an OSError, as a bad sector does.
+            (m.folder(node) / "identity").mkdir()
+        m.start(*NODES)
+        assert within(60, lambda: all("to be readable" in why_unready(m, node) for node in saved))
+        time.sleep(1)
+        for node, content in saved.items():
+            (tmp_path / "draft").write_bytes(content)
+            (m.folder(node) / "identity").rmdir()
+            (tmp_path / "draft").rename(m.folder(node) / "identity")
+        m.wait_ready(*NODES)
+        assert m.call("n2", f"/v1/jobs/{job_id}")[0] == 200
+        assert not list(tmp_path.glob("data-*/*.damaged-*"))
+
+
+def test_a_node_with_a_slow_disk_outlives_a_change(tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(SLOW_FSYNC)
+    with Machines(tmp_path, cluster=Cluster(workers=1, partitions=4)) as m:
+        m.start("n1", "n2", file=m.file(NODES))
+        m.start("n3", env={"PYTHONPATH": str(tmp_path)})
+        m.wait_ready(*NODES)
+        (tmp_path / "slow").touch()
+        change_to(m, [*NODES, "n4"], "n1")
+        assert within(30, lambda: read_identity(m.folder("n3")).current.version == 4)
+        assert m.alive("n3") and "cannot be saved" not in m.log("n3")
+
+
+def test_a_node_whose_disk_takes_no_writes_outlives_a_change_and_saves_it_later(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        pid, unlimited = m.children["n3"].pid, resource.RLIM_INFINITY
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, unlimited))
+        m.submit("n1")
+        change_to(m, [*NODES, "n4"], "n1")
+        time.sleep(2)
+        assert m.alive("n3") and read_identity(m.folder("n3")).current.version == 0
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+        assert within(30, lambda: read_identity(m.folder("n3")).current.version == 4)

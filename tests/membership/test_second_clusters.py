@@ -1,0 +1,182 @@
+"""Nothing forms or leads a second cluster beside the one that has the jobs."""
+
+import re
+import shutil
+import time
+
+import pytest
+from support.machines import Machines, machines_in
+from support.reconfiguring import change_to, statuses, why_unready
+from support.waiting import repeating, within
+
+from keelhaul.config.schema import Cluster
+
+NODES = ["n1", "n2", "n3"]
+
+
+def lose_disk(m, *machines):
+    m.kill(*machines)
+    for machine in machines:
+        shutil.rmtree(m.folder(machine))
+
+
+def test_an_emptied_first_node_with_its_old_file_joins_its_cluster(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        change_to(m, NODES, "n1")
+        jobs = m.completed("n2", 10)
+        lose_disk(m, "n1")
+        m.start("n1")
+        m.wait_ready("n1")
+        assert statuses(m, "n1", jobs) == {200}
+        assert m.submit("n1", "job-0", "job-0") == jobs["job-0"]["id"]
+
+
+def test_a_lone_cluster_that_formed_unheard_stops_serving_when_the_first_calls(tmp_path):
+    with machines_in(tmp_path, 1, cluster=Cluster(workers=2)) as m:
+        change_to(m, NODES, "n1")
+        jobs = m.completed("n2", 10)
+        m.pause("n2", "n3")
+        lose_disk(m, "n1")
+        m.start("n1")
+        m.wait_ready("n1")
+
+        m.resume("n2", "n3")
+        assert within(20, lambda: "Another cluster calls n1" in why_unready(m, "n1"))
+        assert within(2, lambda: statuses(m, "n1", jobs) == {503})
+        assert {m.post("n1")[0] for _ in range(10)} == {503}
+        assert m.stop("n1") == [0]
+        with repeating(lambda: statuses(m, "n1", jobs)) as reads:
+            m.start("n1")
+            assert within(30, lambda: "Another cluster calls n1" in why_unready(m, "n1"))
+        assert set().union(*(seen for *_, seen in reads)) <= {0, 503}
+
+        lose_disk(m, "n1")
+        m.start("n1")
+        m.wait_ready("n1")
+        assert statuses(m, "n1", jobs) == {200}
+
+
+def test_one_stray_machine_raises_a_warning_and_half_its_cluster_stops_the_node(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        m.kill(*NODES)
+        new = m.file({"n1": "n1", "n2": "second", "n3": "third"}, "new")
+        shutil.rmtree(m.folder("n1"))
+        for name, machine in ("n1", "n1"), ("n2", "second"), ("n3", "third"):
+            m.start(machine, name=name, file=new)
+        m.wait_ready("n1", "second", "third")
+
+        m.start("n2")
+        assert within(30, lambda: "Another cluster calls n1" in str(m.warnings("second")))
+        m.completed("n1", 3)
+        m.start("n3")
+        assert within(30, lambda: "serves nothing" in why_unready(m, "n1"))
+        m.kill("n2", "n3")
+        m.wait_ready("n1")
+
+
+def test_founders_hear_the_cluster_that_one_of_them_belonged_to(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        jobs = m.completed("n1", 5)
+        lose_disk(m, "n3")
+        new = m.file(["a", "b", "n3"], "new")
+        m.start("a", "b", file=new)
+        assert within(60, lambda: "for n3, to form" in why_unready(m, "a"))
+        m.start("n3", file=new)
+        m.wait_ready("n3")
+        assert statuses(m, "n3", jobs) == {200}
+        assert not m.is_ready("a") and not m.is_ready("b")
+
+
+def test_a_disk_from_before_growth_waits_for_the_nodes_of_its_file(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.stop("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.start("n1")
+        m.wait_ready("n1")
+        grown = change_to(m, NODES, "n1")
+        jobs = m.completed("n2", 1)
+
+        lose_disk(m, "n1")
+        (tmp_path / "older").rename(m.folder("n1"))
+        m.pause("n2", "n3")
+        m.start("n1", file=grown)
+        with repeating(lambda: statuses(m, "n1", jobs) | {m.post("n1")[0]}, pause_s=0.1) as asked:
+            assert within(60, lambda: "one of n2, n3 to say who votes" in why_unready(m, "n1"))
+            time.sleep(8)
+        assert set().union(*(seen for *_, seen in asked)) <= {0, 503}
+
+        m.resume("n2", "n3")
+        m.wait_ready(*NODES)
+        assert statuses(m, "n1", jobs) == {200}
+
+
+def test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        jobs = m.completed("n1", 1)
+        m.stop("n1")
+        m.start("n1", "n2", file=m.file(NODES, "grown"))
+        m.wait_ready("n1")
+        assert statuses(m, "n1", jobs) == {200}
+
+
+def test_with_every_mount_missing_a_cluster_id_forbids_forming(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        jobs = m.completed("n1", 3)
+        (cluster_id,) = set(re.findall(r'formed a new cluster.*"([0-9a-f]{32})"', m.log("n2")))
+        assert m.stop(*NODES) == [0, 0, 0]
+        m.file(NODES, cluster=Cluster(workers=1, id=cluster_id))
+        for node in NODES:
+            m.start(node, data=tmp_path / f"mount-point-{node}")
+        assert within(60, lambda: all("cluster.id" in why_unready(m, node) for node in NODES))
+        time.sleep(2)
+        assert statuses(m, "n1", jobs) == {503}
+
+        m.kill("n1", "n2")
+        m.start("n1", "n2")
+        m.kill("n3")
+        m.start("n3")
+        m.wait_ready(*NODES)
+        assert statuses(m, "n1", jobs) == {200}
+        m.kill("n3")
+        m.start("n3", file=m.file(NODES, "other", cluster=Cluster(workers=1, id="0" * 32)))
+        assert m.children["n3"].wait(60) == 1
+        assert f"belongs to {cluster_id}" in m.log("n3")
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_no_cluster_forms_on_folders_that_hold_something(tmp_path, count):
+    with machines_in(tmp_path, count) as m:
+        m.kill(*m.founders)
+        for node in m.founders:
+            moved = m.folder(node).rename(tmp_path / "old-disk")
+            m.folder(node).mkdir()
+            moved.rename(m.folder(node) / "old-disk")
+        m.start(*m.founders)
+        for node in m.founders:
+            assert m.children[node].wait(60) == 1
+            assert "it holds old-disk" in m.log(node)
+            assert [path.name for path in m.folder(node).iterdir()] == ["old-disk"]
+
+
+@pytest.mark.parametrize("place", [".", "old/n1"])
+def test_up_forms_no_cluster_beside_a_misplaced_folder(tmp_path, place):
+    with Machines(tmp_path) as m:
+        (tmp_path / "data" / place).mkdir(parents=True)
+        (tmp_path / "data" / place / "identity").touch()
+        refused = m.run("up", "--config", m.file(["n1"]), "--data", tmp_path / "data")
+        assert (refused.returncode, "is a node's folder" in refused.stderr) == (1, True)
+
+
+def test_a_new_mount_counts_as_empty_and_a_start_deletes_nothing_of_others(tmp_path):
+    with Machines(tmp_path) as m:
+        (m.folder("n1") / "lost+found").mkdir(parents=True)
+        m.start("n1", file=m.file(["n1"]))
+        m.wait_ready("n1")
+        m.kill("n1")
+        (m.folder("n1") / "split-2").mkdir()
+        theirs = [m.folder("n1") / name for name in ("split-train.jsonl", "split-1", "split-2/a")]
+        for path in theirs:
+            path.write_text("A user's own.")
+        m.start("n1")
+        m.wait_ready("n1")
+        assert all(path.exists() for path in theirs)
