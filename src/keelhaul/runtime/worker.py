@@ -35,6 +35,7 @@ from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Re
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
+from keelhaul.runtime.learning import exchange_ids
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.telemetry.alerts import Alert
@@ -98,6 +99,8 @@ class Worker:
             for executor in self.executors.values():
                 tasks.create_task(executor.run())
             tasks.create_task(self._measure_load())
+            if not self._profile.is_runner and 0 not in self.kept:
+                tasks.create_task(exchange_ids(self.model_ids, partial(self.ask, 0)))
             for uplink in self.uplinks.values():
                 tasks.create_task(uplink.mesh.dial())
             if self._profile.worker == 0:
