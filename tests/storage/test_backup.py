@@ -3,14 +3,22 @@ import sys
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 from support.archive_rows import all_rows, deletion_row, job_row
-from support.disk_faults import files_limited_to, flip_bit
+from support.disk_faults import PAGE, files_limited_to, flip_bit, overwrite
+from support.releases import release
 
 from keelhaul.cli import main
+from keelhaul.consensus.membership import Member
+from keelhaul.consensus.membership_log import as_record
+from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Extend, Transfer
 from keelhaul.consensus.replay import founding_batch
 from keelhaul.jobs.coverage import RowRange
+from keelhaul.jobs.ledger import LedgerImage
+from keelhaul.jobs.records import Entry
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
@@ -123,6 +131,102 @@ def test_a_spoiled_backup_restores_nothing(backup, tmp_path, name, spoil):
     result = keelhaul("restore", "--from", backup, "--data", tmp_path / "restored")
     assert result.exit_code == 1 and name in result.output
     assert names_in(tmp_path / "restored") == set()
+
+
+def append_batch(worker, *changes, serial=(1, 1), last_index=0):
+    durable = DurableState(False, False, serial, {}, {}, [1], [min(last_index, 1)], [last_index])
+    with closing(WriteAheadLog(worker / "log")) as log:
+        list(log.replay())
+        log.append(msgspec.msgpack.encode(Batch(list(changes), durable, [last_index], [0.0], "")))
+
+
+def forget_the_log(data):
+    files.remove(data / "worker-1" / "log")
+    append_batch(data / "worker-1", serial=NO_SERIAL)
+
+
+def skip_ahead(data):
+    checkpoint = Transfer(0, 70, 1, 0.0, [], LedgerImage({}, [], 70, -1.0, 0.0))
+    append_batch(data / "worker-1", checkpoint, last_index=70)
+
+
+def begin_a_change(data):
+    change = IDENTITY.founding.with_learners([Member("a"), Member("b")])
+    append_batch(data / "worker-1", Extend(0, 0, [Entry(1, 0.0, as_record(change))]), last_index=1)
+
+
+def zero_an_index(data):
+    folder = data / "worker-1" / "archive"
+    with closing(Archive(folder)) as archive:
+        sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'by_time'"
+        ((page,),) = archive._database.query(sql)
+        # A later commit, since SQLite's log still has the pages of the last.
+        archive.store([RowRange(0, [], 51, after=50)])
+    overwrite(folder / "catalog.sqlite", (page - 1) * PAGE, bytes(PAGE))
+
+
+UNFIT = [
+    (forget_the_log, "not yet recovered"),
+    (skip_ahead, "had yet to copy ended jobs"),
+    (begin_a_change, "change of membership"),
+    (zero_an_index, "has lost a write"),
+]
+
+
+@pytest.mark.parametrize(("spoil", "cause"), UNFIT)
+def test_a_copy_that_could_not_be_restored_is_no_backup(data, tmp_path, spoil, cause):
+    spoil(data)
+    result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert result.exit_code == 1 and cause in result.output
+    assert names_in(tmp_path / "backup") == set()
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(("spoil", "cause"), UNFIT)
+def test_restore_names_such_a_backup_of_an_earlier_release(
+    data, tmp_path, monkeypatch, spoil, cause
+):
+    spoil(data)
+    # That release checks only the frames of these files.
+    monkeypatch.setattr(files, "FORMAT_VERSION", 2)
+    for folder in data.glob("worker-*"):
+        (folder / "learned").unlink()
+        progress = folder / "archive" / "progress"
+        files.write_atomically(progress, progress.read_bytes()[12:21])
+        manifest = folder / "log" / "manifest"
+        files.write_atomically(manifest, manifest.read_bytes()[12:-8])
+    replace(IDENTITY, format=2).save(data)
+    monkeypatch.undo()
+    backup = tmp_path / "backup"
+    subprocess.run([*release("0.4.0"), "backup", "--data", data, "--to", backup], check=True)
+    result = keelhaul("restore", "--from", backup, "--data", tmp_path / "restored")
+    assert result.exit_code == 1 and cause in result.output
+    assert names_in(tmp_path / "restored") == set()
+
+
+def test_a_change_that_begins_during_a_backup_is_noticed(data, tmp_path, monkeypatch):
+    def copy_log_as_a_change_begins(source, target):
+        copy_log(source, target)
+        if source.parent.name == "worker-0":
+            begin_a_change(data)
+
+    monkeypatch.setattr("keelhaul.storage.backup.copy_log", copy_log_as_a_change_begins)
+    result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert result.exit_code == 1 and "change of membership" in result.output
+
+
+def test_a_log_is_copied_again_if_its_archive_has_moved_on(data, tmp_path, monkeypatch):
+    def copy_log_as_a_job_ends(source, target):
+        copy_log(source, target)
+        with closing(Archive(source.parent / "archive")) as archive:
+            if archive.archived()[0].through == 50:
+                append_batch(source.parent)
+                archive.store([RowRange(0, [job_row(0, 51)], 51, after=50)])
+
+    monkeypatch.setattr("keelhaul.storage.backup.copy_log", copy_log_as_a_job_ends)
+    back_up(data, tmp_path / "backup")
+    records, rows = read_worker(tmp_path / "backup" / "worker-0")
+    assert (len(records), len(rows)) == (2, 51)
 
 
 def test_neither_command_writes_into_a_folder_with_files(data, backup):

@@ -1,0 +1,161 @@
+"""Real nodes whose archives hold wrong bytes."""
+
+import shutil
+
+import pytest
+from support.disk_faults import PAGE, WornDisk, flip_bit, overwrite
+from support.machines import Machines, job, machines_in
+from support.stored_jobs import (
+    archive_of,
+    compact_logs,
+    feed,
+    files_holding,
+    only_archived,
+    patiently,
+    place_of,
+    statuses,
+)
+from support.waiting import within
+
+THREE = ["n1", "n2", "n3"]
+
+
+def reconfigure(machines, nodes):
+    file = machines.file(nodes, "changed")
+    return machines.run("reconfigure", "--config", file, "--url", machines.url("n1"))
+
+
+def test_on_a_lone_node_a_damaged_job_is_named_and_can_be_deleted(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        jobs = only_archived(machines, ["n1"], 5, tags=["all"])
+        damaged = jobs.pop("job-0")["id"]
+        rows, at = place_of(machines, "n1", damaged)
+        flip_bit(rows, at)
+        for path in f"/v1/jobs/{damaged}", "/v1/ended":
+            status, reply = machines.call("n1", path)
+            assert status == 503 and damaged in reply["detail"]
+        assert machines.post("n1", "job-0", "job-0", tags=["all"])[0] == 503
+        made = machines.run("backup", "--data", machines.folder("n1"), "--to", tmp_path / "copy")
+        assert made.returncode == 1 and damaged in made.stderr
+
+        assert machines.call("n1", f"/v1/jobs/{damaged}", method="DELETE")[0] == 204
+        assert sorted(feed(machines, "n1")) == sorted(each["id"] for each in jobs.values())
+        assert within(10, lambda: damaged[1:].encode() not in rows.read_bytes())
+
+
+@pytest.mark.parametrize("fault", ["checksum", pytest.param("EIO", marks=pytest.mark.heavy)])
+def test_a_lone_node_with_a_damaged_job_can_grow(tmp_path, fault):
+    disk = WornDisk(tmp_path)
+    with Machines(tmp_path) as machines:
+        machines.start("n1", file=machines.file(["n1"]), env=disk.env)
+        machines.wait_ready("n1")
+        jobs = only_archived(machines, ["n1"], 10)
+        damaged = jobs.pop("job-3")
+        rows, at = place_of(machines, "n1", damaged["id"])
+        flip_bit(rows, at) if fault == "checksum" else disk.fail_reads(rows, start=at, end=at + 1)
+        machines.start("n2", "n3", file=machines.file(THREE, "changed"))
+        assert (change := reconfigure(machines, THREE)).returncode == 0, change.stderr
+        assert statuses(machines, "n2", jobs) == {200}
+        status, reply = machines.call("n2", f"/v1/jobs/{damaged['id']}")
+        assert status == 503 and damaged["id"] in reply["detail"]
+        # The first node can read it after all.
+        flip_bit(rows, at) if fault == "checksum" else disk.recover()
+        assert patiently(machines, "n2", f"/v1/jobs/{damaged['id']}") == (200, damaged)
+        assert len(feed(machines, "n3")) == 10
+
+
+@pytest.mark.parametrize("name", ["rows/000000000001.rows", "catalog.sqlite"])
+def test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job(tmp_path, name):
+    with machines_in(tmp_path, 3) as machines:
+        jobs = only_archived(machines, THREE, 10)
+        path = archive_of(machines, "n1") / name
+        at = path.read_bytes().index(jobs["job-0"]["id"].encode())
+        overwrite(path, at - at % PAGE, bytes(PAGE))
+        assert (change := reconfigure(machines, ["n1"])).returncode == 0, change.stderr
+        machines.kill("n2", "n3")
+        assert statuses(machines, "n1", jobs) == {200}
+
+
+def test_one_of_two_nodes_copies_a_damaged_catalog_from_the_other(tmp_path):
+    with machines_in(tmp_path, 2) as machines:
+        jobs = only_archived(machines, ["n1", "n2"], 10)
+        catalog = archive_of(machines, "n1") / "catalog.sqlite"
+        inode = catalog.stat().st_ino
+        flip_bit(catalog, catalog.read_bytes().index(jobs["job-0"]["id"].encode()))
+        assert within(30, lambda: "copying it again" in machines.log("n1"))
+        assert statuses(machines, "n1", jobs) == {200}
+        for node in "n1", "n2":
+            assert patiently(machines, node, "/v1/jobs", job(), key=node)[0] in (200, 202)
+        assert catalog.stat().st_ino != inode
+
+
+def with_a_lost_write(machines, nodes):
+    """Jobs, and a function that puts back the catalog's page as it was before them."""
+    catalog = archive_of(machines, "n1") / "catalog.sqlite"
+    earlier = machines.completed("n1", 3, "earlier")
+    assert within(30, lambda: earlier["earlier-2"]["id"].encode() in catalog.read_bytes())
+    before = catalog.read_bytes()
+    jobs = only_archived(machines, nodes, 5)
+    # This moves the log on, so the catalog gets later commits that touch other pages.
+    written = catalog.read_bytes()
+    machines.submit("n1", open=True)
+    assert within(30, lambda: catalog.read_bytes() != written)
+    at = catalog.read_bytes().index(jobs["job-0"]["id"].encode()) // PAGE * PAGE
+    return earlier, jobs, lambda: overwrite(catalog, at, before[at : at + PAGE])
+
+
+@pytest.mark.parametrize("while_running", [False, True])
+def test_a_lost_write_to_one_catalog_of_three_loses_no_job(tmp_path, while_running):
+    with machines_in(tmp_path, 3) as machines:
+        _, jobs, lose_the_write = with_a_lost_write(machines, THREE)
+        if while_running:
+            lose_the_write()
+        else:
+            machines.kill(*THREE)
+            lose_the_write()
+            machines.start(*THREE)
+        assert within(30, lambda: "has lost a write" in machines.log("n1"))
+        machines.wait_ready(*THREE)
+        assert statuses(machines, "n1", jobs) == {200}
+        assert {each["id"] for each in jobs.values()} <= set(feed(machines, "n1"))
+        assert all(machines.submit("n1", key, key) == each["id"] for key, each in jobs.items())
+
+
+def test_a_lone_node_that_lost_a_write_waits_and_then_keeps_what_it_can_read(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        earlier, _, lose_the_write = with_a_lost_write(machines, ["n1"])
+        machines.kill("n1")
+        lose_the_write()
+        machines.start("n1")
+        assert within(30, lambda: not machines.alive("n1"))
+        assert "has lost a write" in machines.log("n1")
+        machines.start("n1", vouch=True)
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", earlier) == {200}
+
+
+def test_a_deletion_takes_the_text_out_of_a_lone_nodes_damaged_archive_too(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        jobs = only_archived(machines, ["n1"], 3)
+        compact_logs(machines, ["n1"])
+        machines.kill("n1")
+        flip_bit(archive_of(machines, "n1") / "progress", 13)
+        machines.start("n1", vouch=True)
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}
+        doomed = jobs["job-0"]["id"]
+        assert len(files_holding(machines.folder("n1"), doomed)) == 2
+        assert machines.call("n1", f"/v1/jobs/{doomed}", method="DELETE")[0] == 204
+        assert within(10, lambda: not files_holding(machines.folder("n1"), doomed))
+
+
+def test_a_lone_node_that_has_lost_its_archive_gives_no_backup(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        place_of(machines, "n1", machines.completed("n1", 1)["job-0"]["id"])
+        compact_logs(machines, ["n1"])
+        machines.kill("n1")
+        shutil.rmtree(archive_of(machines, "n1"))
+        machines.start("n1")
+        assert within(30, lambda: not machines.alive("n1"))
+        made = machines.run("backup", "--data", machines.folder("n1"), "--to", tmp_path / "copy")
+        assert made.returncode == 1 and "lacks" in made.stderr

@@ -1,0 +1,190 @@
+"""Real nodes whose disks give EIO, for a moment or for good."""
+
+from contextlib import contextmanager
+
+import pytest
+from support.disk_faults import PAGE, WornDisk
+from support.machines import Machines, job
+from support.stored_jobs import (
+    archive_of,
+    compact_logs,
+    feed,
+    files_holding,
+    only_archived,
+    patiently,
+    place_of,
+    statuses,
+)
+from support.waiting import within
+
+THREE = ["n1", "n2", "n3"]
+
+
+@contextmanager
+def worn(folder, nodes):
+    disk = WornDisk(folder)
+    with Machines(folder) as machines:
+        machines.start(*nodes, file=machines.file(nodes), env=disk.env)
+        machines.wait_ready(*nodes)
+        yield machines, disk
+
+
+def archived_and_unfinished(machines):
+    jobs = only_archived(machines, THREE, 3)
+    compact_logs(machines, THREE)
+    return jobs | {"open": {"id": machines.submit("n1", open=True)}}
+
+
+def catalogs(machines):
+    return [archive_of(machines, node) / "catalog.sqlite" for node in THREE]
+
+
+def all_logged(machines, nodes, words):
+    return within(30, lambda: all(words in machines.log(node) for node in nodes))
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_no_job_is_lost_if_no_catalog_can_be_read_as_the_nodes_start(tmp_path, restart):
+    with worn(tmp_path, THREE) as (machines, disk):
+        jobs = archived_and_unfinished(machines)
+        machines.kill(*THREE)
+        disk.fail_reads(*catalogs(machines), start=PAGE)
+        machines.start(*THREE, env=disk.env)
+        assert all_logged(machines, THREE, "is set aside")
+        disk.recover()
+        if restart:
+            machines.kill(*THREE)
+            machines.start(*THREE)
+        machines.wait_ready(*THREE)
+        assert [statuses(machines, node, jobs) for node in THREE] == [{200}] * 3
+        assert within(20, lambda: not list(tmp_path.glob("data-*/*/*.damaged-*")))
+
+
+def test_a_moment_of_failed_reads_makes_no_running_node_give_up_its_archive(tmp_path):
+    with worn(tmp_path, THREE) as (machines, disk):
+        jobs = archived_and_unfinished(machines)
+        before = [path.stat().st_ino for path in catalogs(machines)]
+        # A commit empties SQLite's caches, so the next list reads the disk.
+        last = machines.completed("n1", 1, "last")["last-0"]
+        for node in THREE:
+            place_of(machines, node, last["id"])
+        disk.fail_reads(*catalogs(machines), start=PAGE)
+        for node in THREE:
+            machines.call(node, "/v1/jobs")
+        machines.pause(*THREE)
+        disk.recover()
+        machines.resume(*THREE)
+        assert not within(6, lambda: any(tmp_path.glob("data-*/*/*.damaged-*")))
+        assert [path.stat().st_ino for path in catalogs(machines)] == before
+        assert statuses(machines, "n1", jobs) == {200}
+
+
+def test_nodes_that_all_give_up_their_archives_take_them_back(tmp_path):
+    with worn(tmp_path, THREE) as (machines, disk):
+        jobs = archived_and_unfinished(machines)
+        disk.fail_reads(*catalogs(machines), start=PAGE)
+        assert within(30, lambda: any(tmp_path.glob("data-*/*/archive.damaged-*")))
+        disk.recover()
+        machines.wait_ready(*THREE)
+        assert [statuses(machines, node, jobs) for node in THREE] == [{200}] * 3
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("nodes", [["n1"], THREE], ids=len)
+def test_logs_that_could_not_be_read_are_put_back(tmp_path, nodes, restart):
+    with worn(tmp_path, nodes) as (machines, disk):
+        jobs = {"open": {"id": machines.submit("n1", open=True)}}
+        machines.kill(*nodes)
+        disk.fail_reads(*tmp_path.glob("data-*/worker-0/log/manifest"))
+        machines.start(*nodes, env=disk.env)
+        assert all_logged(machines, nodes, "the log cannot be read")
+        if restart:
+            machines.kill(*nodes)
+        disk.recover()
+        if restart:
+            machines.start(*nodes)
+        machines.wait_ready(*nodes)
+        assert statuses(machines, "n1", jobs) == {200}
+
+
+@pytest.mark.parametrize(
+    ("nodes", "pattern"),
+    [
+        (["n1"], "learned"),
+        (THREE, "log/*.segment"),
+        (THREE, "log/manifest"),
+        (THREE, "archive/progress"),
+    ],
+)
+def test_a_node_starts_despite_one_bad_sector(tmp_path, nodes, pattern):
+    with worn(tmp_path, nodes) as (machines, disk):
+        jobs = machines.completed("n1", 1)
+        machines.stop("n1")
+        worker = machines.folder("n1") / "worker-0"
+        disk.fail_reads(min(worker.glob(pattern)), end=512)
+        machines.start("n1", env=disk.env)
+        machines.wait_ready("n1", timeout_s=20)
+        assert statuses(machines, "n1", jobs) == {200}
+        assert within(20, lambda: not [*worker.glob("*.damaged-*"), *worker.glob("*.unread")])
+
+
+def test_a_lone_node_that_is_vouched_for_keeps_its_log_up_to_a_bad_sector(tmp_path):
+    with worn(tmp_path, ["n1"]) as (machines, disk):
+        jobs = {"open": {"id": machines.submit("n1", open=True)}}
+        later = machines.submit("n1", open=True)
+        machines.kill("n1")
+        segment = min(machines.folder("n1").glob("worker-0/log/*.segment"))
+        at = segment.read_bytes().index(later.encode())
+        disk.fail_reads(segment, start=at, end=at + 1)
+        machines.start("n1", vouch=True, env=disk.env)
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}
+
+
+@pytest.mark.parametrize("writes_too", [False, True])
+def test_a_bad_sector_on_the_leader_costs_no_request(tmp_path, writes_too):
+    with worn(tmp_path, THREE) as (machines, disk):
+        ((key, ended),) = only_archived(machines, THREE, 1).items()
+        leader = machines.leader()
+        other = next(node for node in THREE if node != leader)
+        rows, _ = place_of(machines, leader, ended["id"])
+        disk.fail_reads(rows, end=512, writes_too=writes_too)
+        path = f"/v1/jobs/{ended['id']}"
+        assert machines.call(leader, path) == (200, ended)
+        assert feed(machines, leader) == [ended["id"]]
+        assert patiently(machines, other, "/v1/jobs", job(key), key=key)[1]["id"] == ended["id"]
+        assert patiently(machines, other, f"{path}/feedback", {"correct": True})[0] == 204
+        assert patiently(machines, other, path, method="DELETE")[0] == 204
+        assert len(machines.completed(leader, 1, "later")) == 1
+        disk.recover()
+        assert within(20, lambda: not files_holding(machines.folder(leader), ended["id"]))
+
+
+def test_commits_that_fail_again_and_again_take_no_more_room(tmp_path):
+    with worn(tmp_path, THREE) as (machines, disk):
+        place_of(machines, "n3", machines.completed("n1", 1)["job-0"]["id"])
+        disk.fail_syncs(archive_of(machines, "n3") / "catalog.sqlite-wal")
+        machines.completed("n1", 20, "more")
+        assert all_logged(machines, ["n3"], "the archive failed")
+        rows = {node: archive_of(machines, node) / "rows" / f"{1:012}.rows" for node in THREE}
+        assert not within(8, lambda: rows["n3"].stat().st_size > 2 * rows["n1"].stat().st_size)
+        disk.recover()
+        last = machines.completed("n1", 1, "last")["last-0"]
+        assert len({place_of(machines, node, last["id"])[1] for node in THREE}) == 1
+
+
+def test_a_node_whose_disk_hangs_is_named(tmp_path):
+    disk = WornDisk(tmp_path)
+    with Machines(tmp_path) as machines:
+        machines.start("n1", "n2", file=machines.file(THREE))
+        machines.start("n3", env=disk.env)
+        machines.wait_ready(*THREE)
+        disk.hang()
+        machines.submit("n1")
+
+        def is_named():
+            return any("n3" in each and "has not ended" in each for each in machines.warnings("n1"))
+
+        assert within(40, is_named), machines.warnings("n1")
+        disk.recover()
+        assert within(20, lambda: not is_named())

@@ -1,0 +1,114 @@
+"""A page of the catalog that is valid but out of date never changes an answer."""
+
+import shutil
+from contextlib import closing, suppress
+
+import pytest
+from support.archive_rows import all_rows, job_row
+from support.disk_faults import PAGE, flip_bit, overwrite
+
+from keelhaul.jobs.coverage import RowRange
+from keelhaul.storage.archive import Archive, database, index_buffer, page_hashes, writer
+from keelhaul.storage.archive.copying import copy_archive
+from keelhaul.storage.archive.remains import open_remains
+from keelhaul.storage.errors import Damaged, StalePage
+
+ROWS = [job_row(0, index + 1) for index in range(400)]
+CATALOG = "catalog.sqlite"
+
+
+@pytest.fixture
+def stale_pages(tmp_path, monkeypatch):
+    """By offset: what was there before the last rows, for each page that no later commit wrote."""
+    monkeypatch.setattr(index_buffer, "_ROWS_A_TURN", 1)
+    monkeypatch.setattr(writer, "CYCLE_ROWS", 256)
+    catalog = tmp_path / "archive" / CATALOG
+    with closing(Archive(catalog.parent)) as archive:
+        archive.store([RowRange(0, ROWS[:200], 200)])
+        before = catalog.read_bytes()
+        archive.store([RowRange(0, ROWS[200:], 400, after=200)])
+        after = catalog.read_bytes()
+        archive.store([RowRange(0, [], 401, after=400)])
+    pages = {
+        at: before[at : at + PAGE].ljust(PAGE, b"\0")
+        for at in range(0, len(after), PAGE)
+        if before[at : at + PAGE] != after[at : at + PAGE] == catalog.read_bytes()[at : at + PAGE]
+    }
+    assert len(pages) > 10
+    return pages
+
+
+def copies(tmp_path, stale_pages):
+    for at, content in stale_pages.items():
+        folder = shutil.copytree(tmp_path / "archive", tmp_path / f"copy-{at}")
+        yield folder, lambda f=folder, at=at, content=content: overwrite(f / CATALOG, at, content)
+
+
+def test_a_start_finds_any_such_page(tmp_path, stale_pages):
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        lose_the_write()
+        with pytest.raises(StalePage):
+            Archive(folder)
+
+
+def test_a_backup_finds_any_such_page(tmp_path, stale_pages):
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        lose_the_write()
+        with pytest.raises(Damaged):
+            copy_archive(folder, folder.with_suffix(".backup"))
+
+
+def test_a_scrub_finds_any_such_page_and_stops_all_reads(tmp_path, stale_pages):
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        with closing(Archive(folder)) as archive:
+            archive.scrub()
+            lose_the_write()
+            for call in archive.scrub, lambda: archive.find(ROWS[0].key_hash):
+                with pytest.raises(StalePage):
+                    call()
+
+
+def test_writing_over_such_a_page_does_not_hide_it(tmp_path, stale_pages):
+    more = [job_row(0, index) for index in range(402, 700)]
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        with closing(Archive(folder)) as archive:
+            lose_the_write()
+            with suppress(Damaged):
+                archive.store([RowRange(0, more, 700, after=401)])
+        with pytest.raises(StalePage):
+            Archive(folder)
+
+
+def test_a_commit_that_was_never_reported_is_no_lost_write(tmp_path, stale_pages, monkeypatch):
+    with closing(Archive(tmp_path / "archive")) as archive, monkeypatch.context() as patch:
+        patch.setattr(database.Database, "settle", lambda _: None)
+        for index in 402, 403:
+            archive.store([RowRange(0, [job_row(0, index)], index, after=index - 1)])
+    assert copy_archive(tmp_path / "archive", tmp_path / "backup") == 402
+    with closing(Archive(tmp_path / "archive")) as archive:
+        archive.scrub()
+        assert len(all_rows(archive, 0)) == 402
+    Archive(tmp_path / "archive").close()
+
+
+def test_a_catalog_of_many_chunks_is_scrubbed_whole(tmp_path, stale_pages, monkeypatch):
+    monkeypatch.setattr(page_hashes, "_CHUNK_PAGES", 4)
+    monkeypatch.setattr("keelhaul.storage.archive.archive.SCRUBBED_BYTES", 4 * PAGE)
+    with closing(Archive(tmp_path / "archive")) as archive, pytest.raises(StalePage):
+        overwrite(tmp_path / "archive" / CATALOG, *max(stale_pages.items()))
+        for _ in range(archive.scrubs_in_all):
+            archive.scrub()
+
+
+def test_a_page_that_fails_its_checksum_costs_only_the_rows_in_it(tmp_path, stale_pages):
+    catalog = tmp_path / "archive" / CATALOG
+    content = catalog.read_bytes()
+    at = content.index(b"job_0-150tenant")
+    page = content[at - at % PAGE :][:PAGE]
+    flip_bit(catalog, at)
+    with open_remains(catalog.parent, checked=True) as remains:
+        runs = list(remains.all_that_is_left(0, 0, 401))
+    assert [run.after for run in runs] == [0, *(run.through for run in runs[:-1])]
+    missing = set(ROWS) - {row for run in runs for row in run.rows}
+    assert ROWS[149] in missing
+    assert len([row for row in missing if f"{row.job_id}tenant".encode() not in page]) <= 3
