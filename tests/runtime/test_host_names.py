@@ -8,7 +8,7 @@ from support.machines import Machines
 from support.preload import compiled
 from support.waiting import within
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Cluster, Key, Model
 
 NODES = ["n1", "n2", "n3"]
 
@@ -34,7 +34,9 @@ def by_name(server, name):
 
 @pytest.mark.heavy
 def test_a_dead_nodes_silent_name_holds_up_neither_peers_nor_servers(tmp_path):
-    with Machines(tmp_path) as m:
+    cluster = Cluster("a-secret-of-enough-length", workers=1)
+    with Machines(tmp_path, cluster=cluster, keys=(Key("operator"),)) as m:
+        m.token = "operator"
         resolver, hosts = Resolver(tmp_path), {node: m.host(node) for node in NODES}
         resolver.answer(**hosts, server="127.0.0.1")
         file = m.file(NODES, models=(Model("only", (by_name(m.servers["only"], "server"),)),))
