@@ -124,3 +124,27 @@ def test_a_node_whose_disk_takes_no_writes_outlives_a_change_and_saves_it_later(
         assert m.alive("n3") and read_identity(m.folder("n3")).current.version == 0
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
         assert within(30, lambda: read_identity(m.folder("n3")).current.version == 4)
+
+
+def test_a_reload_corrects_the_nodes_of_a_cluster_that_has_not_formed(tmp_path):
+    with Machines(tmp_path) as m:
+        m.start("n1", "n2", file=m.file({"n1": "n1", "n2": "n2", "misspelt": "n3"}))
+        assert within(60, lambda: all("misspelt" in why_unready(m, n) for n in ("n1", "n2")))
+        m.file(NODES)
+        m.reload("n1", "n2")
+        m.start("n3")
+        m.wait_ready(*NODES)
+
+
+def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        m.kill("n3")
+        change_to(m, ["n1", "n2"], "n1")
+        assert m.stop("n1", "n2") == [0, 0]
+        for node in "n1", "n2":
+            done = m.run("repartition", "--data", m.folder(node), "--partitions", 2)
+            assert done.returncode == 0, done.stderr
+        m.start("n1", "n2", file=tmp_path / "new.toml")
+        m.start("n3")
+        assert m.children["n3"].wait(60) == 0
+        assert "was removed" in m.log("n3")

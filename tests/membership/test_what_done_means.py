@@ -129,3 +129,20 @@ def test_chats_and_waits_finish_at_a_node_that_is_removed(tmp_path, cluster):
         assert not any(caller.done() for caller in callers)
         assert [caller.result() for caller in callers] == ["answered"] * 12
         assert m.children["n3"].wait(35) == 0
+
+
+def test_the_same_command_ends_well_after_the_node_that_it_asks_has_been_removed(tmp_path):
+    with machines_in(tmp_path, 2) as m:
+        file = change_to(m, ["n1"], "n2")
+        assert m.children["n2"].wait(35) == 0
+        again = m.run("reconfigure", "--config", file, "--url", m.url("n2"), "--patience", 1)
+        assert (again.returncode, again.stdout) == (0, "Done. The nodes are n1.\n"), again.stderr
+
+
+def test_a_cluster_that_only_the_file_names_is_neither_changed_nor_called_done(tmp_path):
+    with machines_in(tmp_path, 2) as m:
+        for nodes in ["n1", "n2"], ["n1"]:
+            file = m.file(nodes, "new")
+            asked = m.run("reconfigure", "--config", file, "--url", m.url("gone"), "--patience", 1)
+            assert asked.returncode == 1 and "No node answered" in asked.stderr
+        assert voters(m, "n1") == ["n1", "n2"]

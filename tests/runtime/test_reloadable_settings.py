@@ -1,5 +1,7 @@
 import pytest
 from msgspec.structs import replace
+from support.machines import machines_in
+from support.waiting import within
 
 from keelhaul.config.error import ConfigError
 from keelhaul.config.schema import Cluster, Config, Key, Model, Node
@@ -32,3 +34,18 @@ def test_what_needs_a_restart_stays_as_it_was_and_is_named(caplog):
     assert taken.nodes == (RUNNING.nodes[0], LOOPBACK[1])
     assert taken.cluster == Cluster(secret="x" * 16)
     assert caplog.records[0].settings == ["api", "peer", "cluster.workers"]
+
+
+def test_a_reload_that_would_remove_the_last_key_is_refused_with_a_warning(tmp_path):
+    cluster = Cluster("a-secret-of-enough-length", workers=1)
+    with machines_in(tmp_path, 1, cluster=cluster, keys=(Key("operator"),)) as m:
+        m.token = "operator"
+        m.file(["n1"], keys=())
+        m.reload("n1")
+        assert within(10, lambda: "n1 refused its file" in str(m.warnings("n1")))
+        m.token = None
+        assert m.call("n1", "/v1/status")[0] == 401
+        m.token = "operator"
+        m.file(["n1"])
+        m.reload("n1")
+        assert within(10, lambda: "refused its file" not in str(m.warnings("n1")))

@@ -71,7 +71,7 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         # Nothing is written over the file yet, since it may read again.
         return replace(Identity.blank(name, config), orphaned=True)
     if saved is None or saved.layout is None:
-        return _wait_as(data, name, config, saved)
+        return wait_as(data, name, config, saved)
     if saved.name != name:
         raise CannotStart(f"{data} belongs to node {saved.name!r}, not {name!r}")
     check_settings(saved, config)
@@ -86,7 +86,8 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
     return opened
 
 
-def _wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Identity:
+def wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Identity:
+    """Saves and returns the identity with which a node waits for a cluster, under this file."""
     waiting = Identity.blank(name, config)
     if saved is not None:
         # Only a node that has run has an archive, so this one was copied in beside a blank file.

@@ -62,6 +62,8 @@ class Process(ABC):
         self._siblings = Siblings(first=profile.worker == 0)
         self._stop = asyncio.Event()
         self._starts_again = False
+        # Why the last reload was refused, if it was.
+        self._refusal = ""
         self._reload_wanted = asyncio.Event()
 
     @abstractmethod
@@ -204,7 +206,9 @@ class Process(ABC):
             settings = take_reloadable(self._settings, config, self._own)
         except (ConfigError, CannotStart, OSError) as error:
             _log.error("the new settings are refused", extra={"cause": str(error)})
+            self._refusal = str(error)
             return False
+        self._refusal = ""
         self._siblings.reload()
         # A model must not be left without servers meanwhile, but a slow name server must not hold
         # up the other settings for long either.
@@ -223,10 +227,21 @@ class Process(ABC):
                     _log.info("the servers changed", extra={"servers": counts})
                     self._configure(config)
             if self.service.worker is not None:
-                self.service.worker.alerts = [
-                    Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
-                    for model, cause in self._discovery.errors(self._settings).items()
-                ]
+                self.service.worker.alerts = self._alerts()
+
+    def _alerts(self) -> list[Alert]:
+        alerts = [
+            Alert("servers_unreadable", "ticket", f"{cause}.", (model,))
+            for model, cause in self._discovery.errors(self._settings).items()
+        ]
+        if self._refusal:
+            # If all refuse it, no settings differ, and a key that it revokes goes on working.
+            name = self._own.name
+            message = (
+                f"{name} refused its file, and keeps its old settings and keys: {self._refusal}."
+            )
+            alerts.append(Alert("reload_refused", "ticket", message, (name,)))
+        return alerts
 
     def _configure(self, config: Config) -> None:
         self.service.config = config

@@ -43,7 +43,10 @@ def take_reloadable(running: Config, read: Config, own: Node) -> Config:
     if waiting := [setting for setting, differs in changed.items() if differs]:
         _log.warning("these settings change only at a restart", extra={"settings": waiting})
     if node_names(read) != node_names(running):
-        _log.warning("the file lists other nodes; only `keelhaul reconfigure` changes who votes")
+        _log.warning(
+            "the file lists other nodes; once a cluster has formed, "
+            "only `keelhaul reconfigure` changes who votes"
+        )
     return taken
 
 
