@@ -70,7 +70,7 @@ def _run_chunk(chunk):
 @click.option("--first-seed", default=0)
 @click.option("--jobs", default=os.cpu_count(), help="Processes to run at once.")
 def run(batches, first_seed, jobs):
-    """Run COUNT schedules on SIZE nodes, for each [jobs:|changes:]SIZE:COUNT."""
+    """Run COUNT schedules on SIZE nodes, for each [WORKLOAD:]SIZE:COUNT."""
     chunks = [
         (workload, size, range(first_seed, first_seed + count)[start : start + _CHUNK])
         for workload, size, count in batches

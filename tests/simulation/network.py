@@ -1,4 +1,7 @@
-"""One FIFO connection for each ordered pair of nodes. It can be slow, stall or break."""
+"""One FIFO connection for each ordered pair of nodes. It can be late or narrow, stall or break."""
+
+import math
+from collections import deque
 
 import msgspec
 
@@ -8,18 +11,23 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Message).decode
 
 _REDIAL_S = 0.1
+# For whatever is not a replica's message.
+_OTHER_BYTES = 200
 
 
 class Link:
-    __slots__ = ("cuts", "delay_s", "free_at", "held", "sender", "stalls", "target")
-
     def __init__(self, sender, target):
         self.sender, self.target = sender, target
         # How many faults now drop, or hold back, what is sent.
         self.cuts = self.stalls = 0
-        self.delay_s = 0.0
+        # The first varies from message to message, and the second does not.
+        self.delay_s = self.lag_s = 0.0
         self.held = []
         self.free_at = 0.0
+        self.bytes_per_s = math.inf
+        # What waits for a narrow link. The first is on its way, and has been since that time.
+        self.queue = deque()
+        self.sending_since = math.inf
 
 
 class Network:
@@ -47,17 +55,49 @@ class Network:
         nodes, arguments = self._cluster.machines, (sender, message)
         for target in targets:
             if (process := nodes[target].process) is not None:
-                self.carry(sender, target, process.receive, arguments)
+                is_narrow = self.links[sender][target].bytes_per_s < math.inf
+                size = len(_encode(message)) if is_narrow else 0
+                self.carry(sender, target, process.receive, arguments, size)
 
-    def carry(self, sender, target, action, arguments):
+    def carry(self, sender, target, action, arguments, size=_OTHER_BYTES):
         """Run `action` when what is sent now would arrive, if it would."""
         link = self.links[sender][target]
+        if link.bytes_per_s == math.inf:
+            self._deliver(link, action, arguments)
+        elif not link.cuts:
+            link.queue.append((action, arguments, size))
+            if len(link.queue) == 1:
+                self._send_next(link)
+
+    def arriving(self, target, since):
+        """The nodes from which one message has been coming in, bit by bit, since that time."""
+        links = (links[target] for links in self.links)
+        return [link.sender for link in links if link.sending_since <= since and not link.stalls]
+
+    def widen(self, link):
+        link.bytes_per_s, link.sending_since = math.inf, math.inf
+        while link.queue:
+            self._deliver(link, *link.queue.popleft()[:2])
+
+    def _send_next(self, link):
+        link.sending_since = self._timeline.now if link.queue else math.inf
+        if link.queue:
+            first = link.queue[0]
+            self._timeline.after(first[2] / link.bytes_per_s, self._sent, link, first)
+
+    def _sent(self, link, first):
+        if link.queue and link.queue[0] is first:
+            self._deliver(link, *link.queue.popleft()[:2])
+            self._send_next(link)
+
+    def _deliver(self, link, action, arguments):
         if link.cuts:
             return
         if link.stalls:
             link.held.append((action, arguments))
             return
         arrival = self._timeline.now + (self._latency_s + link.delay_s) * (0.2 + self._random())
+        arrival += link.lag_s
         if arrival < link.free_at:
             arrival = link.free_at
         link.free_at = arrival
@@ -66,6 +106,8 @@ class Network:
     def cut(self, link, *, noticed):
         link.cuts += 1
         link.held.clear()
+        link.queue.clear()
+        link.sending_since = math.inf
         if noticed:
             self.notify(link)
 
@@ -83,7 +125,7 @@ class Network:
         if not link.stalls:
             held, link.held = link.held, []
             for action, arguments in held:
-                self.carry(link.sender, link.target, action, arguments)
+                self._deliver(link, action, arguments)
 
     def reset(self, link):
         self.cut(link, noticed=True)

@@ -48,6 +48,8 @@ class Promises:
         # Each request has a body of its own, so a record shows which request made it.
         self._accepted_bodies = set()
         self._refused_bodies = set()
+        # When each request's caller stopped waiting, and when each key was last deleted.
+        self._answered_at, self._deleted_at = {}, {}
         # By output: the job and the earlier outputs that its server was shown.
         self.shown = {}
         self._numbers = count()
@@ -76,13 +78,16 @@ class Promises:
         elif isinstance(record, Deleted):
             if (job := self.holder(record.key_hash)) is not None:
                 require(job.ended, "only ended jobs are erased", job.id)
-                job.gone_at = self._cluster.timeline.now
+                job.gone_at = self._deleted_at[record.key_hash] = self._cluster.timeline.now
         else:
             self._changed(entry, stamped_at)
 
     def refused(self, body):
         require(body not in self._accepted_bodies, "a refused request creates nothing")
         self._refused_bodies.add(body)
+
+    def answered(self, body):
+        self._answered_at[body] = self._cluster.timeline.now
 
     def check_shown(self, rendered, least_version, began_at):
         shown, job = msgspec.json.decode(rendered.json), self.jobs.get(rendered.id)
@@ -107,6 +112,11 @@ class Promises:
         require(self.holder(record.key_hash) is None, "one job a key", record.job_id)
         require(record.body not in self._refused_bodies, "a refused request creates nothing")
         require(record.job_id not in self.jobs, "a job never starts over", record.job_id)
+        deleted_at = self._deleted_at.get(record.key_hash, -math.inf)
+        # Past its retention, a deletion leaves no trace.
+        if self._answered_at.get(record.body, math.inf) < deleted_at:
+            holds = stamped_at - deleted_at > self._retention_s
+            require(holds, "a late request brings no erased job back", record.job_id)
         self._accepted_bodies.add(record.body)
         job = CommittedJob(record.job_id, shard, unpack_request(record.body), stamped_at)
         self.jobs[job.id] = self._by_slot[record.key_hash] = job

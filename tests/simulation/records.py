@@ -10,7 +10,7 @@ class RecordWorkload:
     def __init__(self, cluster):
         self._cluster = cluster
         self._random = cluster.random
-        self._numbers = count()
+        self.numbers = count()
         # Traffic is uneven, so that one shard's log is long and gets trimmed often.
         self._busiest = self._random.randrange(cluster.shards)
         self.active = cluster.setup.requests_per_s > 0
@@ -56,7 +56,7 @@ class RecordWorkload:
 
     def _record(self, live):
         """Some repeat or contradict one still in flight, which the ledger must shrug off."""
-        unique, roll = b"%d" % next(self._numbers), self._random.random()
+        unique, roll = b"%d" % next(self.numbers), self._random.random()
         if not live or roll < 0.25:
             return Accepted(unique, unique.decode(), "tenant", 0.0, unique)
         key_hash = self._random.choice(list(live))

@@ -4,18 +4,21 @@ from random import Random
 
 from simulation import endings
 from simulation.agents import AgentWorkload
-from simulation.clients import JobWorkload
+from simulation.clients import JobWorkload, LateWorkload
 from simulation.cluster import Cluster
 from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
+from simulation.restoring import most_disks_are_restored
 from simulation.storm import Storm
 from simulation.tuning import draw_setup
 
 WORKLOADS = {
     "records": RecordWorkload,
     "changes": RecordWorkload,
+    "restores": RecordWorkload,
     "jobs": JobWorkload,
+    "late": LateWorkload,
     "agents": AgentWorkload,
     "production": ProductionWorkload,
 }
@@ -27,8 +30,12 @@ _ENDINGS = {
     endings.a_copy_outlasts_the_fault: 2,
     endings.a_bare_majority_restarts_in_turn: 2,
     endings.a_stopped_disk_is_put_back: 2,
+    endings.one_machine_runs_late: 1,
     endings.waits_rather_than_loses: 2,
 }
+
+
+_OWN_ENDINGS = {"restores": most_disks_are_restored, "late": endings.late_requests_arrive}
 
 
 def run_schedule(size, seed, workload="records", trace=None):
@@ -36,6 +43,7 @@ def run_schedule(size, seed, workload="records", trace=None):
     random = Random(f"{workload} {size} {seed}")
     setup = draw_setup(random, size)
     (ending,) = random.choices(list(_ENDINGS), list(_ENDINGS.values()))
+    ending = _OWN_ENDINGS.get(workload, ending)
     if trace is not None:
         trace(setup)
     cluster = Cluster(setup, random, WORKLOADS[workload], trace)

@@ -7,7 +7,7 @@ from simulation.disk import Loss
 
 
 class Storm:
-    def __init__(self, cluster, *, loses_any_disks):
+    def __init__(self, cluster, *, loses_any_disks=False, spares_disks=False):
         self._cluster = cluster
         self._random = random = cluster.random
         # Otherwise, so few are lost at once that the rest can refill them.
@@ -18,19 +18,18 @@ class Storm:
         every = [
             self._crash,
             self._crash_many,
-            self._lose_disk,
-            self._restore_disk,
             self._pause,
             self._partition,
             self._harm_links,
             self._reset_links,
+            self._narrow_links,
             self._slow_disk,
             self._fail_disk,
             self._leave,
             self._disable,
-            self._ambush,
-            self._ambush,
         ]
+        if not spares_disks:
+            every += [self._lose_disk, self._restore_disk, self._ambush, self._ambush]
         # A few kinds in each schedule meet each other more often than all kinds would.
         self._kinds = random.choices(every, k=random.choice([2, 4, 8]))
         self._gap_s = random.choice([0.06, 0.2, 0.4])
@@ -204,6 +203,16 @@ class Storm:
         self._cluster.note("connections reset", node.number)
         for link in self._cluster.links_between([node], self._group_with(node)):
             self._cluster.network.reset(link)
+
+    def _narrow_links(self, node):
+        """A checkpoint or a page then takes seconds, and heartbeats queue behind it."""
+        cluster, random = self._cluster, self._random
+        bytes_per_s = random.choice([2_000, 10_000, 50_000])
+        cluster.note("links narrowed", node.number, bytes_per_s)
+        for link in cluster.links_between([node], self._group_with(node)):
+            if random.random() < 0.7:
+                link.bytes_per_s = bytes_per_s
+                self._until_later(cluster.network.widen, link)
 
     def _slow_disk(self, node):
         self._cluster.note("slow disk", node.number)

@@ -20,7 +20,7 @@ from keelhaul.leader import sizing
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
 from keelhaul.leader.protocol import Notices, Orders, Profile
-from keelhaul.peers.calls import CallMessage, Calls
+from keelhaul.peers.calls import Call, CallMessage, Calls
 from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
@@ -34,6 +34,7 @@ MODELS = [
 ]
 # So that this small pool has three executors, as a large one would.
 SLOTS_AN_EXECUTOR = sizing, "_SLOTS_AN_EXECUTOR", 4
+LATEST_CALL_S = 60.0
 _encode = msgspec.msgpack.encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Notices).decode
 _decode_request = msgspec.msgpack.Decoder(JobsRequest).decode
@@ -226,8 +227,22 @@ class _End:
         self.closed = False
 
     def write(self, message):
-        if not self.closed:
-            self.send(self.other.read, _decode(message))
+        if self.closed:
+            return
+        cluster, message = self.worker.process.cluster, _decode(message)
+        share = cluster.workload.held_share * cluster.workload.active
+        if type(message) is Call and cluster.random.random() < share:
+            # Unlike a real connection, this one lets later messages pass, which is only worse.
+            cluster.counters["calls held up"] += 1
+            late_s = cluster.random.choice([2.0, LATEST_CALL_S]) * cluster.random.random()
+            cluster.timeline.after(late_s, self._arrive_late, message)
+        else:
+            self.send(self.other.read, message)
+
+    def _arrive_late(self, call):
+        """The other end may not have noticed yet that the connection has closed."""
+        if self.other.worker.process.may_run(self._arrive_late, call):
+            self.other.worker.received(self.other, call)
 
     def send(self, action, argument):
         sender, target = self.worker.process, self.other.worker.process

@@ -1,0 +1,154 @@
+"""Most disks are lost, and the operator restores and vouches for a majority.
+
+Commits may then be given up, so the usual checks no longer apply. These take their place.
+"""
+
+from copy import copy
+from itertools import combinations
+
+from keelhaul.consensus.outbox import Applied
+from keelhaul.jobs.records import Accepted
+from simulation.checks import require
+from simulation.endings import await_progress
+from simulation.storm import Storm
+
+
+def most_disks_are_restored(cluster):
+    """Nothing that the vouched disks hold, or that is committed afterwards, is ever lost."""
+    random, timeline, workload = cluster.random, cluster.timeline, cluster.workload
+    await_progress(cluster, "every node recovers", lambda: all(n.up for n in cluster.nodes))
+    backups = {node: _back_up(cluster, node) for node in cluster.nodes}
+    if random.random() < 0.5:
+        _rage(cluster)
+    timeline.run(random.uniform(0, 1))
+    chosen = random.sample(cluster.nodes, cluster.quorum)
+    survivors = [node for node in cluster.nodes if node not in chosen]
+    for node in cluster.nodes:
+        cluster.cut_power(node)
+    for node in chosen:
+        _put_back(cluster, node, backups[node])
+    for node in survivors:
+        if random.random() < 0.5:
+            _put_back(cluster, node, backups[node])
+        cluster.nodes.remove(node)
+
+    checks = cluster.checks = _Checks(cluster, chosen)
+    for node in chosen:
+        node.is_vouched_for = True
+        cluster.start(node)
+    if random.random() < 0.5:
+        _rage(cluster)
+    await_progress(cluster, "a vouched majority commits", checks.has_accepted)
+    timeline.run(random.uniform(0, 2))
+
+    for node in chosen:
+        node.is_vouched_for = False
+    for node in survivors:
+        cluster.nodes.append(node)
+        cluster.start(node)
+    await_progress(cluster, "a node that returns joins or stays apart", lambda: _settled(cluster))
+    for node in survivors:
+        if not node.up:
+            cluster.note("a node stays apart", node.number)
+            cluster.empty_disk(node)
+            cluster.start(node)
+    if random.random() < 0.5:
+        _rage(cluster)
+    workload.active = False
+    await_progress(cluster, "every copy catches up", lambda: _agreed(cluster))
+    checks.compare_copies()
+
+
+def _back_up(cluster, node):
+    """As `keelhaul backup` does, it copies the log and some time later the archive."""
+    cluster.timeline.run(cluster.random.uniform(0, 0.3))
+    backup = copy(node.disk)
+    cluster.timeline.run(cluster.random.choice([0, 0.1, 1.0]))
+    backup.archive, backup.damaged = copy(node.disk.archive), True
+    return backup
+
+
+def _put_back(cluster, node, backup):
+    way = cluster.random.choice(["restored"] * 4 + ["damaged", "empty", "intact"])
+    if way == "restored":
+        cluster.restore_disk(node, backup)
+    elif way == "damaged":
+        cluster.damage_log(node)
+    elif way == "empty":
+        cluster.empty_disk(node)
+
+
+def _rage(cluster):
+    storm = Storm(cluster, spares_disks=True)
+    cluster.timeline.run(cluster.random.uniform(1, 3))
+    storm.end()
+
+
+def _settled(cluster):
+    return all(node.up or node.process.replica.apart for node in cluster.nodes)
+
+
+def _agreed(cluster):
+    replicas = [node.process.replica for node in cluster.nodes]
+    return all(replica.up and all(replica.elections.following) for replica in replicas) and all(
+        len({(r.shards[n].commit, r.shards[n].log.last_index, r.shards[n].gaps) for r in replicas})
+        == 1
+        and replicas[0].shards[n].commit == replicas[0].shards[n].log.last_index
+        for n in range(cluster.shards)
+    )
+
+
+def _rows(process, number):
+    shard = process.replica.shards[number]
+    recent = {row.index: row for row in shard.ledger.rows_since(0)}
+    return process.node.disk.archive.rows[number] | recent
+
+
+class _Checks:
+    def __init__(self, cluster, chosen):
+        self._cluster = cluster
+        self._began_with = next(cluster.workload.numbers)
+        shards = range(cluster.shards)
+        self.committed = [[] for _ in shards]
+        # By shard: the rows of the vouched archives, and the jobs accepted since.
+        self._kept = [
+            {i: row for node in chosen for i, row in node.disk.archive.rows[number].items()}
+            for number in shards
+        ]
+        self._accepted = [set() for _ in shards]
+
+    def has_accepted(self):
+        return any(self._accepted) and all(map(self._cluster.leaders, range(self._cluster.shards)))
+
+    def observe(self, process, events):
+        for event in events:
+            if type(event) is Applied:
+                self._accepted[event.shard].update(
+                    entry.record.key_hash
+                    for entry in event.entries
+                    if type(entry.record) is Accepted
+                    and int(entry.record.key_hash) > self._began_with
+                )
+
+    def synced(self, process, durable):
+        if not durable.recovering:
+            process.node.loss = None
+
+    def compare_copies(self):
+        processes = self._cluster.running()
+        for number in range(self._cluster.shards):
+            shards = [process.replica.shards[number] for process in processes]
+            rows = [_rows(process, number) for process in processes]
+            for (one, ours), (other, theirs) in combinations(zip(shards, rows, strict=True), 2):
+                require(one.ledger.live == other.ledger.live, "replicas agree", "live jobs")
+                require(ours == theirs, "replicas agree", "ended jobs")
+            live, ended = shards[0].ledger.live, [r.key_hash for r in rows[0].values() if r.records]
+            require(self._kept[number].items() <= rows[0].items(), "restored rows are kept")
+            require(self._accepted[number] <= {*live, *ended}, "no job is lost after a restore")
+            if not shards[0].gaps:
+                require(len({*live, *ended}) == len(live) + len(ended), "a job ends once")
+
+    def _ignore(self, *_):
+        pass
+
+    started = note_leader = ticked = check_read = check_copy = _ignore
