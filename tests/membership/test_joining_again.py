@@ -148,3 +148,30 @@ def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(
         m.start("n3")
         assert m.children["n3"].wait(60) == 0
         assert "was removed" in m.log("n3")
+
+
+def test_a_change_of_nodes_that_a_restore_gave_up_removes_nobody(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        for node in "n1", "n2":
+            done = m.run("backup", "--data", m.folder(node), "--to", tmp_path / f"backup-{node}")
+            assert done.returncode == 0, done.stderr
+        rest = change_to(m, ["n2", "n3"], "n3")
+        assert within(10, lambda: read_identity(m.folder("n3")).current.version == 4)
+        m.kill(*NODES)
+        for node in "n1", "n2":
+            shutil.rmtree(m.folder(node))
+            done = m.run("restore", "--from", tmp_path / f"backup-{node}", "--data", m.folder(node))
+            assert done.returncode == 0, done.stderr
+        m.start("n1", "n2", vouch=True)
+        m.wait_ready("n1", "n2")
+        jobs = m.completed("n1", 5)
+
+        m.start("n3", file=rest)
+        assert within(60, lambda: "recovering" in why_unready(m, "n3"))
+        time.sleep(3)
+        assert statuses(m, "n1", jobs) == {200}
+        # With a file that differs, a node asks around before it has opened its log.
+        assert m.stop("n1") == [0]
+        m.start("n1", file=m.file([*NODES, "n4"], "edited"))
+        m.wait_ready("n1")
+        assert statuses(m, "n1", jobs) == {200}
