@@ -4,13 +4,18 @@ import asyncio
 import shutil
 from contextlib import asynccontextmanager
 
+import msgspec
 import pytest
 from playwright.async_api import async_playwright, expect
-from support.scripted_api import JOB, scripted_api
+from support.scripted_api import JOB, report, scripted_api
 
 from keelhaul.config.schema import Key
 from keelhaul.jobs.aggregates import ReportRow
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.problem import unavailable
 from keelhaul.jobs.result import Decision
+from keelhaul.telemetry.counters import Counters
+from keelhaul.telemetry.vitals import Vitals
 
 CHROMIUM = shutil.which("chromium")
 
@@ -131,6 +136,7 @@ async def test_a_node_that_hangs_or_dies_is_not_shown_as_live_or_empty():
         await asyncio.gather(*(route.abort() for route in held))
         await expect(page.locator("#connection")).to_contain_text("not answering")
         await expect(page.locator("#list-note")).to_contain_text("not current")
+        await expect(page.locator("#job-note")).to_contain_text("not current")
         await expect(page.locator("#job pre").first).to_be_visible()
 
 
@@ -140,3 +146,89 @@ async def test_a_tenant_is_told_that_it_is_signed_in():
         await page.fill("#key", "tenant")
         await page.press("#key", "Enter")
         await expect(page.locator("#connection")).to_have_text("Signed in as a tenant")
+
+
+async def test_the_next_key_sees_nothing_of_the_last_ones_and_is_held_by_no_filter():
+    async def sign_in(key):
+        await page.fill("#key", key)
+        async with page.expect_navigation():
+            await page.press("#key", "Enter")
+
+    async with dashboard(keys=(Key("first", "acme"), Key("second", "birch"))) as (api, page):
+        theirs, own = [
+            await api.submit(headers={"Authorization": f"Bearer {key}"})
+            for key in ("first", "second")
+        ]
+        await page.goto(f"{api.url}/?workflow=secret-plan#{theirs}")
+        await sign_in("first")
+        await expect(page.locator("#job-title")).to_have_text(theirs)
+        await page.click("#forget")
+        await sign_in("second")
+        await expect(page.locator("#job-title")).to_have_text(own)
+        assert page.url == f"{api.url}/"
+        await page.goto(f"{api.url}/?tenant=acme")
+        await expect(page.locator("#jobs tbody tr")).to_have_count(1)
+
+
+async def test_a_job_shows_all_that_was_asked_and_the_calls_that_were_made():
+    async with dashboard() as (api, page):
+        job = api.service.jobs[await submit(api)]
+        call = {"id": "1", "type": "function", "function": {"name": "pay", "arguments": '{"n": 7}'}}
+        job.steps[0].output, job.steps[0].tool_calls = "", (msgspec.convert(call, ToolCall),)
+        job.steps[0].kind = job.steps[0].model = "a-name-that-is-rather-long"
+        code = "def f():\n    return 1\n" * 100
+        messages = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": code}]
+        job.request = {"messages": messages, "steps": [{}, {}]}
+        await page.set_viewport_size({"width": 390, "height": 720})
+        await page.goto(f"{api.url}/#{job.id}")
+        await expect(page.locator("#job pre").first).to_have_text('Calls pay({"n": 7})')
+        assert await page.locator(".asked").inner_text() == f"system: Be brief.\n\nuser: {code}"
+        for cell in await page.locator("summary > span").all():
+            assert await cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
+
+
+async def test_paging_just_after_typing_a_filter_skips_no_job():
+    async with dashboard() as (api, page):
+        for number in range(30):
+            await submit(api, tenant="acme" if number > 26 else "other")
+        await page.goto(api.url)
+        rows, held = page.locator("#jobs tbody tr"), []
+        await expect(rows).to_have_count(25)
+        await page.route("**/v1/jobs?*", lambda route: held.append(route))
+        await page.fill("#filter-tenant", "acme")
+        await page.click("#older")
+        assert page.url == f"{api.url}/?tenant=acme"
+        await page.unroute("**/v1/jobs?*")
+        await expect(rows).to_have_count(3)
+
+
+async def test_the_headline_counts_only_normal_jobs_and_refused_submissions():
+    async with dashboard() as (api, page):
+        recent = api.service.counters
+        api.service.refusals = [unavailable("Cut off.")] * 6
+        await api.ask("POST", "/v1/jobs", json=JOB)
+        for _ in range(5):
+            await api.ask("GET", "/v1/jobs/job_0000")
+        recent.jobs_accepted, recent.jobs_completed, recent.jobs_on_time = 9, 3, 3
+        recent.jobs_failed, recent.background_jobs_failed = {"timed_out": 11}, 10
+        api.service.worker_reports[0] = report("a", vitals=Vitals(recent, 60.0))
+        await page.goto(api.url)
+        await expect(page.locator("#tiles")).to_contain_text("On time75.0%1 failed")
+        await expect(page.locator("#tiles")).to_contain_text("Refused10.0%")
+
+
+async def test_a_node_that_has_lost_sight_of_the_others_is_not_live_and_then_catches_up():
+    async with dashboard() as (api, page):
+
+        def busy(accepted):
+            vitals = Vitals(Counters(jobs_accepted=340), 60.0)
+            return [report("a"), report("c", counters=Counters(accepted), vitals=vitals)]
+
+        api.service.worker_reports = busy(1000)
+        await page.goto(api.url)
+        await expect(page.locator("#connection")).to_contain_text("Live")
+        api.service.worker_reports = [report("a")]
+        await expect(page.locator("#connection")).to_contain_text("only part of the figures")
+        api.service.worker_reports = busy(1200)
+        await expect(page.locator("#connection")).to_contain_text("Live")
+        await expect(page.locator("#tiles")).to_contain_text("minute340over the last 60 s")

@@ -7,6 +7,7 @@ import random
 import socket
 import ssl
 import sys
+from collections import Counter
 
 import psutil
 import pytest
@@ -17,8 +18,9 @@ from support.scripted_api import JOB, assert_problem, scripted_api, until
 from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
-from keelhaul.api import limits
+from keelhaul.api import limits, submitting
 from keelhaul.config.schema import Key, Tls, split_address
+from keelhaul.eventloop.room import Room
 
 KEYS = (Key("hog", "hog"), Key("other", "other"))
 HOG, OTHER = ({"Authorization": f"Bearer {key.token}"} for key in KEYS)
@@ -144,3 +146,38 @@ def test_connections_that_never_shake_hands_leave_descriptors_and_room(tmp_path)
             assert "completed" in ask(f"{jobs}/{job['id']}?wait=30", token="other", tls=tls)[1]
         eventually(lambda: node.num_fds() < before + 20)
         assert "Too many open files" not in cluster.log("n1").read_text()
+
+
+async def test_a_flood_of_changes_is_handled_a_few_at_a_time(api, monkeypatch):
+    api.server.shared.capacity.changes = Room(4)
+    submit, turn, by_turn = api.service.submit, 0, Counter()
+
+    def counted(*arguments):
+        by_turn[turn] += 1
+        return submit(*arguments)
+
+    monkeypatch.setattr(api.service, "submit", counted)
+    connections = [await api.connect() for _ in range(100)]
+    body = json.dumps(JOB).encode()
+    for _, writer in connections:
+        writer.write(b"POST /v1/jobs HTTP/1.0\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+    while by_turn.total() < 100:
+        turn += 1
+        await asyncio.sleep(0)
+    for reader, writer in connections:
+        assert b" 202 " in await reader.read()
+        writer.close()
+    assert max(by_turn.values()) <= 8
+
+
+async def test_the_time_that_a_change_has_queued_counts_toward_its_limit(api, monkeypatch):
+    monkeypatch.setattr(submitting, "_ROUNDS_S", 0.2)
+    room = api.server.shared.capacity.changes = Room(1)
+    api.service.submit_gate = asyncio.Event()
+    await room.take(None, 1)
+    asking = asyncio.create_task(api.ask("POST", "/v1/jobs", json=JOB))
+    await until(lambda: not room.is_free(-1))
+    await asyncio.sleep(0.3)
+    room.release(1)
+    asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
+    assert_problem(await asking, 504, "outcome_unknown")

@@ -10,8 +10,10 @@ from keelhaul.jobs.problem import Problem, busy
 class Leader:
     """Each turn reads all that has arrived, and then confirms the reads that were waiting."""
 
-    def __init__(self, room=10**9, commit_turns=1):
+    def __init__(self, room=10**9, commit_turns=1, turn_s=0.001):
         self.intake, self.room, self.commit_turns = intake.Intake(), room, commit_turns
+        self.now, self.turn_s = 0.0, turn_s
+        self.intake._now = lambda: self.now
         self.arrived, self.most_a_turn, self.turned = 0, 0, asyncio.Event()
 
     async def submit(self, tenant="a", *, repeat=False):
@@ -43,6 +45,7 @@ class Leader:
             turns |= {task: turn for task in tasks if task.done() and task not in turns}
             if len(turns) == len(tasks):
                 break
+            self.now += self.turn_s
             turned, self.turned = self.turned, asyncio.Event()
             turned.set()
         return [task.result() for task in tasks], [turns[task] for task in tasks]
@@ -69,3 +72,19 @@ async def test_jobs_that_back_up_for_long_are_refused(monkeypatch):
     outcomes, turns = await leader.serve(leader.submit() for _ in range(3000))
     assert 400 < outcomes.count("job") < 600 and max(turns) < 12
     assert set(outcomes) == {"job", "busy"}
+
+
+async def test_a_distant_leader_gets_as_many_jobs_a_second_as_a_near_one():
+    leader = Leader(turn_s=0.28)
+    outcomes, _ = await leader.serve(leader.submit() for _ in range(3000))
+    assert set(outcomes) == {"job"}
+
+
+async def test_a_leader_that_is_slow_under_its_load_does_not_pass_for_a_distant_one():
+    leader = Leader(room=100)
+    await leader.serve(leader.submit() for _ in range(200))
+    leader.turn_s = 0.5
+    while leader.now < 200:
+        leader.room = 300
+        await leader.serve(leader.submit() for _ in range(1000))
+    assert leader.most_a_turn <= 65

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from keelhaul.gateway import room as module
-from keelhaul.gateway.room import Room
+from keelhaul.eventloop import room as module
+from keelhaul.eventloop.room import Room
 from keelhaul.jobs.problem import Problem
 
 MIB = 1 << 20

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.api import limits
+from keelhaul.eventloop.room import Room
 
 # Stands in as the holder of all connections that have shown no key yet, including unfinished TLS
 # handshakes.
@@ -80,5 +81,8 @@ class Capacity:
     def __init__(self, most_connections: int) -> None:
         self.connections = SharedLimit(most_connections)
         self.waiters = FairShare(int(most_connections * limits.WAITER_SHARE))
+        self.changes = Room(
+            limits.CHANGES_A_TURN, "Requests arrive faster than this node can read."
+        )
         self.upload_bytes = SharedLimit(limits.UPLOAD_BYTES)
         self.reply_bytes = SharedLimit(limits.REPLY_BYTES)

@@ -17,6 +17,9 @@ REPLY_BYTES = 128 * 2**20
 PIECE_BYTES = 64 * 2**10
 STALLED_S = 2.0
 
+# In a flood, long turns of the loop would hold up the heartbeats and replies that end it.
+CHANGES_A_TURN = 128
+
 KEY_CHARS = 1024
 WAIT_S = 300
 PAGE_JOBS = 1000

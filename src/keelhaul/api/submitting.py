@@ -22,10 +22,10 @@ _FIND_ONLY = -1
 
 
 @asynccontextmanager
-async def all_rounds() -> AsyncIterator[None]:
-    """One time limit for a change that may have to be sent more than once."""
+async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
+    """One time limit for a change that may have waited, and may be sent more than once."""
     try:
-        async with asyncio.timeout(_ROUNDS_S):
+        async with asyncio.timeout(_ROUNDS_S - taken_s):
             yield
     except TimeoutError:
         raise outcome_unknown() from None
@@ -46,13 +46,13 @@ async def submit_keyed(
         raise Problem(400, "invalid_request", detail)
     follows = int(named or 0)
     while True:
-        call.need_caller()
         try:
             return await call.service.submit(request, key, follows)
         except Problem as problem:
             if named is not None or problem.code != "key_ended":
                 raise
             follows = deletion_in(problem.detail)
+        call.need_caller()
 
 
 async def _find(

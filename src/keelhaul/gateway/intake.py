@@ -6,6 +6,7 @@ doors to learn from. So a process has only a window of submissions that the lead
 read yet. A read index shows that it has, and unlike a commit does not wait for a slow disk.
 """
 
+import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
@@ -20,7 +21,11 @@ from keelhaul.jobs.problem import Problem, busy
 
 _T = TypeVar("_T")
 
-_WINDOW = 64
+_WINDOW, _WIDEST_WINDOW = 64, 1024
+# A window is renewed once a round. Where the network makes rounds longer than this, it is wider.
+_NEAR_ROUND_S = 0.02
+# The quickest round in this long shows the distance. One in a flood would show the leader's load.
+_ROUND_KEPT_S = 60.0
 # A job is refused once it has waited for both. A fail-over takes long but is only one round.
 _MOST_ROUNDS, _MOST_WAIT_S = 8, 1.5
 _BACKED_UP = "Jobs are arriving faster than the scheduler can take them in."
@@ -31,6 +36,9 @@ class Intake:
         self._door = Door()
         # By partition.
         self._windows = defaultdict[int, FairShare](lambda: FairShare(_WINDOW))
+        # By partition: how long the quickest recent round took, and since when that is kept.
+        self._quickest: dict[int, tuple[float, float]] = {}
+        self._refused_at = -math.inf
         self._now = time.monotonic
 
     async def submit(
@@ -74,9 +82,12 @@ class Intake:
     ) -> None:
         """Return when the submission may go on. A repeat always may, since it must get its job."""
         began_at, rounds, window = self._now(), 0, self._windows[partition]
+        asked_at = began_at
         while not await is_taken():
+            width = self._width_after(partition, self._now() - asked_at)
+            asked_at = self._now()
             if self._windows[partition] is window:
-                del self._windows[partition]
+                self._windows[partition] = FairShare(width)
             window, rounds = self._windows[partition], rounds + 1
             # The door may have learned of a flood during the wait.
             if refusal is None and rounds > 1:
@@ -90,6 +101,13 @@ class Intake:
                 self._door.refused(tenant, _busy(refusal))
                 raise _busy(refusal)
 
+    def _width_after(self, partition: int, round_s: float) -> int:
+        now = self._now()
+        quickest_s, since = self._quickest.get(partition, (math.inf, now))
+        if round_s < quickest_s or now - max(since, self._refused_at) > _ROUND_KEPT_S:
+            self._quickest[partition] = quickest_s, _ = round_s, now
+        return min(max(round(_WINDOW * quickest_s / _NEAR_ROUND_S), _WINDOW), _WIDEST_WINDOW)
+
     async def _send(
         self, partition: int, tenant: str, likeness: Hashable, send: Callable[[], Awaitable[_T]]
     ) -> _T:
@@ -100,6 +118,7 @@ class Intake:
         except Problem as problem:
             if problem.code == "busy":
                 self._door.refused((tenant, likeness), problem)
+                self._refused_at = self._now()
             raise
         finally:
             window.add(tenant, -1)

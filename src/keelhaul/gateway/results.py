@@ -6,12 +6,12 @@ import msgspec
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
+from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import in_time
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.gateway.room import Room
 from keelhaul.gateway.summing import add_up
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.history import JobState, history_of

@@ -35,6 +35,10 @@ class Counters(msgspec.Struct):
     jobs_completed: int = 0
     jobs_on_time: int = 0
     background_jobs_completed: int = 0
+    # These two are parts of `jobs_failed` (without the cancelled) and of `requests_refused`. The
+    # second counts the requests that were turned away and would have started no job.
+    background_jobs_failed: int = 0
+    others_turned_away: int = 0
     elections_won: int = 0
     # By error code.
     jobs_failed: dict[str, int] = {}

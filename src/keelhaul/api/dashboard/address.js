@@ -6,11 +6,11 @@ export function filters() {
   return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };
 }
 
-export function setFilters(changes) {
+export function setFilters(changes, { inPlace = false } = {}) {
   const changed = Object.entries({ ...filters(), ...changes }).filter(([name, value]) => value !== DEFAULTS[name]);
   const address = new URL(location);
   address.search = new URLSearchParams(changed);
-  history.pushState(null, "", address);
+  history[inPlace ? "replaceState" : "pushState"](null, "", address);
 }
 
 export const chosenJob = () => location.hash.slice(1);

@@ -25,13 +25,14 @@ function showTiles({ nodes, runners, models, servers }, recent) {
   const tile = (label, value, note, className = "") =>
     el("div", { className: "card" }, span("soft", label), el("b", { className }, value), span("soft", note));
   const up = (things) => things.filter((thing) => thing.state === "up").length;
-  const onTime = recent.count("onTime") / (recent.count("completed") + recent.count("failed"));
+  const failed = recent.count("failed") - recent.count("failedInBackground");
+  const onTime = recent.count("onTime") / (recent.count("completed") + failed);
   const refused = recent.count("refused") / (recent.count("refused") + recent.count("accepted"));
   const inFlight = sum([...nodes, ...runners].map((node) => node.load?.jobs_in_flight ?? 0));
   const background = sum(nodes.map((node) => node.load?.background_jobs_waiting ?? 0));
   byId("tiles").replaceChildren(
     tile("Accepted a minute", whole(60 * recent.rate("accepted")), `over the last ${whole(recent.span_s)} s`),
-    tile("On time", percent(onTime), `${whole(recent.count("failed"))} failed`, onTime < 0.9 ? "warn" : ""),
+    tile("On time", percent(onTime), `${whole(failed)} failed`, onTime < 0.9 ? "warn" : ""),
     tile("Mean job time", seconds(recent.mean_s()), `p99 about ${seconds(recent.quantile_s(0.99))}`),
     tile("Refused", percent(refused), `${whole(60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
     tile("Jobs in flight", whole(inFlight), `${whole(sum(models.map((m) => m.waiting)))} steps wait for a slot`),

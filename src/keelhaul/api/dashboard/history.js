@@ -3,6 +3,8 @@
 import { sum } from "./elements.js";
 
 const KEPT_S = 300;
+// After a longer gap between two polls, the tab was hidden or its node was frozen.
+const GAP_S = 10;
 
 function countersOf({ counters, cpu_s }, turnedAway) {
   const { cancelled, ...failures } = counters.jobs_failed;
@@ -14,7 +16,8 @@ function countersOf({ counters, cpu_s }, turnedAway) {
     background: counters.background_jobs_completed,
     onTime: counters.jobs_on_time,
     failed: sum(Object.values(failures)),
-    refused: sum(turnedAway.map((code) => counters.requests_refused[code] ?? 0)),
+    failedInBackground: counters.background_jobs_failed,
+    refused: sum(turnedAway.map((code) => counters.requests_refused[code] ?? 0)) - counters.others_turned_away,
     ...labelled("sum", [...counters.job_duration.sums_s.entries()]),
     ...labelled("bucket", [...counters.job_duration.counts.entries()]),
     ...labelled("steps", Object.entries(counters.steps_committed)),
@@ -31,10 +34,12 @@ export class History {
 
   record(status, at) {
     const gained = {};
+    let hasMissedSome = this.#lastAt === null || at - this.#lastAt > GAP_S;
     for (const { name, load } of [...status.nodes, ...status.runners].filter((node) => node.load)) {
       const now = countersOf(load, status.turned_away);
       const before = this.#last.get(name);
       this.#last.set(name, { workers: load.workers, at, counters: now });
+      hasMissedSome ||= Boolean(before) && before.at !== this.#lastAt && now.cpu_s >= before.counters.cpu_s;
       // Totals are comparable only if the same workers gave them last time, without a restart.
       if (before?.at !== this.#lastAt || before.workers !== load.workers) continue;
       if (now.cpu_s < before.counters.cpu_s) continue;
@@ -44,12 +49,13 @@ export class History {
       gained[`cpu_s ${name}`] = now.cpu_s - before.counters.cpu_s;
     }
     const prices = new Map(status.models.map((model) => [model.name, model.price]));
-    if (this.#lastAt !== null) {
-      this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
-    } else if (status.recent_s) {
-      // A fresh page starts from what the nodes remember of the last minute.
+    if (hasMissedSome && status.recent_s) {
+      // What the page did not see, as when it is fresh, the nodes remember of the last minute.
+      this.samples = this.samples.filter((sample) => sample.at <= at - status.recent_s);
       const remembered = countersOf({ counters: status.recent, cpu_s: 0 }, status.turned_away);
       this.samples.push({ at, span_s: status.recent_s, gained: remembered, prices });
+    } else if (this.#lastAt !== null) {
+      this.samples.push({ at, span_s: at - this.#lastAt, gained, prices });
     }
     this.samples = this.samples.filter((sample) => sample.at > at - KEPT_S);
     this.#lastAt = at;

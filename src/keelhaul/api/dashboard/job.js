@@ -2,18 +2,22 @@
 
 import { byId, colourOf, el, meter, modelName, price, seconds, span, table, whole } from "./elements.js";
 
-const ASKED_CHARS = 400;
 let drawn = { id: null, version: null };
 
 export const isShown = (id) => drawn.id === id;
 
 export function showNoJob(cause) {
   drawn = { id: null, version: null };
-  byId("job-title").textContent = "";
+  byId("job-title").textContent = byId("job-note").textContent = "";
   byId("job").replaceChildren(span("soft", cause));
 }
 
+export function noteStaleJob(cause) {
+  byId("job-note").replaceChildren(span("bad", `not current: ${cause}`));
+}
+
 export function showJob(job) {
+  byId("job-note").textContent = "";
   if (job.id === drawn.id && job.version === drawn.version && job.correct === drawn.correct) return;
   const wasOpen = [...byId("job").querySelectorAll("details")].map((details) => details.open);
   const opened = job.id === drawn.id ? wasOpen : [true];
@@ -24,7 +28,7 @@ export function showJob(job) {
   byId("job-title").textContent = job.id;
   byId("job").replaceChildren(
     el("p", {}, ...headline(job)),
-    asked("Input", job.request?.input ?? job.request?.messages?.at(-1).content),
+    asked("Input", job.request?.input ?? job.request?.messages?.map(spoken).join("\n\n")),
     el("div", { className: "axis soft" }, el("div", {}, ...ticks)),
     ...job.steps.map((step, index) => stepRow(step, job.request?.steps[index], index, length_s, opened[index] ?? false)),
   );
@@ -46,15 +50,23 @@ function headline({ status, duration_s, deadline_s, late_s, tenant, workflow, er
   ];
 }
 
-function asked(label, content) {
+function withCalls(text, calls) {
+  const called = (calls ?? []).map((call) => `Calls ${call.function.name}(${call.function.arguments})`);
+  return [text, ...called].filter(Boolean).join("\n");
+}
+
+function spoken({ role, content, tool_calls }) {
   const text = Array.isArray(content) ? content.map((part) => part.text).join("\n") : content;
+  return `${role}: ${withCalls(text, tool_calls)}`;
+}
+
+function asked(label, text) {
   if (!text) return "";
-  const shown = text.length > ASKED_CHARS ? `${text.slice(0, ASKED_CHARS)}…` : text;
-  return el("p", {}, span("soft", `${label}: `), el("bdi", {}, shown));
+  return el("div", {}, span("soft", `${label}:`), el("div", { className: "asked", dir: "auto", tabIndex: 0 }, text));
 }
 
 function stepRow(step, request, index, length_s, open) {
-  const task = asked("Asked", request?.prompt ?? request?.instruction);
+  const task = asked("Asked", [request?.system, request?.prompt ?? request?.instruction].filter(Boolean).join("\n\n"));
   const name = el("span", { title: step.kind }, `${index + 1}. ${step.kind}`);
   if (!step.model) {
     const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
@@ -74,7 +86,7 @@ function stepRow(step, request, index, length_s, open) {
   const cut = step.finish_reason === "length" ? el("p", { className: "warn" }, "This output was cut at max_tokens.") : "";
   return el("details", { open },
     el("summary", {}, name, el("div", {}, ...bars), facts),
-    el("div", { className: "reasons" }, task, ...step.routing.flatMap(reasons), cut, el("pre", { dir: "auto", tabIndex: 0 }, step.output)));
+    el("div", { className: "reasons" }, task, ...step.routing.flatMap(reasons), cut, el("pre", { dir: "auto", tabIndex: 0 }, withCalls(step.output, step.tool_calls))));
 }
 
 const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${quality_score.toFixed(2)}`);

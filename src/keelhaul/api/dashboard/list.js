@@ -47,7 +47,10 @@ export function watchFilters(refresh) {
   for (const name of FIELDS) {
     byId(`filter-${name}`).addEventListener("change", ({ target }) => change({ [name]: target.value, cursor: "" }));
   }
-  byId("older").addEventListener("click", () => change({ cursor: nextCursor }));
+  byId("older").addEventListener("click", () => {
+    // This very click may have ended the typing of a filter, which the cursor knows nothing of.
+    if (drawnQuery === listQuery()) change({ cursor: nextCursor });
+  });
   byId("newest").addEventListener("click", () => change({ cursor: "" }));
   addEventListener("popstate", () => {
     showFilters();

@@ -1,9 +1,9 @@
 // Polling the API, and asking for a key when it wants one.
 
-import { chosenJob } from "./address.js";
+import { chosenJob, filters, setFilters } from "./address.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
-import { isShown, showJob, showNoJob } from "./job.js";
+import { isShown, noteStaleJob, showJob, showNoJob } from "./job.js";
 import { listQuery, showList, showListError, watchFilters } from "./list.js";
 import { reportQuery, showReport, showReportError } from "./report.js";
 
@@ -53,7 +53,8 @@ async function refreshCluster() {
     const status = await ask("v1/status");
     reveal(true, true);
     showCluster(status);
-    setConnection(`Live from node ${status.node}`);
+    const isWhole = status.majority && status.nodes.every(({ state, load }) => load || state !== "up");
+    setConnection(isWhole ? `Live from node ${status.node}` : `Node ${status.node} has only part of the figures`, !isWhole);
   } catch (error) {
     if (error.status === 401) {
       reveal(false, false);
@@ -64,6 +65,8 @@ async function refreshCluster() {
       // A cluster without keys gives 403 to a page that was opened under a foreign name.
       const isTenant = Boolean(sessionStorage.getItem("key"));
       reveal(true, false);
+      // A tenant cannot see this filter, and so could not clear it.
+      if (filters().tenant) setFilters({ tenant: "", cursor: "" }, { inPlace: true });
       setConnection(isTenant ? "Signed in as a tenant" : error.message, !isTenant);
     } else {
       setConnection(`This node is not answering: ${error.message}`, true);
@@ -97,7 +100,8 @@ async function refreshJob(isListed) {
     if (id === chosen()) showJob(job);
   } catch (error) {
     // A job stays on the page through an outage, and leaves it only once it is known to be gone.
-    if (id !== chosen() || (error.status !== 404 && isShown(id))) return;
+    if (id !== chosen()) return;
+    if (error.status !== 404 && isShown(id)) return noteStaleJob(error.message);
     if (id === sampleJobId) sampleJobId = null;
     showNoJob(error.message);
   }
@@ -140,7 +144,8 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 byId("forget").addEventListener("click", () => {
   sessionStorage.removeItem("key");
-  location.reload();
+  // The address names a job and filters, which are no business of the next key.
+  location.replace(location.pathname);
 });
 byId("find").addEventListener("submit", (event) => {
   event.preventDefault();

@@ -1,4 +1,4 @@
-"""A limit on the bytes that reads handle at once, for which the others wait their turn."""
+"""A limit on the work that requests do at once, for which the others wait their turn."""
 
 import asyncio
 import heapq
@@ -28,8 +28,11 @@ class _Waiter:
 class Room:
     """Waiters are served by fair queuing, so a crowd holds up only its own tenant's like reads."""
 
-    def __init__(self, limit: int) -> None:
+    def __init__(
+        self, limit: int, cause: str = "This node has too many large reads to serve."
+    ) -> None:
         self._limit = limit
+        self._cause = cause
         self._used = 0
         self._waiters: list[_Waiter] = []
         self._numbers = itertools.count()
@@ -54,7 +57,7 @@ class Room:
         timer = loop.call_later(_MOST_WAIT_S, _refuse, waiter.granted)
         try:
             if not await waiter.granted:
-                raise unavailable("This node has too many large reads to serve at once.")
+                raise unavailable(self._cause)
         except asyncio.CancelledError:
             if not waiter.granted.cancelled() and waiter.granted.result():
                 self._used -= size
@@ -62,6 +65,11 @@ class Room:
         finally:
             timer.cancel()
             self._grant()
+
+    async def take_turn(self, tenant: str | None, size: int) -> None:
+        """Holds the room until the loop's next turn, which bounds the work of each turn."""
+        await self.take(tenant, size)
+        asyncio.get_running_loop().call_soon(self.release, size)
 
     @asynccontextmanager
     async def holding(self, tenant: str | None, size: int) -> AsyncIterator[None]:
