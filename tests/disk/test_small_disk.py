@@ -1,27 +1,34 @@
 """A real node on a disk of its own that is small enough to fill."""
 
 import os
+import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 from support.machines import Machines
-from support.stored_jobs import patiently
+from support.scripted_server import DONE, END, HEAD, delta, finish, framed
+from support.stored_jobs import statuses
 from support.waiting import within
 
+from keelhaul.config.schema import Cluster
 from keelhaul.local.processes import KEELHAUL
 
 
 @contextmanager
-def small_disk(folder, size_mib):
+def small_disk(folder, size_mib, **options):
     """Yields `Machines`, a function that starts n1 on the disk, and the disk's path from here."""
     (disk := folder / "disk").mkdir()
     mount = f'mount -t tmpfs -o size={size_mib}m tmpfs "{disk}" && echo && exec cat'
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with (
         subprocess.Popen(["unshare", "-rm", "sh", "-c", mount], **pipes) as holder,
-        Machines(folder, models={"only": {"slots": 8, "context_tokens": 1_000_000}}) as machines,
+        Machines(
+            folder, models={"only": {"slots": 8, "context_tokens": 1_000_000}}, **options
+        ) as machines,
     ):
         if not holder.stdout.readline():
             pytest.skip("needs a mount namespace")
@@ -36,6 +43,10 @@ def small_disk(folder, size_mib):
             *KEELHAUL,
         ]
         yield machines, lambda: machines.start("n1", data=disk / "data", command=inside), seen
+
+
+def unfinished(machines):
+    return len(machines.call("n1", "/v1/jobs?status=accepted&limit=1000")[1]["jobs"])
 
 
 def fill(path):
@@ -57,23 +68,53 @@ def test_a_backlog_leaves_room_for_its_own_end(tmp_path):
         assert "nearly full" in reply[1]["detail"] and len(accepted) > 100
         for holder in holders:
             machines.call("n1", f"/v1/jobs/{holder}/cancel", {})
-        unfinished = "/v1/jobs?status=unfinished"
-        assert within(90, lambda: machines.call("n1", unfinished)[1].get("jobs") == [])
+        assert within(90, lambda: not unfinished(machines))
         listed = machines.call("n1", "/v1/jobs?status=completed&limit=1000")[1]["jobs"]
         assert len(listed) == len(accepted)
         assert machines.call("n1", f"/v1/jobs/{accepted[0]}", method="DELETE")[0] == 204
         assert "cannot write" not in machines.log("n1")
 
 
-def test_a_node_on_a_full_disk_restarts_and_deletes(tmp_path):
-    with small_disk(tmp_path, 120) as (machines, start, disk):
+@pytest.mark.heavy
+def test_outputs_leave_room_to_delete_expire_and_restart(tmp_path):
+    def answer(_):
+        return [HEAD, 0.2, framed(delta(os.urandom(100_000).hex()) + finish() + DONE) + END]
+
+    with small_disk(tmp_path, 40, answer=answer) as (machines, start, _):
         start()
         machines.wait_ready("n1")
-        jobs = [each["id"] for each in machines.completed("n1", 100).values()]
-        fill(disk / "another program's")
-        for job_id in jobs[:80]:
-            assert patiently(machines, "n1", f"/v1/jobs/{job_id}", method="DELETE")[0] == 204
+        first = machines.completed("n1", 1)["job-0"]["id"]
+        with ThreadPoolExecutor(16) as threads:
+            post = partial(machines.post, "n1", priority="background")
+            assert {status for status, _ in threads.map(post, ["Go."] * 450)} == {202}
+
+        def is_waiting_for_room():
+            before = unfinished(machines)
+            return before and not within(5, lambda: unfinished(machines) < before)
+
+        assert within(90, is_waiting_for_room)
+        assert machines.call("n1", f"/v1/jobs/{first}", method="DELETE")[0] == 204
         machines.kill("n1")
-        fill(disk / "and more")
+        machines.file(["n1"], cluster=Cluster(workers=1, retention_s=1))
         start()
-        assert patiently(machines, "n1", f"/v1/jobs/{jobs[-1]}")[0] == 200
+        machines.wait_ready("n1")
+        assert within(90, lambda: not unfinished(machines))
+        assert "cannot write" not in machines.log("n1")
+
+
+@pytest.mark.parametrize("loses_its_archive", [False, True])
+def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, loses_its_archive):
+    with small_disk(tmp_path, 40) as (machines, start, disk):
+        start()
+        machines.wait_ready("n1")
+        jobs = machines.completed("n1", 3)
+        machines.kill("n1")
+        if loses_its_archive:
+            # Its log still has the jobs, but it cannot start without writing.
+            shutil.rmtree(disk / "data" / "worker-0" / "archive")
+        fill(disk / "filler")
+        start()
+        assert not within(6, lambda: not machines.alive("n1"))
+        (disk / "filler").unlink()
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}

@@ -85,6 +85,22 @@ def test_a_missing_or_emptied_file_is_damage(tmp_path, name, spoil):
     assert verdict(tmp_path) == "damaged"
 
 
+def test_rows_outlast_the_loss_of_their_whole_catalog(tmp_path):
+    fill(tmp_path).close()
+    for path in *tmp_path.glob("catalog*"), tmp_path / "progress":
+        path.unlink()
+    assert verdict(tmp_path) == "damaged"
+    assert b"<text 0-7>" in (tmp_path / "rows" / "000000000001.rows").read_bytes()
+
+
+def test_a_progress_file_that_goes_missing_meanwhile_is_damage(tmp_path):
+    archive = fill(tmp_path)
+    (tmp_path / "progress").unlink()
+    with pytest.raises(Damaged):
+        archive.store([RowRange(0, [], 301)])
+    archive.close()
+
+
 @pytest.mark.parametrize("commits_in_log", [1, 2])
 def test_a_commit_that_only_a_damaged_sqlite_log_held_is_missed(tmp_path, commits_in_log):
     archive = fill(tmp_path, ROWS[: 300 - 100 * commits_in_log])

@@ -1,3 +1,4 @@
+import signal
 import subprocess
 import sys
 from contextlib import closing
@@ -240,6 +241,16 @@ def test_neither_command_writes_into_a_folder_with_files(data, backup):
 def test_the_folder_of_a_whole_cluster_is_named_as_the_mistake(data, tmp_path_factory):
     target = tmp_path_factory.mktemp("target")
     assert "one for each node" in keelhaul("backup", "--data", data.parent, "--to", target).output
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+def test_sigterm_leaves_no_partial_copy(data, backup, tmp_path, monkeypatch, command):
+    monkeypatch.setattr(
+        "keelhaul.storage.backup._checksum", lambda _: signal.raise_signal(signal.SIGTERM)
+    )
+    words = ("--data", data, "--to") if command == "backup" else ("--from", backup, "--data")
+    assert keelhaul(command, *words, tmp_path / "copy").exit_code == 1
+    assert names_in(tmp_path / "copy") == set()
 
 
 def test_a_full_disk_leaves_no_partial_backup(data, tmp_path):

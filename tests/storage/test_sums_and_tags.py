@@ -56,6 +56,14 @@ def test_sums_over_days_are_exact_from_any_tick(archive):
         assert counts["ended"] == sum(row.ended_s >= 10 * tick for row in rows)
 
 
+def test_no_sums_are_kept_that_count_an_expired_job(archive):
+    archive.store([RowRange(0, rows_over_an_hour(), 1200)])
+    archive.expire(0, 1500)
+    archive.purge()
+    assert archive._database.query("SELECT min(start) FROM sums") == [(150,)]
+    assert archive.sums(0, 0, "trial", None).by_name[""]["ended"] == 701
+
+
 def test_tags_and_sums_leave_with_their_jobs(archive):
     archive.store([RowRange(0, rows_over_an_hour(), 1200)])
     archive.store(

@@ -7,7 +7,7 @@ import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines, job
 from support.releases import release
-from support.stored_jobs import only_archived, patiently, place_of
+from support.stored_jobs import only_archived, patiently, place_of, statuses
 
 from keelhaul.config.schema import Cluster
 
@@ -106,3 +106,21 @@ def test_jobs_of_format_2_that_pass_todays_limits_still_open(tmp_path):
             ended = patiently(machines, "n1", f"/v1/jobs/{job_id}")[1]
             assert ended["status"] == "completed"
             assert [step["output"] == text for step in ended["steps"]] == [True] * 25
+
+
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+def test_a_backup_from_before_an_upgrade_is_a_way_back_whichever_release_made_it(tmp_path, version):
+    with Machines(tmp_path) as machines:
+        machines.file(["n1"])
+        run_as(machines, ["n1"], version)
+        jobs = only_archived(machines, ["n1"], 3)
+        data, backup = machines.folder("n1"), tmp_path / "backup"
+        assert machines.run("backup", "--data", data, "--to", backup).returncode == 0
+        run_as(machines, ["n1"])
+        for how in {}, {"command": release(version)}:
+            machines.kill("n1")
+            shutil.rmtree(data)
+            assert machines.run("restore", "--from", backup, "--data", data, **how).returncode == 0
+            machines.start("n1", vouch=True, command=release(version))
+            machines.wait_ready("n1")
+            assert statuses(machines, "n1", jobs) == {200}

@@ -118,11 +118,12 @@ def check(packed, folder, *, from_backups, prepare=lambda data: None):
             cluster.wait_ready(*majority)
         cluster.start(*(name for name in cluster.names if name not in cluster.running()))
         cluster.wait_ready()
-        for url in cluster.urls:
-            _check_node(f"{url}/v1", told)
+        for name in cluster.names:
+            is_refilled = from_backups and name not in majority
+            _check_node(f"{cluster.url(name)}/v1", told, is_refilled)
 
 
-def _check_node(api, told):
+def _check_node(api, told, is_refilled):
     for job in told["ended"]:
         assert _includes(call(f"{api}/jobs/{job['id']}"), job), job["id"]
     for job_id in told["deleted"]:
@@ -143,7 +144,9 @@ def _check_node(api, told):
     if "tagged" in told:
         assert call(f"{api}/jobs?tag=%C3%A9&limit=1000")["jobs"] == told["tagged"] != []
         (row,) = call(f"{api}/report?by=tenant&since_s=1e9")["rows"]
-        assert row["ended"] == len(listed) + len(told["deleted"])
+        # A node that copied its archive from the others never saw the deleted jobs.
+        deleted = len(told["deleted"])
+        assert row["ended"] - len(listed) in range(0 if is_refilled else deleted, deleted + 1)
         assert row["correct"] == sum(job["correct"] is True for job in told["ended"])
 
 

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import click
 
+from keelhaul.cli._copying import all_or_nothing
 from keelhaul.disk.copies import check_restored
 from keelhaul.storage.backup import restore
-from keelhaul.storage.errors import StorageError
 
 
 @click.command()
@@ -26,10 +26,8 @@ from keelhaul.storage.errors import StorageError
 )
 def command(backup: Path, data: Path) -> None:
     """Make a node's folder from that node's backup, checking every file."""
-    try:
+    with all_or_nothing("Nothing was restored."):
         contents = restore(backup, data, check_restored)
-    except (StorageError, OSError) as error:
-        raise click.ClickException(f"{error}. Nothing was restored.") from error
     made_at = datetime.fromtimestamp(contents.made_at, UTC)
     click.echo(
         f"Restored the backup of {made_at:%F %T} UTC to {data}.\n"

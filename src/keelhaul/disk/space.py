@@ -13,6 +13,8 @@ _COPIES_TO_COME = 2
 # Kept free beyond that, for the outputs of the jobs that were accepted.
 _RESERVE_BYTES = 2 << 30
 _RESERVE_SHARE = 0.15
+# Outputs may not take this last part of it.
+_LAST_BYTES, _LAST_SHARE = 128 << 20, 0.02
 _SAMPLE_EVERY_S = 5.0
 _SAMPLES = 120
 _LEAST_SAMPLES = 6
@@ -46,6 +48,18 @@ class DiskSpace:
         # Jobs can come much faster than measurements.
         logged_since = max(0, (live := self._live_bytes()) - self._live_then)
         return self._room - logged_since < _COPIES_TO_COME * live
+
+    def is_exhausted(self, unarchived_bytes: Callable[[], int]) -> bool:
+        """Whether all that is left is what it takes to delete and expire jobs, and so make room."""
+        if not self.low and self._room > _RESERVE_BYTES:
+            return False
+        try:
+            usage = shutil.disk_usage(self._folder)
+        except OSError:
+            return False
+        # A checkpoint holds both kinds of job, and the archive will hold the second.
+        needed = self._live_bytes() + 2 * unarchived_bytes()
+        return usage.free < needed + min(_LAST_BYTES, _LAST_SHARE * usage.total)
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""

@@ -34,6 +34,8 @@ class Handout:
         self.executors = Executors(partition, partitions, self._take_back_all, model_ids)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
+        # While the disk has no room for outputs.
+        self.is_paused = False
         self._replica = replica
         # A heap, with the job that is due first on top. An entry is stale if its job no longer
         # needs an executor.
@@ -137,7 +139,8 @@ class Handout:
                 self._jobs_left -= 1
 
     def _may_hand_out(self) -> bool:
-        return self.executors.is_settled and min(self._jobs_left, self._bytes_left) > 0
+        is_open = self.executors.is_settled and not self.is_paused
+        return is_open and min(self._jobs_left, self._bytes_left) > 0
 
     def _assign(self, now: float, job: LiveJob, executor: Attached) -> None:
         history = list(self._history(job))

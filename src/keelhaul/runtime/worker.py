@@ -21,7 +21,7 @@ from keelhaul.config.schema import Config
 from keelhaul.consensus.changes import Progress
 from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import Reopen
-from keelhaul.disk.opening import open_worker_disk
+from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
@@ -116,9 +116,7 @@ class Worker:
         self._rivals = own.rivals
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
-            disk = await asyncio.to_thread(
-                open_worker_disk, folder, own.identity, number, self._now(), vouched=vouched
-            )
+            disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
             if abandons_gaps:
                 disk.replica.abandon_gaps()
             self.partitions[number] = partition = Partition(

@@ -25,17 +25,17 @@ _MAGIC = b"keelhaul"
 _CHECKSUM_BYTES = 8
 
 
-def seal(data: bytes) -> bytes:
-    body = _HEADER.pack(_MAGIC, FORMAT_VERSION) + data
+def seal(data: bytes, version: int | None = None) -> bytes:
+    body = _HEADER.pack(_MAGIC, version or FORMAT_VERSION) + data
     return body + xxh3_64_digest(body)
 
 
-def write_atomically(path: Path, data: bytes) -> None:
+def write_atomically(path: Path, data: bytes, version: int | None = None) -> None:
     """After a crash `path` holds its old content or `data`; after the return, `data`."""
     draft = path.with_name(path.name + ".new")
     try:
         with open(draft, "wb", opener=open_private) as file:
-            file.write(seal(data))
+            file.write(seal(data, version))
             file.flush()
             os.fsync(file.fileno())
         draft.replace(path)
@@ -64,6 +64,11 @@ def read_checked(path: Path) -> bytes | None:
             f"{OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; run the release that wrote it"
         )
     return body[_HEADER.size :]
+
+
+def format_of(path: Path) -> int:
+    """That of a file which `read_checked` has passed. A backup keeps it, for going back."""
+    return int(_HEADER.unpack_from(path.read_bytes())[1])
 
 
 def make_private_folder(path: Path) -> None:

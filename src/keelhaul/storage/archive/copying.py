@@ -10,11 +10,9 @@ from keelhaul.storage import files
 from keelhaul.storage.archive import catalog, database
 from keelhaul.storage.archive.archive import Archive
 from keelhaul.storage.archive.reading import ROWS_FOLDER
-from keelhaul.storage.archive.remains import Remains
+from keelhaul.storage.archive.remains import Remains, open_remains
 from keelhaul.storage.archive.row_files import file_path, file_sizes, removal_paused
-from keelhaul.storage.errors import Damaged, WrongFolder
-
-_PAGE_BYTES = 8 << 20
+from keelhaul.storage.errors import Damaged, DamagedRow, WrongFolder
 
 
 def last_commit(folder: Path) -> int:
@@ -42,8 +40,16 @@ def copy_archive(source: Path, target: Path, as_of: int | None = None) -> int | 
                 files.copy_private(file, file_path(target / ROWS_FOLDER, number), size)
     files.sync(target / ROWS_FOLDER)
     try:
-        with closing(Archive(target)) as copy:
+        # Opening it takes out the text that was due to go. That would upgrade an earlier format.
+        if files.format_of(target / database.PROGRESS_FILE) == files.FORMAT_VERSION:
+            Archive(target).close()
+        with open_remains(target, checked=True) as copy:
             jobs = sum(_count_jobs(copy, n, held.through) for n, held in copy.archived().items())
+    except DamagedRow as error:
+        raise Damaged(
+            f"{source} is damaged, or did not copy correctly: {error}. Its node repairs that from "
+            "another node's copy when its ended jobs are read, as by `keelhaul ended`"
+        ) from error
     except Damaged as error:
         raise Damaged(f"{source} is damaged, or did not copy correctly: {error}") from error
     database.remove_idle_files(target)
@@ -70,9 +76,9 @@ def _read_state(folder: Path) -> catalog.State:
         return catalog.decode_state(connection.execute(catalog.READ_STATE).get)
 
 
-def _count_jobs(archive: Archive, shard: int, archived: int) -> int:
+def _count_jobs(copy: Remains, shard: int, archived: int) -> int:
     jobs = after = 0
     while after < archived:
-        rows, after = archive.page(shard, after, _PAGE_BYTES)
-        jobs += sum(1 for row in rows if row.records)
+        run = copy.page(shard, after, archived)
+        jobs, after = jobs + sum(1 for row in run.rows if row.job_id), run.through
     return jobs

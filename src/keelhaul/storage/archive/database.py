@@ -27,6 +27,7 @@ _LOG_FILE = f"{MAIN_FILE}-wal"
 _SHARED_MEMORY_FILE = f"{MAIN_FILE}-shm"
 
 _PROGRESS = struct.Struct("<Q?q")
+_EARLIER_PROGRESS_BYTES = 9
 _UNKNOWN = -1
 # The most rows for which our widest statement is still short enough for apsw to cache.
 _ROWS_A_STATEMENT = 512
@@ -180,7 +181,7 @@ class Database:
     def _recover(self, progress: Progress) -> None:
         folder, self._commits = self._folder, self._writer.pragma("user_version")
         self._damage = _check(folder, self._writer, self._pages, progress)
-        if progress.total == _UNKNOWN:
+        if files.format_of(folder / PROGRESS_FILE) < files.FORMAT_VERSION:
             # Not in place, since the file of an earlier format is shorter. From here on, the
             # release that wrote it refuses this database.
             files.write_atomically(folder / PROGRESS_FILE, progress.pack())
@@ -270,7 +271,12 @@ def _try_to_copy(source: Path, target: Path, progress: Progress) -> bool:
             return False
         with _create_empty(target) as writer, writer.backup("main", reader, "main") as backup:
             backup.step()
-    _write_progress(target, Progress(commits, total=total))
+    content, version = (
+        Progress(commits, total=total).pack(),
+        files.format_of(source / PROGRESS_FILE),
+    )
+    length = None if version == files.FORMAT_VERSION else _EARLIER_PROGRESS_BYTES
+    files.write_atomically(target / PROGRESS_FILE, content[:length], version)
     return True
 
 
@@ -380,8 +386,11 @@ def _create(folder: Path, schema: str) -> None:
 
 def _write_progress(folder: Path, progress: Progress) -> None:
     # In place: it is within one sector, so atomic, and it needs no free space.
-    with files.opened(folder / PROGRESS_FILE, os.O_WRONLY | os.O_DSYNC) as descriptor:
-        os.pwrite(descriptor, files.seal(progress.pack()), 0)
+    try:
+        with files.opened(folder / PROGRESS_FILE, os.O_WRONLY | os.O_DSYNC) as descriptor:
+            os.pwrite(descriptor, files.seal(progress.pack()), 0)
+    except FileNotFoundError:
+        raise Damaged(f"{folder / PROGRESS_FILE} is missing") from None
 
 
 @functools.cache

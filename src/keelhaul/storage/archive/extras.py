@@ -34,10 +34,11 @@ INSERT INTO sums SELECT ?1, ticks, (g.value ->> 0) - (g.value ->> 0) % ticks,
 FROM json_each(?2) AS g, json_each(g.value, '$[4]') AS m, ({_SIZES})
 WHERE true ON CONFLICT DO UPDATE SET amount = amount + excluded.amount
 """
-# Takes a shard, the id of its last expired row, and a size of block.
+# Takes a shard, the id of its last expired row, and a size of block. A report starts no earlier
+# than that row, so it uses no block that does.
 _DROP_SUMS = f"""
 DELETE FROM sums WHERE shard = ?1 AND ticks = ?3
-    AND start < (SELECT ended_s / {TICK_S} - ?3 FROM rows WHERE id = ?2)
+    AND start < (SELECT CAST(ended_s / {TICK_S} AS INTEGER) FROM rows WHERE id = ?2)
 """
 # The shard's archived index, and the sums of tenant ?3 over the blocks ?2, which is a list of a
 # size, a first tick and a tick to stop before.
