@@ -5,7 +5,7 @@ from simulation.script import Script
 
 from keelhaul.consensus.changes import UnsafeChange
 from keelhaul.consensus.limits import Limits
-from keelhaul.consensus.membership import Stage
+from keelhaul.consensus.membership import Member, Stage
 
 
 def begin(cluster, names):
@@ -81,3 +81,58 @@ def test_a_change_goes_on_after_every_node_loses_power():
         cluster.cut_power(node)
     finish_change(cluster)
     assert cluster.membership.names(cluster.membership.voters) == list("cde")
+
+
+def test_a_change_that_needs_a_stuck_disk_is_refused():
+    cluster = Script(3)
+    cluster.nodes[2].disk_failures = 1
+    cluster.commit(0)
+    cluster.wait(3)
+    with pytest.raises(UnsafeChange, match="need c, whose disk is stuck"):
+        ask_for(cluster, "bc")
+
+
+def stays_as_it_was(cluster, reason):
+    cluster.wait(8)
+    assert reason in cluster.leaders(0)[0].replica.changes.progress().waiting_for
+    assert cluster.within(25, lambda: cluster.membership.stage is Stage.STABLE)
+    assert cluster.membership.voters == {0, 1, 2}
+    assert cluster.within(5, cluster.is_led)
+    cluster.commit(0)
+
+
+def test_a_change_is_called_off_if_a_disk_that_it_needs_sticks_as_it_begins():
+    cluster = Script(3)
+    cluster.nodes[2].disk_failures = 1
+    begin(cluster, "bc")
+    stays_as_it_was(cluster, "save to their disks")
+
+
+def test_a_change_to_nodes_that_cannot_reach_each_other_is_called_off():
+    cluster = Script(3)
+    begin(cluster, "bd")
+    cluster.cut([3], [1], both_ways=False)
+    cluster.start(cluster.machines[3])
+    stays_as_it_was(cluster, "reach each other")
+
+
+def test_a_change_is_called_off_if_its_new_node_reaches_too_few_to_recover():
+    cluster = Script(3)
+    cluster.kill(cluster.nodes[2])
+    cluster.wait(1)
+    begin(cluster, "abd")
+    cluster.cut([3], [1])
+    cluster.start(cluster.machines[3])
+    stays_as_it_was(cluster, "d to reach b, c")
+
+
+def test_a_change_that_a_restore_gave_up_is_forgotten_by_a_node_that_had_heard_of_it():
+    cluster = Script(3)
+    given_up = cluster.founding.with_learners(map(Member, "ac"))
+    cluster.restart(0, vouched=True)
+    cluster.wait(4)
+    cluster.wipe(2)
+    cluster.replica(2).hear_of(given_up, ())
+    assert cluster.replica(2).membership == given_up
+    assert cluster.within(3, lambda: cluster.nodes[2].up)
+    assert [p.replica.membership for p in cluster.running()] == [cluster.founding] * 3

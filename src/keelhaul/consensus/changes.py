@@ -170,11 +170,20 @@ class Changes:
 
     def _lacking(self, membership: Membership) -> str:
         """What the change needs and no copying will bring about, so that it may be called off."""
-        present = {self._detector.me, *self._detector.in_reach()}
+        heartbeats = self._detector.in_reach()
+        present = {self._detector.me, *heartbeats}
         learners = membership.after - membership.before
         needed = learners if is_majority(present, membership.after) else membership.after
         if absent := membership.names(needed - present):
             return f"{', '.join(absent)} to be in reach"
+        for node in learners & heartbeats.keys():
+            missed = membership.before.intersection(heartbeats[node].misses)
+            is_met = membership.meets_every_quorum(membership.before - missed, node, intact=False)
+            if heartbeats[node].durable.recovering and not is_met:
+                names = ", ".join(membership.names(missed))
+                return f"{membership.members[node].name} to reach {names}"
+        if not self._whole():
+            return "a node that has every ended job"
         is_recovering = not present & membership.after <= self._detector.up_nodes()
         return "" if is_recovering or self._can_go_on_alone(membership) else _NO_QUORUM
 

@@ -1,6 +1,8 @@
 """Keeps a replica away from the peers and memberships of another history. See `epochs.py`."""
 
-from keelhaul.consensus.epochs import Forks
+from operator import attrgetter
+
+from keelhaul.consensus.epochs import Forks, newest_epoch
 from keelhaul.consensus.failure_detector import FailureDetector
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Heartbeat
@@ -36,16 +38,23 @@ class Histories:
         self.learn_from_logs()
 
     def learn(self, membership: Membership, forks: Forks | None = None) -> None:
-        if membership.version > self._detector.membership.version:
-            self._detector.adopt(membership)
-            self._outbox.tell_all = True
-            if forks is not None:
-                self.membership_forks = forks
+        """With no `forks`, it is taken to hold in this log's own history.
+
+        One from a later epoch prevails whatever its version, since a restore may give a change up.
+        """
+        detector = self._detector
+        forks = self._committed_forks() if forks is None else forks
+        known = newest_epoch(self.membership_forks), detector.membership.version
+        if (newest_epoch(forks), membership.version) > known:
+            self.membership_forks = forks
+            if membership != detector.membership:
+                detector.adopt(membership)
+                self._outbox.tell_all = True
 
     def learn_from_logs(self) -> None:
-        detector, first = self._detector, self._shards[0]
-        for shard in self._shards:
-            if shard.membership.version > detector.membership.version:
-                self.learn(shard.memberships.decided(shard.commit))
-        if first.forks and first.memberships.at(first.commit) == detector.membership:
-            self.membership_forks = tuple(f for f in first.forks if f.index <= first.commit)
+        decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
+        self.learn(max(decided, key=attrgetter("version")))
+
+    def _committed_forks(self) -> Forks:
+        first = self._shards[0]
+        return tuple(fork for fork in first.forks if fork.index <= first.commit)
