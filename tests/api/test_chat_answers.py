@@ -33,6 +33,11 @@ def answer(body):
     if str(body["messages"][-1]["content"]).startswith("Check:"):
         assert not body.keys() & {"tools", "response_format", "stop"}
         return answering("PASS")
+    if body["messages"][0]["content"].startswith("Long."):
+        is_draft = not body["messages"][-1]["content"].endswith("Revise.")
+        tokens = min(300 if is_draft else 5, body["max_tokens"])
+        text = " ".join(map(str, range(tokens)))
+        return streamed(delta(text), finish(), usage(tokens, 20), DONE)
     if "tools" in body and body.get("tool_choice") != "none":
         is_cut = body["max_tokens"] == 16
         function = {"name": "search", "arguments": '{"for": "x' if is_cut else "{}"}
@@ -70,7 +75,7 @@ def first_sent(running):
 
 @pytest.mark.parametrize("model", ["review", "twice"])
 def test_the_options_reach_the_step_that_stands_in_for_a_skipped_one(running, model):
-    options = {"response_format": {"type": "json_object"}, "max_tokens": 99, "stop": ["END"]}
+    options = {"response_format": {"type": "json_object"}, "stop": ["END"]}
     assert message(running, model, **options)["content"] == '{"verdict": "fine"}'
     assert options.items() <= first_sent(running).items()
     body = {"model": model, "input": "Hi", "text": {"format": {"type": "json_object"}}}
@@ -91,6 +96,14 @@ def test_a_skipped_last_step_keeps_the_tool_call(running, model, fields):
     (choice,) = chat(running, model, **fields)[1]["choices"]
     assert (choice["finish_reason"], len(choice["message"]["tool_calls"])) == ("tool_calls", 1)
     assert '"name":"search"' in chat(running, model, stream=True, live=True, **fields)[1]
+
+
+@pytest.mark.parametrize("model", ["review", "twice"])
+@pytest.mark.parametrize(("limit", "tokens"), [(299, 5), (400, 300)])
+def test_a_draft_is_not_cut_by_the_limit_nor_given_if_it_passes_it(running, model, limit, tokens):
+    messages = [{"role": "user", "content": "Long."}]
+    (choice,) = chat(running, model, messages=messages, max_tokens=limit)[1]["choices"]
+    assert (len(choice["message"]["content"].split()), choice["finish_reason"]) == (tokens, "stop")
 
 
 def test_a_caller_that_wants_no_call_gets_none(running):

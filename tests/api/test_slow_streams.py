@@ -1,4 +1,4 @@
-"""A live stream stays valid when its answer or its reader is slow."""
+"""A live stream stays valid when its answer or its reader is slow, and ends with its reader."""
 
 import asyncio
 import json
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from support.scripted_api import until
 
 from keelhaul.api import limits
+from keelhaul.jobs.problem import outcome_unknown, unavailable
 from keelhaul.jobs.view import Draft
 
 BODY = json.dumps({"model": "auto", "input": "Why?", "stream": True}).encode()
@@ -67,3 +68,18 @@ async def test_a_reader_that_is_behind_when_the_job_completes_gets_it_all(api, d
     writer.close()
     assert "".join(event.get("delta", "") for event in events) == "".join(pieces)
     assert events[-1]["type"] == "response.completed"
+
+
+async def test_a_chat_whose_caller_hangs_up_in_an_outage_is_cancelled_after_it(api, monkeypatch):
+    cancel, refusals = api.service.cancel, [unavailable("Cut off."), outcome_unknown()]
+
+    async def cancel_after_the_outage(*arguments):
+        if refusals:
+            raise refusals.pop()
+        return await cancel(*arguments)
+
+    monkeypatch.setattr(api.service, "cancel", cancel_after_the_outage)
+    _, writer = await api.connect(HEAD + BODY)
+    await until(lambda: api.server.shared.waiting)
+    writer.close()
+    await until(lambda: api.service.jobs["job_0000"].status == "failed")

@@ -1,6 +1,7 @@
 import asyncio
 import json
 import re
+from subprocess import PIPE
 
 import pytest
 from click.testing import CliRunner
@@ -10,6 +11,7 @@ from keelhaul.cli import main
 from keelhaul.cli._job_files import read_jobs
 from keelhaul.config.schema import Key
 from keelhaul.jobs.problem import Problem, outcome_unknown
+from keelhaul.local.processes import KEELHAUL
 from keelhaul.telemetry.counters import Counters
 
 LINE = json.dumps(JOB)
@@ -163,3 +165,12 @@ async def test_no_job_is_sent_from_a_file_that_any_cluster_would_refuse(api, bad
     result = await keelhaul(api, "submit", "-", input=f"{LINE}\n{bad}")
     assert (result.exit_code, api.service.jobs) == (1, {})
     assert re.search(f"line 2.*{cause}", result.stderr)
+
+
+async def test_following_the_feed_gives_its_cursor_after_sigterm(api):
+    words = "ended", "--follow", "--url", api.url
+    follower = await asyncio.create_subprocess_exec(*KEELHAUL, *words, stdout=PIPE, stderr=PIPE)
+    await follower.stdout.readline()
+    follower.terminate()
+    _, errors = await follower.communicate()
+    assert (follower.returncode, errors) == (143, b"For later jobs, add --cursor cursor\n")

@@ -294,3 +294,10 @@ async def test_every_thread_returns_once_the_client_is_closed(api):
     job_id = await api.submit()
     for _ in range(60):
         await asyncio.to_thread(close_during_calls)
+
+
+async def test_a_short_wait_does_not_take_all_the_patience(api, client):
+    api.service.refusals = [unavailable("Cut off.")] * 1000
+    async with asyncio.timeout(20):
+        with pytest.raises(Unavailable):
+            await client.wait("job_0000", timeout_s=0.1)

@@ -7,10 +7,12 @@ import signal
 import psutil
 import pytest
 from click.testing import CliRunner
-from support.local_cluster import eventually
+from support.certificates import self_signed
+from support.local_cluster import eventually, running_cluster
 
 from keelhaul.cli import main
 from keelhaul.config.load import load_config
+from keelhaul.config.schema import Tls
 from keelhaul.local.ports import free_ports
 from keelhaul.local.processes import KEELHAUL, Child
 
@@ -83,6 +85,15 @@ def test_sim_up_and_load_work_together(launch, tmp_path, monkeypatch):
     launch("up", "--config", config, "--data", tmp_path / "other", until="Cannot listen on")
     assert (up.stop(60), sim.stop(60)) == (0, 0)
     assert not is_running(node)
+
+
+def test_load_trusts_the_certificate_that_the_nodes_share(launch, tmp_path):
+    self_signed(tmp_path)
+    settings = {"tls": Tls(certificate="node.pem", private_key="node.key")}
+    with running_cluster(tmp_path, nodes=1, speed=30, settings=settings) as (cluster, _):
+        options = "--rate", 5, "--duration", 1, "--speed", 30, "--json"
+        total = result_of(launch("load", "--config", cluster.config_path, *options))["total"]
+    assert total["completed"] == total["acknowledged"] > 0
 
 
 def test_the_cluster_benchmark_measures_a_node(launch):

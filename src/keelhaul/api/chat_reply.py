@@ -8,12 +8,12 @@ from typing import Any, Literal, Protocol
 
 import msgspec
 
-from keelhaul.api.chat_request import stand_ins
 from keelhaul.backends.answer import estimate_tokens
 from keelhaul.jobs import template
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.steps import stand_ins
 from keelhaul.jobs.view import CompletedStep, Job, SkippedStep
 
 

@@ -1,6 +1,6 @@
 """OpenAI's chat request, and the job that it becomes. Each field is applied or refused."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -23,6 +23,7 @@ from keelhaul.jobs.request import (
     Tokens,
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
+from keelhaul.jobs.steps import stand_ins
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
 _TOOL_OPTIONS = ("tool_choice", "parallel_tool_calls")
@@ -36,7 +37,7 @@ class StreamOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """`model` is `auto` or a workflow. Limit, format, tools and sampling go to each step
+    """`model` is `auto` or a workflow. Format, tools and sampling go to each step
     whose output may be the answer.
     """
 
@@ -132,19 +133,12 @@ def to_job(
         messages=chat.messages,
         tenant=tenant,
         live=bool(chat.stream) and (workflow.live if chat.live is None else chat.live),
+        answer_tokens=options["max_tokens"] if last.skip_if else None,
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
         overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),
         format_1_digest=digest_overrides(step_fields | ({"sampling": typed} if typed else {})),
     )
-
-
-def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
-    """The step whose output is used if this one is skipped, then that one's, and so on."""
-    places = {step.name: place for place, step in enumerate(steps)}
-    while (test := steps[index].skip_if) is not None and places.get(test.use, index) < index:
-        index = places[test.use]
-        yield index
 
 
 def _as_stand_in(
@@ -163,6 +157,8 @@ def _as_stand_in(
             raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
         return step
     fields = step_fields | _given(chat, _TOOL_OPTIONS)
+    # A draft may be longer than the answer, which `answer_tokens` sees to.
+    fields.pop("max_tokens", None)
     if not has_format:
         # Any text will do, and a `skip_if` may rely on the step's own format.
         fields.pop("response_format", None)

@@ -9,6 +9,7 @@ from yarl import URL
 from keelhaul.cli._simulation import POSITIVE, Number, supervising
 from keelhaul.config.addresses import api_url
 from keelhaul.config.load import load_config
+from keelhaul.config.schema import Tls
 from keelhaul.jobs.request import MAX_STEPS
 from keelhaul.sim.load.display import figures, figures_table, progress_line, timeline_table
 from keelhaul.sim.load.run import LoadPlan, LoadRun
@@ -63,6 +64,11 @@ def command(config: Path | None, urls: tuple[str, ...], as_json: bool, **fields:
         raise click.ClickException("No job completed.")
 
 
+def _trusted(tls: Tls) -> str | None:
+    """Without an authority, the nodes may share one self-signed certificate."""
+    return tls.authority or (tls.certificate if Path(tls.certificate).exists() else None)
+
+
 def _target(path: Path | None, urls: tuple[str, ...], token: str | None) -> dict[str, Any]:
     target: dict[str, Any] = {"urls": [url if "://" in url else f"http://{url}" for url in urls]}
     if path:
@@ -71,7 +77,7 @@ def _target(path: Path | None, urls: tuple[str, ...], token: str | None) -> dict
         target = {
             "urls": target["urls"] or [api_url(config, node) for node in config.nodes],
             "token": token or next(operators, None),
-            "authority": config.tls.authority if config.tls else None,
+            "authority": _trusted(config.tls) if config.tls else None,
             "model_ids": {model.name: model.model or model.name for model in config.models},
         }
     if not target["urls"]:

@@ -28,7 +28,9 @@ class NodeLink:
         self._heard_at = time.monotonic()
         self._breakers: set[asyncio.Timeout] = set()
         self._headers = {"Authorization": f"Bearer {plan.token}"} if plan.token else {}
-        self._tls = ssl.create_default_context(cafile=plan.authority) if plan.authority else None
+        self._tls = ssl.create_default_context() if plan.authority else None
+        if self._tls is not None:
+            self._tls.load_verify_locations(plan.authority)
         self.session = self._open()
 
     def heard(self) -> None:
