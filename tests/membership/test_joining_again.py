@@ -7,7 +7,7 @@ import time
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines, machines_in
-from support.reconfiguring import change_to, statuses, why_unready
+from support.reconfiguring import change_to, statuses, voters, why_unready
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -150,20 +150,28 @@ def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(
         assert "was removed" in m.log("n3")
 
 
+def back_up(m, *nodes):
+    for node in nodes:
+        done = m.run("backup", "--data", m.folder(node), "--to", m.root / f"backup-{node}")
+        assert done.returncode == 0, done.stderr
+
+
+def restore(m, *nodes):
+    for node in nodes:
+        shutil.rmtree(m.folder(node))
+        done = m.run("restore", "--from", m.root / f"backup-{node}", "--data", m.folder(node))
+        assert done.returncode == 0, done.stderr
+    m.start(*nodes, vouch=True)
+    m.wait_ready(*nodes)
+
+
 def test_a_change_of_nodes_that_a_restore_gave_up_removes_nobody(tmp_path):
     with machines_in(tmp_path, 3) as m:
-        for node in "n1", "n2":
-            done = m.run("backup", "--data", m.folder(node), "--to", tmp_path / f"backup-{node}")
-            assert done.returncode == 0, done.stderr
+        back_up(m, "n1", "n2")
         rest = change_to(m, ["n2", "n3"], "n3")
         assert within(10, lambda: read_identity(m.folder("n3")).current.version == 4)
         m.kill(*NODES)
-        for node in "n1", "n2":
-            shutil.rmtree(m.folder(node))
-            done = m.run("restore", "--from", tmp_path / f"backup-{node}", "--data", m.folder(node))
-            assert done.returncode == 0, done.stderr
-        m.start("n1", "n2", vouch=True)
-        m.wait_ready("n1", "n2")
+        restore(m, "n1", "n2")
         jobs = m.completed("n1", 5)
 
         m.start("n3", file=rest)
@@ -175,3 +183,41 @@ def test_a_change_of_nodes_that_a_restore_gave_up_removes_nobody(tmp_path):
         m.start("n1", file=m.file([*NODES, "n4"], "edited"))
         m.wait_ready("n1")
         assert statuses(m, "n1", jobs) == {200}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("cluster", [Cluster(workers=1), Cluster(workers=2)])
+def test_a_machine_of_an_abandoned_change_misleads_no_empty_node(tmp_path, cluster):
+    with machines_in(tmp_path, 3, cluster=cluster) as m:
+        back_up(m, "n1", "n2")
+        change_to(m, [*NODES, "n4"], "n1")
+        m.kill(*NODES, "n4")
+        restore(m, "n1", "n2")
+        jobs = m.completed("n1", 10)
+
+        m.start("n4")
+        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
+        shutil.rmtree(m.folder("n3"))
+        m.start("n3")
+        m.wait_ready("n3", timeout_s=30)
+        assert statuses(m, "n3", jobs) == {200}
+        assert voters(m, "n3") == NODES
+
+
+@pytest.mark.heavy
+def test_a_node_on_a_backup_is_not_removed_by_a_change_that_the_others_gave_up(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        back_up(m, *NODES)
+        change_to(m, ["n1", "n2", "n4"], "n1")
+        m.kill(*NODES, "n4")
+        restore(m, "n1", "n2")
+        jobs = m.completed("n1", 5)
+        m.start("n4", file=m.file([*NODES, "n4"], "all"))
+        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
+
+        shutil.rmtree(m.folder("n3"))
+        done = m.run("restore", "--from", tmp_path / "backup-n3", "--data", m.folder("n3"))
+        assert done.returncode == 0, done.stderr
+        m.start("n3", file=tmp_path / "all.toml")
+        m.wait_ready("n3")
+        assert statuses(m, "n3", jobs) == {200}

@@ -143,6 +143,16 @@ def test_with_every_mount_missing_a_cluster_id_forbids_forming(tmp_path):
         assert f"belongs to {cluster_id}" in m.log("n3")
 
 
+@pytest.mark.xfail(strict=True, reason="without cluster.id, this is just like a first start")
+def test_with_every_mount_missing_and_no_cluster_id_no_job_is_denied(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        jobs = m.completed("n1", 1)
+        m.kill("n1")
+        m.start("n1", data=tmp_path / "mount-point")
+        within(30, lambda: m.is_ready("n1"))
+        assert 404 not in statuses(m, "n1", jobs)
+
+
 @pytest.mark.parametrize("count", [1, 3])
 def test_no_cluster_forms_on_folders_that_hold_something(tmp_path, count):
     with machines_in(tmp_path, count) as m:

@@ -6,14 +6,13 @@ from typing import Self
 import msgspec
 
 from keelhaul.config.schema import Config, split_address
-from keelhaul.consensus.epochs import epoch_of
 from keelhaul.membership.identity import Identity
 
 
 class AddressBook(msgspec.Struct, frozen=True, array_like=True):
     """The members of one membership, as one node knows them."""
 
-    # The membership's epoch and version. A restore may lower the version, but raises the epoch.
+    # As `Identity.age`.
     age: tuple[int, int] = (-1, -1)
     # Peer addresses by name. They are empty where none is known.
     peers: dict[str, str] = {}
@@ -22,13 +21,12 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, identity: Identity, config: Config) -> Self:
-        epoch = epoch_of(identity.forks[-1].term) if identity.forks else 0
         returned, listed = identity.returned, {node.name: node.peer for node in config.nodes}
         peers = {
             name: recorded if name in returned else listed.get(name, recorded)
             for name, recorded in identity.peers.items()
         }
-        return cls((epoch, identity.current.version), peers, returned)
+        return cls(identity.age, peers, returned)
 
     def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
         """For each member that has any, the peer addresses to try, best first.

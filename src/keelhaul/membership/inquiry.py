@@ -52,14 +52,11 @@ class Inquiry(Waiting):
             self._has_answer |= peer.name in self._addresses()
         elif own.layout is None or peer.layout.id != own.layout.id:
             self._own.rivals.note(peer, link)
-        elif own.history.believes(peer.forks):
-            self._has_answer = True
-            if peer.current.version > own.current.version:
-                self._identity = replace(own, membership=peer.current, forks=peer.forks)
         else:
-            # It is of another history, which says nothing of this one's membership. But if this
-            # disk is the one that was given up, a sole voter would serve it.
+            # If this disk's history is one that a restore gave up, a sole voter must not serve it.
             self._has_answer |= not own.history.is_cut_by(peer.forks)
+            if own.would_take(peer):
+                self._identity = replace(own, membership=peer.current, forks=peer.forks)
 
     def _choose(self) -> Identity | None:
         own = self._identity
