@@ -6,7 +6,7 @@
 
 **Cause.** Only `completion_tokens` was read, and some gateways leave reasoning out of it.
 
-**Fix.** The count is `total_tokens` less `prompt_tokens` where that is larger.
+**Fix.** If the stream ends with `length`, the count is `total_tokens` less `prompt_tokens` where that is larger.
 
 **Test.** `test_thoughts_spend_the_limit_however_they_are_counted` in `tests/backends/test_output_check.py`.
 

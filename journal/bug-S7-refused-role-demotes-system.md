@@ -9,8 +9,7 @@ as user text until a reload.
 server.
 
 **Fix.** `developer` is first sent as `system`. A dialect is kept for one server and tenant, and a refused
-role only if the chat began with one plain system message and a user's. A step's `system` is no longer merged
-into a `developer` message.
+role only if the chat began with one plain system message and a user's. For a step's own `system`, see W36.
 
 **Test.** `test_a_refused_role_changes_no_other_chat` and
 `test_one_tenants_refused_system_text_changes_no_other_tenants_chat` in

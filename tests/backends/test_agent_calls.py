@@ -121,12 +121,22 @@ async def test_a_call_that_was_cut_is_not_passed_off_as_whole(harness):
         ([("add", '{"x": "}'), ("add", '{"}'), ("add", "")], ['{"x": "}{"}']),
     ],
 )
-async def test_calls_of_one_tool_that_share_an_index_stay_apart(harness, fragments, arguments):
-    script = streamed(*[call(*each, index=0) for each in fragments], finish("tool_calls"), DONE)
+@pytest.mark.parametrize("id", [None, "call_0"])
+async def test_calls_of_one_tool_that_share_an_index_stay_apart(harness, fragments, arguments, id):
+    events = [call(*each, index=0, id=id) for each in fragments]
+    script = streamed(*events, finish("tool_calls"), DONE)
     outcome = await harness.play(script, task=task(tools=TOOLS))
     assert [(c.function.name, c.function.arguments) for c in outcome.tool_calls] == [
         ("add", each) for each in arguments
     ]
+
+
+async def test_a_call_that_is_sent_again_whole_is_one_call(harness):
+    events = [call("add", text, index=0, id="a") for text in ('{"x"', ": 1}", '{"x": 1}')]
+    outcome = await harness.play(
+        streamed(*events, finish("tool_calls"), DONE), task=task(tools=TOOLS)
+    )
+    assert [each.function.arguments for each in outcome.tool_calls] == ['{"x": 1}']
 
 
 async def test_a_call_that_its_own_limit_cut_is_given_no_arguments(harness):

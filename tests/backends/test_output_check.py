@@ -196,6 +196,7 @@ def test_any_passage_is_caught_once_it_has_repeated_enough():
         ("It looks for <think> first.\n</think>\n\nYes", "Yes"),
         ("It cuts <think>this</think> out.</think>Yes", "Yes"),
         ("Like so:\n<think>\nHm.\n</think>\nYes", None),
+        ("It replies like this: <think>\nHm.\n</think>\nYes", None),
         ("Write <think>this</think> first.", None),
     ],
 )
@@ -274,6 +275,12 @@ async def test_thoughts_spend_the_limit_however_they_are_counted(harness, comple
     counts = {"prompt_tokens": 20, "completion_tokens": completion_tokens, "total_tokens": 120}
     outcome = await harness.play(said("Hi", "length", event({"choices": [], "usage": counts})))
     assert (outcome.finish_reason, outcome.output_tokens) == ("length", 100)
+
+
+async def test_a_cached_prompt_that_is_only_in_the_total_shows_no_cut(harness):
+    counts = {"prompt_tokens": 20, "completion_tokens": 3, "total_tokens": 9023}
+    outcome = await harness.play(said("Hi", "stop", event({"choices": [], "usage": counts})))
+    assert (outcome.finish_reason, outcome.output_tokens) == ("stop", 3)
 
 
 async def test_what_our_own_limit_cut_is_left_to_the_router_which_can_raise_it(harness):

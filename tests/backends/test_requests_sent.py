@@ -2,8 +2,19 @@
 
 import msgspec
 import pytest
-from support.scripted_server import ScriptedServer, answering, event, reply, streamed
+from support.scripted_server import (
+    DONE,
+    ScriptedServer,
+    answering,
+    event,
+    finish,
+    reply,
+    streamed,
+    usage,
+)
 
+from keelhaul.admission.load import LoadSignal
+from keelhaul.admission.turns import Turns
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -61,7 +72,10 @@ def has_system(body):
             [PARTS | {"content": [*PARTS["content"], {"type": "text", "text": "\n\nSolve."}]}],
         ),
         (chat([USER], system="Be kind."), [SYSTEM, USER]),
-        (chat([DEVELOPER, USER], system="Be kind."), [SYSTEM, DEVELOPER, USER]),
+        (
+            chat([DEVELOPER, USER], system="Be kind."),
+            [SYSTEM | {"content": "Be kind.\n\nBe exact."}, USER],
+        ),
         (
             chat([SYSTEM, USER], system="Be brief."),
             [SYSTEM | {"content": "Be brief.\n\nBe kind."}, USER],
@@ -151,6 +165,18 @@ async def test_a_passing_fault_is_not_taken_for_a_refused_role(harness, wording)
         assert (await run(harness, server, task, model))[0] is Fault.BROKEN
         await run(harness, server, task, model)
     assert [request.body["messages"] for request in server.requests] == [[SYSTEM, USER]] * 2
+
+
+async def test_ollama_gets_a_developer_message_as_a_system_one(harness):
+    named = event({"system_fingerprint": "fp_ollama", "choices": [{"delta": {"content": "Hi"}}]})
+    listing = reply(200, {"models": [{"name": "small", "context_length": 4096}]})
+    answer, seen = streamed(named, finish(), usage(1, 20), DONE), []
+    async with ScriptedServer(answer, answer, listing) as server:
+        attempt = harness.send(server.url, chat([DEVELOPER, USER]))
+        harness.client.watch(attempt, lambda *draft: seen.append(draft), Turns(LoadSignal()))
+        assert (await harness.outcome(attempt)).text == "Hi"
+    assert server.requests[1].body["messages"] == [DEVELOPER | {"role": "system"}, USER]
+    assert seen == [(0, "Hi")]
 
 
 async def test_logprobs_that_a_server_refuses_beside_tools_cost_only_that_score(harness):

@@ -119,6 +119,11 @@ def test_an_ordinary_explanation_is_kept():
             "output tokens and your prompt contains at least 1 input tokens",
             *(2048, None, None),
         ),
+        (
+            "You passed 8193 input tokens and requested 8192 output tokens. However, the model's "
+            "context length is only 16384 tokens",
+            *(16384, None, None),
+        ),
         ("max_tokens=8192 cannot be greater than max_model_len=2048.", 2048, None, None),
         (
             "request (5000 tokens) exceeds the available context size (4096 tokens)",

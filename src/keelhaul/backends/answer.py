@@ -12,6 +12,7 @@ from keelhaul.backends.chunks import (
     storable,
     take_events,
 )
+from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
@@ -37,7 +38,7 @@ _LOOP_CHECK_GROWTH = 1.5
 
 
 class Answer:
-    def __init__(self, prompt: Prompt, model: Model) -> None:
+    def __init__(self, prompt: Prompt, model: Model, dialect: Dialect = USUAL) -> None:
         self.chars = 0  # reasoning included
         self.chunk_count = 0
         # Whether `[DONE]` has come.
@@ -48,6 +49,7 @@ class Answer:
         self.fingerprint: object = None
         self._prompt = prompt
         self._model = model
+        self._dialect = dialect
         self._model_id = ""
         self._pieces: list[str] = []
         self._reasoning: list[str] = []
@@ -87,6 +89,8 @@ class Answer:
         self.chunk_count += len(chunks)
         if not self._model_id:
             self._read_names(chunks)
+            if self.fingerprint == OLLAMA_FINGERPRINT and self._dialect.takes_developer:
+                self._refuse_developer()
         self._add(chunks)
         # Once the model has ended the text, the check at its end decides.
         if stop_loops and self._loop_check_at <= self.chars != self._chars_at_first_finish:
@@ -106,6 +110,11 @@ class Answer:
                 if chunk.model and isinstance(chunk.model, str):
                     self._model_id = storable(chunk.model[:_MAX_NAME_CHARS])
                     return
+
+    def _refuse_developer(self) -> None:
+        """Ollama takes the role, and most of its templates then leave the message out."""
+        if any(message.role == "developer" for message in self._prompt.request.messages or ()):
+            raise AttemptError(Fault.REJECTED, "the server is Ollama", "developer role unsupported")
 
     def _stop_if_looping(self) -> None:
         self._loop_check_at = self.chars * _LOOP_CHECK_GROWTH
@@ -196,7 +205,9 @@ class Answer:
             checks.require_sound_stop(self._stop_string, stops)
         usage = self._usage if isinstance(self._usage, dict) else {}
         prompt_tokens = _count(usage.get("prompt_tokens"))
-        counted = _output_tokens(usage, prompt_tokens)
+        counted = _count(usage.get("completion_tokens"))
+        if self._ending == "length" and prompt_tokens:
+            counted = _with_thoughts(usage, prompt_tokens, counted, self._prompt.max_tokens)
         self._require_prompt_in_view(prompt_tokens, counted)
         pieces = len(self._pieces) + len(self._reasoning)
         is_cut = self._ending == "length" or self._count_shows_cut(counted, prompt_tokens, pieces)
@@ -281,14 +292,19 @@ def valid_score(value: object) -> float | None:
     return None
 
 
-def _output_tokens(usage: dict[str, object], prompt_tokens: int | None) -> int | None:
-    """Some gateways leave reasoning out of `completion_tokens`, though it spends `max_tokens`."""
-    counted, total = _count(usage.get("completion_tokens")), _count(usage.get("total_tokens"))
+def _with_thoughts(
+    usage: dict[str, object], prompt_tokens: int, counted: int | None, max_tokens: int
+) -> int | None:
+    """Some gateways leave reasoning out of `completion_tokens`, though it spends `max_tokens`.
+
+    Others leave a cached prompt out of `prompt_tokens`, so the total explains a cut and shows none.
+    """
+    spent = min((_count(usage.get("total_tokens")) or 0) - prompt_tokens, max_tokens)
     details = usage.get("completion_tokens_details")
-    thoughts = _count(details.get("reasoning_tokens")) if isinstance(details, dict) else None
-    if total and prompt_tokens and (counted or thoughts):
-        return max(counted or 0, total - prompt_tokens) or None
-    return counted
+    thoughts = _count(details.get("reasoning_tokens"), 0) if isinstance(details, dict) else None
+    if thoughts is not None:
+        spent = min(spent, (counted or 0) + thoughts)
+    return max(counted or 0, spent) or None
 
 
 def _count(value: object, least: int = 1) -> int | None:

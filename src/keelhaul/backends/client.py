@@ -10,7 +10,7 @@ import msgspec
 from keelhaul.admission.turns import Turns
 from keelhaul.backends import ollama
 from keelhaul.backends.batching import Batching
-from keelhaul.backends.dialect import USUAL, Dialect
+from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.echoes import before_echo
 from keelhaul.backends.exchange import FetchError, fetch
@@ -126,7 +126,7 @@ class ModelClient:
         if stream.dialect is not USUAL:
             self._remember_dialect(stream)
         has_format = stream.prompt.step.response_format is not None
-        if has_format or stream.fingerprint == ollama.FINGERPRINT or model.quality == "url":
+        if has_format or stream.fingerprint == OLLAMA_FINGERPRINT or model.quality == "url":
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -135,7 +135,8 @@ class ModelClient:
         """If the server refused a choice of ours, the job must not pay for that."""
         if stream.attempt.streamed_chars or not error.wording:
             return False
-        roles = {turn.role for turn in step_messages(stream.prompt, USUAL)}
+        roles = {message.role for message in stream.prompt.request.messages or ()}
+        roles |= {"system"} if stream.prompt.step.system else set()
         dialect = stream.dialect.amended(error, roles)
         if dialect is not None:
             self._open(stream.attempt, stream.prompt, stream.model, dialect)
@@ -167,7 +168,7 @@ class ModelClient:
         attempt, prompt = stream.attempt, stream.prompt
         outcome: Outcome = completion
         try:
-            if stream.fingerprint == ollama.FINGERPRINT:
+            if stream.fingerprint == OLLAMA_FINGERPRINT:
                 await ollama.require_whole_prompt(self._pool, stream, completion)
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:

@@ -8,6 +8,8 @@ import msgspec
 from keelhaul.backends.faults import AttemptError
 from keelhaul.routing.interface import Fault
 
+OLLAMA_FINGERPRINT = "fp_ollama"
+
 _UNSUPPORTED = re.compile(
     r"unsupported|not (be )?(support|allow|permit|accept)|unrecogni[sz]ed|unknown|unexpected"
     r"|instead|deprecated",

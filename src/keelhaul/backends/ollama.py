@@ -14,8 +14,6 @@ from keelhaul.backends.stream import Stream
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Completion, Fault
 
-FINGERPRINT = "fp_ollama"
-
 _LISTING_TIMEOUT_S = 1.0
 # Counting may take as long as reading the prompt did. The router decides when to give up.
 _COUNTING_TIMEOUT_S = 600.0

@@ -48,7 +48,10 @@ def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow
     """None if the error is about something else."""
     wording = _THOUSANDS_COMMA.sub("", wording)
     if _CONTEXT_OVERFLOW.search(wording):
-        return Overflow(_first(_CONTEXT_TOKENS, wording), None, _first(_PROMPT_TOKENS, wording))
+        context, prompt = _first(_CONTEXT_TOKENS, wording), _first(_PROMPT_TOKENS, wording)
+        # Some releases of vLLM stop counting one token past the room, and do not say so.
+        is_bound = context and prompt and prompt + max_tokens == context + 1
+        return Overflow(context, None, None if is_bound else prompt)
     if (status or 400) < 500 and _OUTPUT_LIMIT.search(wording) and _TOO_LARGE.search(wording):
         numbers = [int(number) for number in _NUMBER.findall(wording)]
         return Overflow(None, max((n for n in numbers if 0 < n < max_tokens), default=None))

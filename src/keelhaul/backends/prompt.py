@@ -107,8 +107,9 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
         messages = _with_last_user_text(list(request.messages or ()), text)
     if not dialect.takes_developer:
         messages = _without_developer(messages)
-    # Never into a `developer` message, which some chat templates leave out.
-    if step.system and messages[0].role == "system":
+    if step.system and messages[0].role in _SYSTEM_ROLES:
+        # Some chat templates leave out a `developer` message, and some read only the first message.
+        messages[0] = replace(messages[0], role="system")
         messages[0] = _extended(messages[0], before=step.system)
     elif step.system:
         messages.insert(0, _Text("system", step.system))

@@ -43,7 +43,8 @@ def _is_part_of_answer(before: str, opening: str) -> bool:
     if at < 0 or _is_quoted(before, at, at + len(opening)):
         return False
     # A tag that a sentence mentions does not pair up with one at the start of a later line.
-    return bool(line.strip()) or not before[:at].rpartition("\n")[2].strip()
+    head, tail = before[:at].rpartition("\n")[2], before[at + len(opening) :].partition("\n")[0]
+    return bool(line.strip()) or not (head.strip() and tail.strip())
 
 
 def _may_be_quoted(text: str, start: int, end: int) -> bool:

@@ -54,7 +54,7 @@ class Stream(Exchange):
         self.model = model
         self.dialect = dialect
         self._batching = batching
-        self._answer = Answer(prompt, model)
+        self._answer = Answer(prompt, model, dialect)
         self.draft: DraftStream | None = None
         self.turns: Turns | None = None
         self._has_turn_coming = False

@@ -31,6 +31,11 @@ class _Call:
         ends_an_object = self.arguments and self.arguments[-1].rstrip().endswith("}")
         return bool(ends_an_object) and not _breaks_off("".join(self.arguments))
 
+    def is_repeated_by(self, call_id: str, name: str, arguments: str) -> bool:
+        """A server may end a call by sending all of it again."""
+        is_same_call = (call_id, name) == (self.id, self.name) and arguments.endswith("}")
+        return is_same_call and arguments == "".join(self.arguments)
+
 
 class ToolCalls:
     def __init__(self, tools: Sequence[dict[str, Any]]) -> None:
@@ -46,6 +51,8 @@ class ToolCalls:
         arguments = function.arguments if function else None
         if not isinstance(arguments, str):
             arguments = "" if arguments is None else json.dumps(arguments)
+        if call and fragment.id and call.is_repeated_by(fragment.id, name, arguments):
+            return len(arguments)
         if call is None or self._starts_another(call, fragment, name, arguments):
             if len(self._calls) >= MAX_CALLS:
                 raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_CALLS} tool calls")
@@ -70,7 +77,7 @@ class ToolCalls:
             # A name may also come in pieces, before any arguments.
             is_a_piece = any(each.startswith(call.name + name) for each in self._declared)
             return bool(call.arguments) or (call.name in self._declared and not is_a_piece)
-        is_named = (name or call.is_named_again) and not fragment.id
+        is_named = name or call.is_named_again
         return bool(is_named) and text.lstrip().startswith("{") and call.has_whole_arguments
 
     def latest_arguments(self) -> str:
