@@ -49,17 +49,18 @@ class DiskSpace:
         logged_since = max(0, (live := self._live_bytes()) - self._live_then)
         return self._room - logged_since < _COPIES_TO_COME * live
 
-    def is_exhausted(self, unarchived_bytes: Callable[[], int]) -> bool:
-        """Whether all that is left is what it takes to delete and expire jobs, and so make room."""
+    def room_for_outputs(self, unarchived_bytes: Callable[[], int]) -> float:
+        """How many more bytes of them leave what it takes to delete and expire jobs."""
         if not self.low and self._room > _RESERVE_BYTES:
-            return False
+            return math.inf
         try:
             usage = shutil.disk_usage(self._folder)
         except OSError:
-            return False
+            return math.inf
         # A checkpoint holds both kinds of job, and the archive will hold the second.
-        needed = self._live_bytes() + 2 * unarchived_bytes()
-        return usage.free < needed + min(_LAST_BYTES, _LAST_SHARE * usage.total)
+        needed = self._live_bytes() + _COPIES_TO_COME * unarchived_bytes()
+        spare = usage.free - needed - min(_LAST_BYTES, _LAST_SHARE * usage.total)
+        return spare / (1 + _COPIES_TO_COME)
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections.abc import Callable
 
 from keelhaul.consensus.replica import Replica
@@ -34,8 +35,8 @@ class Handout:
         self.executors = Executors(partition, partitions, self._take_back_all, model_ids)
         # Offers with no verdict yet, each with when it was made, on the pause-aware clock.
         self.offers: dict[LiveJob, float] = {}
-        # While the disk has no room for outputs.
-        self.is_paused = False
+        # The disk's room for outputs, and the size of the last one that did not fit.
+        self.room_bytes, self._lacking_bytes = math.inf, 0
         self._replica = replica
         # A heap, with the job that is due first on top. An entry is stale if its job no longer
         # needs an executor.
@@ -104,6 +105,13 @@ class Handout:
         else:
             heapq.heappush(self._waiting, (job.due_at, next(self._order), job))
 
+    def take_room(self, size: int) -> bool:
+        """If there is none for an output, no job is handed out until there is."""
+        fits = size <= self.room_bytes
+        self.room_bytes -= size * fits
+        self._lacking_bytes = 0 if fits else size
+        return fits
+
     def tick(self) -> None:
         self._jobs_left, self._bytes_left = _JOBS_A_TICK, _BYTES_A_TICK
 
@@ -139,7 +147,7 @@ class Handout:
                 self._jobs_left -= 1
 
     def _may_hand_out(self) -> bool:
-        is_open = self.executors.is_settled and not self.is_paused
+        is_open = self.executors.is_settled and self.room_bytes >= self._lacking_bytes
         return is_open and min(self._jobs_left, self._bytes_left) > 0
 
     def _assign(self, now: float, job: LiveJob, executor: Attached) -> None:
