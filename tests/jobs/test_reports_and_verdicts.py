@@ -28,12 +28,14 @@ def test_a_deadline_counts_afresh_from_any_append_wherever_it_is_shown(tmp_path,
     with machines_in(tmp_path, 1) as machines:
         path = f"/v1/jobs/{(job_id := machines.submit('n1', open=True, deadline_s=2))}"
         waiting = machines.call("n1", f"{path}?wait=9")[1]
-        assert (waiting["waiting"], waiting["late_s"]) == (True, None)
+        assert waiting["waiting"] and "late_s" not in waiting
         time.sleep(2.5)
         machines.call("n1", f"{path}/steps", {"after": 1, "steps": steps, "close": True})
         ended = machines.call("n1", f"{path}?wait=9")[1]
         assert ended["status"] == "completed"
-        assert 1 <= ended["late_s"] < ended["duration_s"] - 4.5 if is_late else not ended["late_s"]
+        assert (
+            1 <= ended["late_s"] < ended["duration_s"] - 4.5 if is_late else "late_s" not in ended
+        )
         assert [(row["ended"], row["on_time"]) for row in report(machines)] == [(1, not is_late)]
         shown = machines.run("get", job_id, "--url", machines.url("n1"))
         assert ("(late)" in shown.stderr) == is_late

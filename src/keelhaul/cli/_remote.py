@@ -104,7 +104,7 @@ def headline(job: Job) -> str:
     done = sum(step.status != "pending" for step in job.steps)
     line = f"{job.id} {job.status}, {done} of {len(job.steps)} steps"
     if job.duration_s is not None:
-        line += f", {job.duration_s:.1f} s" + (" (late)" if job.late_s else "")
+        line += f", {job.duration_s:.1f} s" + (" (late)" if isinstance(job.late_s, float) else "")
     if calls := job.steps and getattr(job.steps[-1], "tool_calls", None):
         line += f", calling {', '.join(call.function.name for call in calls)}"
     if job.waiting:

@@ -184,7 +184,7 @@ class JobState:
             priority=request.priority,
             trial=request.trial.name if request.trial else None,
             correct=self.correct,
-            late_s=math.ceil(1000 * self.late_s) / 1000 if ended else None,
+            late_s=math.ceil(1000 * self.late_s) / 1000 or msgspec.UNSET,
         )
         if with_request:
             fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))

@@ -89,8 +89,8 @@ class Job(msgspec.Struct):
     trial: str | None = None
     # Its first feedback.
     correct: bool | None = None
-    # How long after its deadline it ended, or 0. None until it ends.
-    late_s: float | None = None
+    # Only if it ended after its deadline: by how much.
+    late_s: float | msgspec.UnsetType = msgspec.UNSET
     # Only if asked for: the job as it was submitted, with the steps that were appended.
     request: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
 
