@@ -15,10 +15,7 @@ a tie. Guests order lists by epoch and then version.
 **Test.** `test_an_empty_node_takes_no_membership_that_a_restore_gave_up`,
 `test_a_change_of_nodes_that_a_restore_gave_up_removes_nobody` in `tests/membership/test_joining_again.py`.
 
-**Found later** by the tester of these fixes (a model): an empty log believes any membership, so a machine of an
-abandoned change misled a node on an empty folder. Memberships are now ordered by epoch and then version
-everywhere, and a node waits half a second before it takes its own removal for final. A first plan, to have
-the other partitions of an empty node wait for the first, was dropped as needless.
+This left a hole: see `bug-L20-empty-node-joins-the-abandoned-history.md`.
 
 **Cost.** One more write of the identity file in each epoch.
 

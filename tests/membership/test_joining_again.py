@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from support.machines import Machines, machines_in
 from support.reconfiguring import change_to, statuses, voters, why_unready
-from support.waiting import within
+from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
 from keelhaul.consensus.epochs import Fork, History
@@ -220,4 +220,28 @@ def test_a_node_on_a_backup_is_not_removed_by_a_change_that_the_others_gave_up(t
         assert done.returncode == 0, done.stderr
         m.start("n3", file=tmp_path / "all.toml")
         m.wait_ready("n3")
+        assert statuses(m, "n3", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_no_partition_of_an_empty_node_recovers_from_an_abandoned_machine(tmp_path):
+    with machines_in(tmp_path, 3, relays=True, cluster=Cluster(workers=2)) as m:
+        back_up(m, "n1", "n2")
+        change_to(m, ["n3", "n4"], "n1")
+        m.kill(*NODES, "n4")
+        restore(m, "n1", "n2")
+        jobs = m.completed("n1", 10)
+        m.start("n4")
+        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
+
+        # It joins on the word of n1 and n2, but its second worker hears only n4 at first.
+        shutil.rmtree(m.folder("n3"))
+        m.start("n3")
+        assert within(60, lambda: (own := read_identity(m.folder("n3"))) and own.layout)
+        m.cut(("n3", "n1"), ("n3", "n2"))
+        with repeating(lambda: statuses(m, "n3", jobs)) as reads:
+            time.sleep(8)
+        assert not any(404 in seen for *_, seen in reads)
+        m.mend()
+        m.wait_ready("n3", timeout_s=30)
         assert statuses(m, "n3", jobs) == {200}

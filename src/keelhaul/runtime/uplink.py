@@ -58,16 +58,19 @@ class Uplink:
         self.to_own_node = Relay(self._calls, partial(self._links, is_own=True), absent)
 
     @property
+    def own(self) -> Members | None:
+        """What this process's own node last said."""
+        return self._told.get(self._machine)
+
+    @property
     def dispute(self) -> str:
         """Why this process's own node must serve nothing, if so."""
-        own = self._told.get(self._machine)
-        return own.dispute if own else ""
+        return self.own.dispute if self.own else ""
 
     @property
     def is_removed(self) -> bool:
         """Whether this process's own node says that it is no longer a member."""
-        own = self._told.get(self._machine)
-        return own is not None and self._machine not in own.book.peers
+        return self.own is not None and self._machine not in self.own.book.peers
 
     def alerts(self) -> list[Alert]:
         return [
@@ -103,7 +106,7 @@ class Uplink:
     def hear(self, node: str, members: Members) -> None:
         self._told[node] = members
         # Nodes may know one member by different addresses, and this process's own node knows best.
-        wins_ties = node == self._machine or self._machine not in self._told
+        wins_ties = node == self._machine or self.own is None
         if members.book.age > self._newest.age or (
             wins_ties and members.book.age == self._newest.age
         ):
@@ -161,7 +164,7 @@ class Uplink:
 
     def _nodes(self) -> dict[str, tuple[str, ...]]:
         """Whom to dial. No one node's word can cut this process off from the others."""
-        config, newest, own = self._config(), self._newest, self._told.get(self._machine)
+        config, newest, own = self._config(), self._newest, self.own
         listed: dict[str, tuple[str, ...]] = {node.name: (node.peer,) for node in config.nodes}
         nodes: dict[str, tuple[str, ...]] = {}
         # A node needs the others only for its executors, and to pass requests on as it leaves.

@@ -134,6 +134,7 @@ class Worker:
             partition.guests.tell_own_process = partial(
                 self.uplinks[number].hear, own.identity.name
             )
+            partition.peers.first_partition = lambda: self.uplinks[0].own
             partition.condition.dispute = lambda: self.uplinks[0].dispute
             try:
                 await partition.run()
