@@ -12,6 +12,9 @@ SCRIPTS = {
     "aborted": streamed(delta("Half"), finish("abort"), DONE),
     "dropped": [HEAD, framed(delta("Half")), CLOSE],
     "broken": reply(500, {"error": {"message": "Out of memory"}}),
+    "long": reply(
+        400, {"error": {"message": "This model's maximum context length is 32768 tokens."}}
+    ),
     "refused": reply(400, {"error": {"message": "Tool calling is not enabled"}}),
 }
 
@@ -47,7 +50,9 @@ def test_a_server_that_keeps_failing_is_named_while_it_is_still_up(url):
 
 
 def test_a_streamed_chat_that_fails_by_its_own_fault_gets_400(url):
-    for text, code in ("long " * 90_000, "context_exceeded"), ("refused", "rejected"):
+    # A live step is sent if it may just fit. No server sees the second prompt.
+    cases = {"long " * 90_000: "context_exceeded", "endless " * 500_000: "context_exceeded"}
+    for text, code in (cases | {"refused": "rejected"}).items():
         chat = {"model": "auto", "stream": True, "messages": [{"role": "user", "content": text}]}
         status, body = ask(f"{url}/v1/chat/completions", chat)
         assert (status, json.loads(body)["error"]["code"]) == (400, code)
