@@ -70,6 +70,16 @@ def test_the_new_files_are_private_to_the_folders_owner(owner):
         assert {(file.st_uid, file.st_mode & 0o077) for file in files.values()} == {(owner, 0)}
 
 
+def test_a_folder_whose_log_is_waiting_to_be_put_back_is_not_split(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        assert m.stop("n1") == [0]
+        log = m.folder("n1") / "worker-0" / "log"
+        unread = log.rename(log.with_suffix(".unread"))
+        log.mkdir()
+        assert "set aside" in split(m.folder("n1"), 2).stderr
+        assert (unread / "manifest").exists()
+
+
 def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
     with machines_in(tmp_path, 1) as m:
         assert m.stop("n1") == [0]

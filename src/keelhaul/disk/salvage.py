@@ -71,12 +71,12 @@ class Salvage:
             # A restore has given up some of its rows since.
             return
         for after, through in list(_overlaps(shard.archived, held)):
-            with suppress(OSError, Damaged):
-                # Peers fill the same gaps meanwhile.
-                while (after := shard.archived.end_of_run(after)) < through:
-                    page = partial(remains.page, shard.number, after, through)
-                    if not await self._store(await self._thread.run(page)):
-                        return
+            runs = remains.readable(shard.number, after, through)
+            # Peers fill the same gaps meanwhile.
+            while shard.archived.end_of_run(after) < through:
+                run = await self._thread.run(partial(next, runs, None))
+                if run is None or not await self._store(run):
+                    break
 
 
 def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:

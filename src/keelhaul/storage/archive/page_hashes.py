@@ -63,10 +63,12 @@ class PageHashes:
         hashes = self._read_log(frames, commit)
         # A page that was made from a stale one would pass every later check.
         until = time.monotonic() + _CHECKING_A_COMMIT_S
-        for number in sorted(hashes):
-            if number < len(self._hashes) and time.monotonic() < until:
-                self._find_damage(number, 1)
-        self._take_logged(hashes)
+        try:
+            for number in sorted(hashes):
+                if number < len(self._hashes) and time.monotonic() < until:
+                    self._find_damage(number, 1)
+        finally:
+            self._take_logged(hashes)
 
     def copied(self) -> None:
         """Notes that the main file has all that the log has."""

@@ -1,6 +1,6 @@
 """What can still be read of an archive that was set aside. Nothing in it is changed."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -43,20 +43,31 @@ class Remains:
                 continue
         return self._page(shard, after, through, 1)
 
+    def readable(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
+        """The parts of (after, through] that can be read whole. Damage leaves gaps between them."""
+        return self._runs(self.page, shard, after, through)
+
     def all_that_is_left(self, shard: int, after: int, through: int) -> Iterator[RowRange]:
         """Covers (after, through], and leaves out the rows that cannot be found."""
-        start, skipped = after, 0
+        for run in self._runs(self._page_or_lost_row, shard, after, through):
+            yield run._replace(after=after)
+            after = run.through
+        if after < through:
+            yield RowRange(shard, [], through, after)
+
+    def _runs(
+        self, read: Callable[[int, int, int], RowRange], shard: int, after: int, through: int
+    ) -> Iterator[RowRange]:
+        skipped = 0
         while after < through:
             try:
-                run = self._page_or_lost_row(shard, after, through)
+                run = read(shard, after, through)
             except (OSError, Damaged):
                 skipped += (step := 1 + skipped // _SKIPPING)
                 after += step
-                continue
-            yield run._replace(after=start)
-            start, after, skipped = run.through, run.through, 0
-        if start < through:
-            yield RowRange(shard, [], through, start)
+            else:
+                yield run
+                after, skipped = run.through, 0
 
     def _page_or_lost_row(self, shard: int, after: int, through: int) -> RowRange:
         try:

@@ -1,0 +1,22 @@
+# C7: a backlog filled the disk for good
+
+**Found by** the first independent review of operations (a model).
+
+**How it showed.** Accepted jobs never finished, DELETE gave 504, a lower retention freed nothing, and a restart exited
+1.
+
+**Cause.** The reserve took no account of unfinished jobs, which are written again to a checkpoint and to the archive,
+nor of their outputs.
+
+**Fix.** The reserve grows by twice the unfinished jobs, and a log is compacted as they end. The leader charges each
+output against what is left, and has steps wait before the last 2% or 128 MiB goes. A start waits for room.
+
+**Test.** `tests/disk/test_small_disk.py`, on a small tmpfs.
+
+**Cost.** A disk counts as nearly full sooner. At the very end, outputs are discarded and their steps run again.
+
+**What failed.** Pausing steps whenever a tick found too little room failed 3 of 3 runs on 40 MiB: each resumption let a
+burst through. Charging each output passed 3 of 3.
+
+**What remains.** If another program fills the disk, deletions wait until there is room. Only the leader's disk holds
+steps back.
