@@ -150,6 +150,11 @@ async def test_a_call_that_was_announced_and_never_came_is_no_answer(harness):
     assert (await harness.play(script, task=task(tools=TOOLS)))[0] is Fault.UNUSABLE
 
 
+async def test_a_call_that_breaks_off_in_its_name_is_no_answer(harness):
+    script = streamed(call("ad", index=0, id="a"), finish("tool_calls"), DONE)
+    assert (await harness.play(script, task=task(tools=TOOLS)))[0] is Fault.UNUSABLE
+
+
 async def test_arguments_that_break_off_anywhere_are_no_answer(harness):
     needy = ({"type": "function", "function": {"name": "add", "parameters": {"required": ["a"]}}},)
     whole = json.dumps({"a": 'é "}\n😀', "b": [True, False, None, -1.5e-30, {}], "c": {"d": 1}})

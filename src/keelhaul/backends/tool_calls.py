@@ -104,7 +104,10 @@ class ToolCalls:
         """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
         parameters = self._declared.get(name, {}).get("parameters")
         needs_some = isinstance(parameters, dict) and parameters.get("required")
-        if _breaks_off(arguments) or (needs_some and not arguments.strip()):
+        is_half_a_name = name not in self._declared and any(
+            each.startswith(name) for each in self._declared
+        )
+        if _breaks_off(arguments) or ((needs_some or is_half_a_name) and not arguments.strip()):
             raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
         return arguments or "{}"
 
