@@ -86,16 +86,20 @@ class Predictor:
     def position(self, model: str) -> int:
         return self._table.position(MODELS, model)
 
-    def forecast(self, task: Task) -> Forecast:
+    def forecast(self, task: Task, *, has_labels: bool = False) -> Forecast:
         features = self._reader.read(task.request)
+        has_labels = has_labels or self.quality.regression.has_evidence(features.owner)
         size, ease = self.lengths.size(features), self.quality.ease(features)
-        shape = self._shapes.get(features.steps)
-        if shape is None:
+        key = features.steps, features.owner if has_labels else None
+        if (shape := self._shapes.get(key)) is None:
             bulks = self.lengths.bulks(features)
-            shape = self._shapes[features.steps] = bulks, self._stakes.predict(features, bulks)
+            consequences = self._stakes.predict(features, bulks, has_labels=has_labels)
+            shape = self._shapes[key] = bulks, consequences
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
         risk = min(max(self._risk, LEAST_RISK), MOST_RISK)
-        return Forecast(features, size, ease, self.quality.split_noise(ease), *shape, topics, risk)
+        own_topics = self.quality.own_topics(features, self._models) if has_labels else None
+        noise = self.quality.split_noise(ease)
+        return Forecast(features, size, ease, noise, *shape, topics, risk, own_topics)
 
     def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
@@ -120,10 +124,11 @@ class Predictor:
     def feedback(self, task: Task, correct: bool) -> None:
         if not self._labels.is_telling(task.request.tenant, correct):
             return
-        forecast, models = self.forecast(task), {model.name: model for model in self._models}
+        forecast = self.forecast(task, has_labels=True)
+        models = {model.name: model for model in self._models}
         self._labels.learn(forecast, task.results, models, correct)
         self._shapes.clear()
-        self.quality.regression.conclude(forecast.features.words, forecast.ease, forecast.topics)
+        self.quality.conclude_apart(forecast, self._models)
 
     def tick(self, now: float) -> None:
         self._ticks += 1

@@ -79,6 +79,7 @@ def ordered_margin(rank: int, models: int) -> float:
 class Quality:
     def __init__(self, table: Table, reader: FeatureReader) -> None:
         self.regression = Regression(MARGIN_PRIOR, table)
+        self._reader = reader
         self._pairs = reader.pairs
         self.traits = Traits()
         self.bounds = USUAL_BOUNDS
@@ -92,6 +93,18 @@ class Quality:
         )
         total = 1 + job + random_effect
         return Effect(self.regression.job_mean(features.words), job / total, random_effect / total)
+
+    def own_topics(self, features: Features, models: Iterable[ModelState]) -> dict[int, float]:
+        by_model = self._owned_models(features, models)
+        sums = self.regression.topics(features.words, [features.owner, *by_model.values()])
+        return {model: sums[features.owner] + sums[owned] for model, owned in by_model.items()}
+
+    def _owned_models(self, features: Features, models: Iterable[ModelState]) -> dict[int, int]:
+        return {m.position: self._reader.owned_model(features.owner, m.position) for m in models}
+
+    def _owned(self, features: Features, index: int, model: ModelState) -> tuple[int, ...]:
+        kind = features.steps[index][1]
+        return self._reader.owned(features.owner, kind, features.workflow, model.position)
 
     def predicted_ease(self, forecast: Forecast, index: int, model: ModelState) -> float:
         """How much easier than the model's usual step other jobs suggest that this one is."""
@@ -125,6 +138,9 @@ class Quality:
             by_kind, by_workflow = self._pairs(kind, workflow, position)
             learned = base + weights[position] + weights[by_kind] + weights[by_workflow]
             learned += topics.get(position, 0.0)
+            if forecast.own_topics is not None:
+                learned += forecast.own_topics.get(position, 0.0)
+                learned += sum([weights[at] for at in self._owned(forecast.features, index, model)])
             job_mean, job_shared, job_own = ease.on(position)
             if noise is not None:
                 step_mean, step_shared, step_own = noise.on(position)
@@ -149,7 +165,19 @@ class Quality:
         """Teach the model's weights and the step's what an output showed of its margin."""
         labels = forecast.features.steps[index]
         pairs = self._pairs(labels[1], forecast.features.workflow, model.position)
-        self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
+        owned = () if forecast.own_topics is None else self._owned(forecast.features, index, model)
+        self.regression.learn((*labels, model.position, *pairs, *owned), 1.0, lesson)
+
+    def learn_apart(
+        self, forecast: Forecast, index: int, model: ModelState, lesson: Lesson
+    ) -> None:
+        """As `learn`, from a tenant's own word, which must not change how others are routed."""
+        self.regression.learn(self._owned(forecast.features, index, model), 1.0, lesson)
+
+    def conclude_apart(self, forecast: Forecast, models: Iterable[ModelState]) -> None:
+        features = forecast.features
+        by_model = self._owned_models(features, models)
+        self.regression.conclude_apart(features.words, forecast.ease, features.owner, by_model)
 
     def learn_spreads(self, ease: Effect, model: ModelState, lesson: Lesson) -> None:
         """Learns how much jobs differ, from how well their earlier steps predict later ones."""

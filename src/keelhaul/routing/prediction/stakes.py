@@ -29,36 +29,46 @@ class Stakes:
         self._positions = lru_cache(CACHED)(self._locate)
         table.on_eviction.append(self._positions.cache_clear)
 
-    def predict(self, features: Features, bulks: list[float]) -> list[tuple[float, float]]:
-        """Each step's chances of harm and of repair."""
+    def predict(
+        self, features: Features, bulks: list[float], *, has_labels: bool
+    ) -> list[tuple[float, float]]:
+        """Each step's chances of harm and of repair. Only its own tenant's labels move them."""
         weights, last, chances = self._regression.weights, len(bulks) - 1, []
         for index, bulk in enumerate(bulks):
-            harms, repairs = self._positions(features.steps[index][1], index == last)
             harm = HARM + BULK_HARM * bulk
             harm = 0.3 if harm < 0.3 else 1.0 if harm > 1 else harm
-            harm += HARM_UNIT * (weights[harms[0]] + weights[harms[1]])
-            repair = REPAIR + REPAIR_UNIT * (weights[repairs[0]] + weights[repairs[1]])
+            repair = REPAIR
+            if has_labels:
+                kind = features.steps[index][1]
+                harms, repairs = self._positions(features.owner, kind, index == last)
+                harm += HARM_UNIT * (weights[harms[0]] + weights[harms[1]])
+                repair += REPAIR_UNIT * (weights[repairs[0]] + weights[repairs[1]])
             harm = LEAST_HARM if harm < LEAST_HARM else 1.0 if harm > 1 else harm
             repair = 0.0 if repair < 0 else MOST_REPAIR if repair > MOST_REPAIR else repair
             chances.append((harm, repair))
         return chances
 
     def learn(
-        self, kind: int, is_last: bool, chances: tuple[float, float], lessons: tuple[Lesson, Lesson]
+        self,
+        owner: int,
+        kind: int,
+        is_last: bool,
+        chances: tuple[float, float],
+        lessons: tuple[Lesson, Lesson],
     ) -> None:
         """`lessons` are for the step's harm and its repair, which were predicted as `chances`."""
         ranges = (LEAST_HARM, 1.0, HARM_UNIT), (0.0, MOST_REPAIR, REPAIR_UNIT)
-        parts = zip(self._positions(kind, is_last), chances, lessons, ranges, strict=True)
+        parts = zip(self._positions(owner, kind, is_last), chances, lessons, ranges, strict=True)
         for positions, chance, lesson, (least, most, unit) in parts:
             # A chance that is at its limit stops learning in that direction, or its weight would
             # grow without bound.
             if chance < most if lesson[0] > 0 else chance > least:
                 self._regression.learn(positions, unit, lesson)
 
-    def _locate(self, kind: int, is_last: bool) -> tuple[_Positions, _Positions]:
+    def _locate(self, owner: int, kind: int, is_last: bool) -> tuple[_Positions, _Positions]:
         derived = self._table.derived
         harms, repairs = (
-            (derived(CORRECTIONS, name, kind), derived(CORRECTIONS, (name, is_last)))
+            (derived(CORRECTIONS, name, owner, kind), derived(CORRECTIONS, (name, is_last), owner))
             for name in ("harm", "repair")
         )
         return harms, repairs

@@ -52,7 +52,7 @@ MEASURED = 100.0
 # unit of overrun. The correction to a scale's error rate is a margin.
 SEPARATION_UNIT = 2.5
 LENGTH_UNIT = 0.5
-# Clients are likelier to report a failure than a success, so an error rate moves only this far.
+# Verdicts are no fair sample of outputs, so an error rate moves only this far.
 MOST_MARGIN = 0.6
 # Log-odds rise about this much faster than a margin does.
 _LOG_ODDS_A_MARGIN = 1.9
@@ -95,25 +95,32 @@ class Calibration:
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         self._separations[model.position] = separation
         margin = model.scale.expected_margin + self._sum(positions.margin)
-        margin += _trust(separation) * (estimate.margin - model.scale.expected_margin)
+        margin += trust(separation) * (estimate.margin - model.scale.expected_margin)
         model.scale.read_as(margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION))
 
     def anchor(self, model: ModelState, learned: float, weight: int) -> None:
         """Weak scores say so little of a model's level that any bias would carry it away."""
         scale, position = model.scale, model.position
-        if scale.estimate is not None and (distrust := 1 - _trust(scale.separation)):
+        if scale.estimate is not None and (distrust := 1 - trust(scale.separation)):
             level = self._levels.get(position, learned)
             self._levels[position] = level = level + LEVEL_RATE * (learned - level)
             residual = scale.margin - scale.expected_margin - level
             self._regression.observe((position,), residual, 1 / (ANCHORING * distrust * weight))
 
     def learn(
-        self, model: ModelState, signals: Signals, lesson: Lesson, *, of_output: bool
+        self,
+        model: ModelState,
+        signals: Signals,
+        lesson: Lesson,
+        *,
+        of_output: bool,
+        share: float = 1.0,
     ) -> None:
         """`lesson` is for the log-odds that the output is right.
 
         A verdict that is not `of_output` alone, but of its whole job, is too faint to tell how the
-        models' separations differ.
+        models' separations differ. It is also one tenant's word, so it may move the model's error
+        rate only by that tenant's `share` of the scores.
         """
         positions, learn = self._positions(model.position), self._regression.learn
         if signals.rank is not None:
@@ -122,7 +129,7 @@ class Calibration:
             if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
                 learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)
             margin = self._sum(positions.margin)
-            if abs(margin) < MOST_MARGIN or margin * lesson[0] < 0:
+            if abs(margin) < share * MOST_MARGIN or margin * lesson[0] < 0:
                 learn(positions.margin, _LOG_ODDS_A_MARGIN, lesson)
         if signals.overrun and (model.length_slope or lesson[0] * signals.overrun < 0):
             learn(positions.length, LENGTH_UNIT * signals.overrun, lesson)
@@ -150,5 +157,5 @@ def _unaided_separation(estimate: Estimate, trace: float) -> float:
     return max(min(by_trace, max(by_shape, SMOOTH_SEPARATION)), belief * by_shape)
 
 
-def _trust(separation: float) -> float:
+def trust(separation: float) -> float:
     return min(max((separation - UNTRUSTED) / (TRUSTED - UNTRUSTED), 0.0), 1.0)

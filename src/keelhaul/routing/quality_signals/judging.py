@@ -7,6 +7,7 @@ from keelhaul.routing.pool.work import Draft, Signals, Step
 from keelhaul.routing.prediction.quality import Quality
 from keelhaul.routing.quality_signals import server_decline
 from keelhaul.routing.quality_signals.calibration import Calibration
+from keelhaul.routing.quality_signals.favour import Favour
 from keelhaul.routing.quality_signals.validity import Validity
 from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, SlopeLimits
@@ -29,6 +30,7 @@ class Judge:
         self._calibration = calibration
         self._validity = validity
         self._quality = quality
+        self.favour = Favour()
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
         """Set the draft's evidence, and learn from it as from `weight` outputs.
@@ -69,7 +71,7 @@ class Judge:
             best.evidence /= by_length
             prior = _chance_beside(best, draft)
         unscored = probability.judged(prior, by_length)
-        bias = self._validity.bias(model, tokens)
+        bias = self._bias(forecast, model, tokens)
         by_score, scored = _read_score(score, bias, model.scale, forecast, unscored)
         draft.evidence = by_length * by_score
         if best is None or model is not best.run.choice.model:
@@ -84,13 +86,19 @@ class Judge:
                 slope.learn(length, lesson, limits)
             self._learn(step, model, in_margin(lesson, prior, draft.prospect))
 
+    def _bias(self, forecast: Forecast, model: ModelState, tokens: int) -> float:
+        by_tenant = self.favour.bias(forecast.features.owner, model)
+        return self._validity.bias(model, tokens) + by_tenant
+
     def _note_rank(self, draft: Draft, rank: float, weight: int) -> None:
         step, model = draft.run.step, draft.run.choice.model
         forecast = step.job.forecast
         if weight or not self._validity.is_settled:
             predicted = self._quality.predicted_ease(forecast, step.index, model)
             self._validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
-        if weight:
+        self.favour.note(forecast.features.owner, model, rank)
+        # What a tenant's labels have taught must not be taken out of the model's shared weight.
+        if weight and forecast.own_topics is None:
             self._calibration.anchor(model, draft.prospect.learned, weight)
         forecast.rank_sum += rank
         forecast.ranked += 1
@@ -137,7 +145,7 @@ class Judge:
         signals, slope = Signals(rank), self._quality.traits.overrun.value
         if not model.scale.is_telling:
             signals, slope = Signals(rank, length), model.length_slope
-        by_length, bias = math.exp(slope * length), self._validity.bias(model, tokens)
+        by_length, bias = math.exp(slope * length), self._bias(forecast, model, tokens)
         unscored = probability.judged(prospect.chance, by_length)
         return signals, by_length * _read_score(score, bias, model.scale, forecast, unscored)[0]
 

@@ -3,6 +3,8 @@
 The job is judged again from its record, by what is known now, which gives its chance of being
 right. The label's error is passed back to each step in proportion to its effect on that chance. So
 a label that comes late, or many that come at once, cannot correct the same error twice.
+
+A tenant may say anything, so its labels teach weights that only its own jobs use.
 """
 
 from collections.abc import Mapping, Sequence
@@ -88,11 +90,13 @@ class Labels:
             """The lesson for a quantity that raises the job's chance by `slope` a unit."""
             return error * slope / variance, slope * slope / variance
 
+        share = self._judge.favour.share(forecast.features.owner)
         # How much of a change in the job's soundness after a step lasts to its end.
         lasting = 1.0
         for index, model, prospect, signals, confidence, sound in reversed(steps):
             harm, repair = chances = forecast.consequences[index]
             self._stakes.learn(
+                forecast.features.owner,
                 forecast.features.steps[index][1],
                 index == len(forecast.consequences) - 1,
                 chances,
@@ -103,9 +107,9 @@ class Labels:
             )
             stake = lasting * forecast.stakes(index, sound)[1]
             in_log_odds = lesson(stake * confidence * (1 - confidence))
-            self._calibration.learn(model, signals, in_log_odds, of_output=False)
+            self._calibration.learn(model, signals, in_log_odds, of_output=False, share=share)
             in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)
-            self._quality.learn(forecast, index, model, in_margin)
+            self._quality.learn_apart(forecast, index, model, in_margin)
             forecast.ease.learn(model.position, in_margin)
             lasting *= 1 - harm * (1 - confidence) - repair * confidence
 

@@ -11,6 +11,7 @@ from keelhaul.routing.statistics.weight_table import (
     DETAILS,
     GROUPS,
     KINDS,
+    MODELS,
     OVERALL,
     PAIRS,
     WORDS,
@@ -34,6 +35,8 @@ class Features:
     workflow: int
     # For each step: the overall weight, its kind, and its place in this workflow.
     steps: tuple[tuple[int, int, int], ...]
+    # The root of the weights that only this tenant's jobs use, which its labels teach.
+    owner: int
 
 
 class FeatureReader:
@@ -42,7 +45,11 @@ class FeatureReader:
         self._groups = lru_cache(CACHED)(self._locate_groups)
         self._step = lru_cache(CACHED)(self._locate_step)
         self.pairs = lru_cache(CACHED)(self._locate_pairs)
-        table.on_eviction += [cache.cache_clear for cache in (self._groups, self._step, self.pairs)]
+        self._owner = lru_cache(CACHED)(self._locate_owner)
+        self.owned = lru_cache(CACHED)(self._locate_owned)
+        self.owned_model = lru_cache(CACHED)(self._locate_owned_model)
+        caches = self._groups, self._step, self.pairs, self._owner, self.owned, self.owned_model
+        table.on_eviction += [cache.cache_clear for cache in caches]
 
     def read(self, request: JobRequest) -> Features:
         """Only the two ends of a long input are read."""
@@ -59,7 +66,25 @@ class FeatureReader:
             self._step(request.workflow, step.kind, step.instruction[:INSTRUCTION_CHARS])
             for step in request.steps
         ]
-        return Features(np.concatenate((positions, groups)), groups[0], tuple(steps))
+        owner = self._owner(request.tenant)
+        return Features(np.concatenate((positions, groups)), groups[0], tuple(steps), owner)
+
+    def _locate_owner(self, tenant: str | None) -> int:
+        return self._table.position(GROUPS, "owner", tenant)
+
+    def _locate_owned_model(self, owner: int, model: int) -> int:
+        return self._table.derived(MODELS, "owned", owner, model)
+
+    def _locate_owned(self, owner: int, kind: int, workflow: int, model: int) -> tuple[int, ...]:
+        """A tenant's own counterparts of the weights of a step and its model."""
+        derived = self._table.derived
+        return (
+            owner,
+            self.owned_model(owner, model),
+            derived(KINDS, "owned", owner, kind),
+            derived(PAIRS, "owned kind", owner, kind, model),
+            derived(PAIRS, "owned workflow", owner, workflow, model),
+        )
 
     def _locate_groups(
         self, workflow: str | None, tenant: str | None, size: int, deadline: int

@@ -23,6 +23,8 @@ class Forecast(msgspec.Struct):
     topics: dict[int, float]
     # The chance that one of the pool's jobs ends wrong.
     usual_risk: float
+    # By model: what its tenant's labels say of jobs with these words. None if it has given none.
+    own_topics: dict[int, float] | None = None
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = {}
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
