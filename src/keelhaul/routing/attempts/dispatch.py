@@ -247,6 +247,7 @@ class Dispatcher:
             if ticket.step.ticket is ticket:
                 self.route(now, ticket.step)
         for model in self._state.models:
+            model.rests = None
             if model.slots:
                 self.refill(now, model)
             elif model.waiting:

@@ -64,6 +64,8 @@ class ModelState:
         self._occupancy = 0.0
         self._usual_tokens = self.speed.tokens
         self._started = 0
+        # Its requests' predicted tokens to come, in order, from a wait's prediction until a tick.
+        self.rests: list[float] | None = None
         self.queue = StepQueue()
         self.prefixes = PrefixIndex()
 
@@ -154,7 +156,14 @@ class ModelState:
         tokens = min(place, self.slots) * self._typical_rest()
         if place > self.slots:
             tokens += (place - self.slots) * self.waiting_tokens / len(self.waiting)
-        return (tokens * speed.token_s + place * speed.prefill_s) / self.slots
+        wait_s = (tokens * speed.token_s + place * speed.prefill_s) / self.slots
+        # That holds while requests end at random. Those that began together end together.
+        if self.rests is None:
+            runs = [run for server in self.servers if server.counted_slots for run in server.runs]
+            self.rests = sorted([run.unwritten_tokens(speed.chars_per_token) for run in runs])
+        # Slots that are free or run something else may come at any time.
+        ends = min(place - max(self.slots - len(self.rests), 0), len(self.rests))
+        return max(wait_s, self.rests[ends - 1] * speed.token_s) if ends > 0 else wait_s
 
     def _chance_of_outlasting(self, tokens: float) -> float:
         """The chance that a request outlasts a usual one, if both lengths are exponential."""

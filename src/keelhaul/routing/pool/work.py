@@ -257,6 +257,11 @@ class Run(Attempt):
         age_s = (self.last_heard_at or self.started_at) - self.started_at
         return is_past(self.step.crashes, age_s, self.streamed_chars)
 
+    def unwritten_tokens(self, chars_per_token: float) -> float:
+        """The predicted rest, less what has come since that was worked out."""
+        revised_at_chars = self.revise_at_chars - REVISION_CHARS * self.predicted_rest
+        return self.predicted_rest - (self.streamed_chars - revised_at_chars) / chars_per_token
+
     def revise(self) -> None:
         self.predicted_rest = self._remaining_tokens()
         self.revise_at_chars = self.streamed_chars + REVISION_CHARS * self.predicted_rest
