@@ -9,7 +9,7 @@ from keelhaul.executor.run import RunningJob
 from keelhaul.routing.interface import Failure, Fault
 
 
-@pytest.mark.parametrize("ending", ["answered", "cancelled", "broken"])
+@pytest.mark.parametrize("ending", ["answered", "cancelled", "broken", "cancelled later"])
 @pytest.mark.parametrize("is_live", [False, True])
 def test_an_ended_job_is_freed_at_once(ending, is_live):
     partition, tenant = ScriptedPartition(), f"{ending} {is_live}"
@@ -24,7 +24,12 @@ def test_an_ended_job_is_freed_at_once(ending, is_live):
             executor.drafted(attempt, 0, "Be")
             if ending == "broken":
                 executor.failed(partition.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
-        for job in jobs if ending == "cancelled" else ():
+        if ending == "cancelled later":
+            policy = executor._guard.router.policy
+            policy.is_content = lambda step: False
+            policy.try_again = lambda now, step, choices: choices[0]
+            partition.answer(executor)
+        for job in jobs if ending.startswith("cancelled") else ():
             partition.leader.fail(partition.now, job, "cancelled", "The job was cancelled.")
         partition.run(5, answering=True)
         assert all(partition.state(job).ended for job in jobs)

@@ -12,6 +12,7 @@ from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.job import JobStage
+from keelhaul.routing.interface import Failure, Fault
 
 
 @pytest.fixture
@@ -119,3 +120,40 @@ def test_one_tenant_may_have_200_000_and_leaves_room_for_another(partition):
     assert refusal(storage, too_many, too_many) is not None
     assert refusal(storage, 0, too_many) is None
     assert refusal(Storage("The disk is full.", False, 0), 0, 0) is not None
+
+
+def test_jobs_that_failed_on_a_model_that_is_out_do_not_keep_others_from_an_idle_one(partition):
+    executor = partition.add_executor()
+    submit(partition, 100, step=StepRequest(min_model="m1"))
+    for _ in range(80):
+        partition.run(0.1)
+        for attempt in list(executor.attempts):
+            executor.failed(partition.now, attempt, Failure(Fault.UNREACHABLE, "refused"))
+    partition.dead.add("http://m1-0")
+    for run in executor.runs.values():
+        run.has_failed = True
+    others = submit(partition, tenant="other", step=StepRequest(max_model="m0"))
+    partition.run(15)
+    assert "m0" in [attempt.model for attempt in executor.attempts]
+    assert statuses(partition, others) == {"accepted"}
+
+
+def test_its_step_on_a_slot_that_has_moved_restarts_only_for_a_normal_job(partition):
+    node = partition.add_executor(is_runner=False)
+    submit(partition, 4)
+    partition.run(2)
+    running = list(node.attempts)
+    runner = partition.add_executor()
+    partition.run(2)
+    assert len(running) == 4 and list(node.attempts) == running and not runner.attempts
+    normal = partition.submit()
+    partition.run(1)
+    assert normal.record.key_hash in [attempt.task.key_hash for attempt in runner.attempts]
+
+
+def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partition):
+    jobs = submit(partition, 12_000, timeout_s=5)
+    partition.run(4.9)
+    assert statuses(partition, jobs[:: len(jobs) - 1]) == {"accepted"}
+    partition.run(1.2)
+    assert not partition.replica.shards[0].ledger.live

@@ -1,6 +1,7 @@
 from collections import Counter
 from itertools import product
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.scripted_partition import pool
@@ -123,3 +124,24 @@ def test_slots_move_to_the_executors_that_have_cpu_to_spare():
     assert max(utilizations) < 1, "equal shares would need 1.57 cores of the slowest"
     assert shares == before
     assert reweighed([1.0, 0.5], [0.6, 0.1]) == [1.0, 0.5], "nothing moves while all have room"
+
+
+@pytest.mark.parametrize("partitions", [2, 3, 8, 16])
+def test_a_partition_can_use_whichever_servers_are_up(partitions):
+    (model,) = models = pool((12, 16))
+    for partition in range(partitions):
+        assert partition_slots(models, partition, partitions)[0].keys() == set(model.servers)
+
+
+@pytest.mark.xfail(strict=True, reason="Partitions cannot lend each other slots.")
+def test_a_partition_can_use_the_others_servers_when_each_has_one_slot():
+    (model,) = models = pool((6, 1))
+    own = partition_slots(models, 0, 2)[0]
+    (share,) = assign([own], [{}], down=set(own))
+    assert share.keys() & (set(model.servers) - own.keys())
+
+
+@pytest.mark.xfail(strict=True, reason="Partitions cannot lend each other slots.")
+def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled():
+    parts = [partition_slots(pool((1, 2)), partition, 8)[0] for partition in range(8)]
+    assert sum(map(Counter, parts), Counter()).total() == 2

@@ -1,11 +1,13 @@
 """A server that begins to answer as another model stays refused until the operator reloads."""
 
+import zlib
+
 import pytest
 from support.machines import Machines
 from support.scripted_server import DONE, event, streamed
 from support.waiting import within
 
-from keelhaul.config.schema import Model
+from keelhaul.config.schema import Cluster, Model
 
 NODES = ["n1", "n2", "n3"]
 
@@ -106,3 +108,26 @@ def test_after_a_restore(machines, tmp_path):
     machines.start("n1", data=folder, vouch=True)
     machines.wait_ready("n1")
     assert pool.authors() == {"big"}
+
+
+def test_when_a_change_of_servers_moves_it_to_another_workers_partition(machines, tmp_path):
+    pool, listed = Pool(machines, 12), tmp_path / "servers.txt"
+
+    def serve(urls):
+        listed.write_text("\n".join(urls))
+        assert within(
+            15,
+            lambda: {s["url"] for s in machines.call("n1", "/v1/pool")[1]["servers"]} == set(urls),
+        )
+
+    # Partitions take the servers in the order of their hashes.
+    order = sorted(pool.urls, key=lambda url: zlib.crc32(url.encode()))
+    moved = order[5]
+    listed.write_text("\n".join(order[:6]))
+    cluster = Cluster(workers=2, partitions=2)
+    start(machines, ["n1"], Model("large", servers_file=str(listed), slots=1), cluster=cluster)
+    assert pool.authors() == pool.authors() == {"big"}
+    pool.ids[pool.urls.index(moved)] = "tiny"
+    serve(order[5:])
+    assert pool.authors() == pool.authors() == {"big"}
+    assert within(10, pool.is_named)

@@ -159,7 +159,7 @@ def test_the_cost_of_a_full_batch_is_measured(slope):
         # Background outputs are shorter here, and the first 16 tokens come in one chunk.
         tokens, seen = random.randrange(32, 200 if fill > 0.5 else 600), random.gauss(fill, 0.15)
         batching.observe(seen, tokens, (tokens - 16) * token_s, is_background=fill > 0.5)
-    assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.04)
+    assert batching.slope == pytest.approx(slope, rel=0.1, abs=0.03)
 
 
 def test_the_quota_falls_as_normal_load_and_the_cost_of_batching_rise():

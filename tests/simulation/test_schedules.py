@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -36,11 +37,12 @@ from simulation.schedule import run_schedule
     ],
 )
 def test_seeded_schedules_keep_every_property(workload, size, count):
-    commits = 0
+    counters = Counter()
     for seed in range(count):
         print(f"python -m simulation replay {size} {seed} --workload {workload}")
-        commits += run_schedule(size, seed, workload).counters["commits"]
-    assert commits > 10 * count
+        counters.update(run_schedule(size, seed, workload).counters)
+    assert counters["commits"] > 10 * count
+    assert workload != "agents" or counters["drafts read"] > count
 
 
 @pytest.mark.parametrize("workload", ["records", "jobs"])

@@ -42,6 +42,8 @@ class ScriptedPartition:
         self.executors, self.paused = {}, {}
         # By connection: orders and notices that are held up, while the executor works on.
         self.late, self.stalled = {}, {}
+        # The servers that fail their probes, and those whose probes never end.
+        self.dead, self.frozen = set(), set()
         self._random = Random(0)
         self._new_leader()
         while not self.leader.shards:
@@ -170,8 +172,8 @@ class ScriptedPartition:
         for request in (requests := executor.take_requests(self.now)):
             if isinstance(request, Send):
                 self.sent.append(request.attempt)
-            elif isinstance(request, Probe):
-                executor.probed(self.now, request, True)
+            elif isinstance(request, Probe) and request.server not in self.frozen:
+                executor.probed(self.now, request, request.server not in self.dead)
         notices = executor.take_notices()
         if connection in self.stalled:
             self.stalled[connection] += notices

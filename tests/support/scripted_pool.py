@@ -36,6 +36,8 @@ class ScriptedServer:
     # Answers probes but generates nothing.
     stuck: bool = False
     ignores_probes: bool = False
+    # Refuses new connections and finishes its streams, as in a graceful shutdown.
+    closing: bool = False
     streams: dict = field(default_factory=dict)
 
 
@@ -144,7 +146,8 @@ class ScriptedPool:
                 server = self.servers[url]
                 self.probes.append((self.now, url))
                 silent = server.hung or server.ignores_probes
-                self._probes_due.append((self.now + 2 * silent, url, not (silent or server.dead)))
+                is_shut = server.dead or server.closing
+                self._probes_due.append((self.now + 2 * silent, url, not (silent or is_shut)))
 
     def _send(self, attempt):
         server, task = self.servers[attempt.server], attempt.task
@@ -152,7 +155,8 @@ class ScriptedPool:
         assert len(server.streams) < server.model.slots
         chars = len(task.request.input) + sum(len(result.output) for result in task.results)
         prompt_tokens = int(chars / server.chars_per_token) + 10
-        fault = Fault.UNREACHABLE if server.dead else server.fault or self.fault(attempt)
+        is_shut = server.dead or server.closing
+        fault = Fault.UNREACHABLE if is_shut else server.fault or self.fault(attempt)
         if prompt_tokens + attempt.max_tokens > server.model.context_tokens:
             fault = fault or Fault.CONTEXT
         if fault:
@@ -172,6 +176,8 @@ class ScriptedPool:
                 attempt.streamed_chars = 4 * tokens
                 attempt.first_heard_at = attempt.first_heard_at or self.now
                 attempt.last_heard_at = self.now
+                if attempt.task.is_live and not attempt.is_side:
+                    attempt.task.streaming = attempt.task.streaming or attempt
             if tokens == min(stream.tokens, attempt.max_tokens):
                 del server.streams[attempt]
                 reason = "stop" if tokens == stream.tokens else "length"

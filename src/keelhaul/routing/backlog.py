@@ -15,7 +15,7 @@ from keelhaul.routing.predictor import Predictor
 STEP_MARGIN = 1.3
 DETOUR_MARGIN = 3.0
 # A model that has yet to be measured is taken to be at most this many times as fast as the others.
-UNMEASURED_SPEED = 2.0
+UNMEASURED_SPEED = 3.0
 DRAFTS_RATE = 0.005
 # The pool is crowded at this many jobs for each slot. A hand-over alone can bring a router nearly
 # this many for a few seconds.

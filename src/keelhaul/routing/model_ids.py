@@ -25,7 +25,7 @@ class _Seen(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     # The table's count of reloads when `first` was taken.
     reloads: int
     version: int = 0
-    # These are empty until it has answered.
+    # These are empty until it has answered, and `accepted` until an answer was accepted.
     first: str = ""
     accepted: str = ""
     latest: str = ""
@@ -53,16 +53,20 @@ class ModelIds:
     def accepts(self, model: Model, url: str, model_id: str, models: Iterable[Model]) -> bool:
         """Notes the id of a reply. False if the server gave another before.
 
-        A new server that gives the id of another of `models` counts as having changed its own.
+        One that has only ever given the id of another of `models` is in the wrong list, which no
+        reload changes.
         """
         seen = self._seen(model, url)
         if not seen.first:
             known = self._servers.get((asked_for(model), url))
-            is_new = known is None or not known[1].first
-            is_anothers = is_new and model_id in map(asked_for, models)
-            first = asked_for(model) if is_anothers else model_id
-            self._update(model, url, first=first, accepted=first, latest=model_id)
-            return model_id == first
+            is_new = known is None or not known[1].accepted
+            if is_new and model_id != asked_for(model) and model_id in map(asked_for, models):
+                self._update(model, url, first=asked_for(model), latest=model_id)
+                return False
+            self._update(model, url, first=model_id, accepted=model_id, latest=model_id)
+            return True
+        if model_id == seen.first and not seen.accepted:
+            self._update(model, url, accepted=model_id)
         if seen.latest != model_id or seen.is_down:
             self._update(model, url, latest=model_id)
         return model_id in (seen.first, seen.accepted)

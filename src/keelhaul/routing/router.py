@@ -8,7 +8,7 @@ import msgspec
 from keelhaul.config.schema import Model
 from keelhaul.jobs import steps
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.routing.attempts import requests, vetting
+from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.attempts.watch import Watchdog
@@ -141,7 +141,10 @@ class PolicyRouter:
             return
         if attempt.task.streaming not in (None, attempt) and attempt.step.original is None:
             # It was sent while the other was silent, and that one's text has gone out since.
-            requests.close(self.state, now, attempt)
+            requests.release(now, attempt)
+            record.note_setback(now, attempt, "closed")
+            self._dispatcher.route(now, attempt.step)
+            self._dispatcher.refill(now, attempt.choice.model)
             return
         if failure := vetting.check(attempt, completion, self.state):
             self.failed(now, attempt, failure)

@@ -72,6 +72,8 @@ class RouterState:
         for server in old_servers.values():
             server.slots = 0
             server.model.recount(server)
+            if not server.runs:
+                server.lost.clear()
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
 
     def _note_removals(self, before: list[ModelState]) -> None:

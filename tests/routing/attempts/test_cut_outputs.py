@@ -4,6 +4,7 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.trials import Trial
 from keelhaul.routing.interface import Completion, Failure, Fault
 
 FULL = Failure(Fault.CONTEXT, "full", 500, cache_was_full=True)
@@ -213,3 +214,140 @@ def test_requests_that_fill_a_shared_cache_together_take_turns():
             pool.router.failed(pool.now, attempt, FULL)
         pool.perform()
     assert set(pool.completed) == set(tasks)
+
+
+def streaming(answer):
+    """As the executor notes once a live step's first text has gone out."""
+
+    def live_answer(attempt):
+        if isinstance(outcome := answer(attempt), Completion) and attempt.task.is_live:
+            attempt.task.streaming = attempt
+        return outcome
+
+    return live_answer
+
+
+@pytest.mark.parametrize("refuses", [True, False])
+def test_a_live_step_goes_where_its_limit_fits(refuses):
+    def answer(attempt):
+        context = {"small": 4096, "large": 32_768}[attempt.model]
+        if refuses:
+            return vllm(tokens, context)(attempt)
+        return writing(tokens, attempt)
+
+    pool, tokens = Pool(models(contexts=(4096, 32_768)), streaming(answer)), 50
+    job = {"step": StepRequest(max_tokens=6000), "live": True, "prefer": "speed"}
+    for _ in range(20):
+        pool.result(**job)
+    tokens = 5000
+    assert {pool.result(**job).output_tokens for _ in range(3)} == {5000}
+    assert {attempt.model for attempt in pool.sent} == {"large"}
+
+
+def test_others_dense_prompts_do_not_lower_a_live_steps_limit():
+    def answer(attempt):
+        text = attempt.task.request.input
+        return vllm(3000, 32_768, int(len(text) / (4 if text.isascii() else 1.5)))(attempt)
+
+    pool = Pool(one_model(), streaming(answer))
+    for _ in range(20):
+        pool.result(text="循环" * 600, tenant="birch")
+    result = pool.result(text="the loop " * 6700, step=StepRequest(max_tokens=4000), live=True)
+    assert (result.output_tokens, result.attempts) == (3000, 1)
+
+
+@pytest.mark.parametrize("fault", [Fault.REJECTED, Fault.CONTEXT])
+def test_a_limit_that_one_job_guessed_does_not_cut_a_live_step(fault):
+    def answer(attempt):
+        read = len(attempt.task.request.input) // 4
+        if read + attempt.max_tokens > 12_000:
+            return Failure(fault, "too large for the plan", 413)
+        return writing(900 if attempt.task.is_live else 20, attempt, read)
+
+    pool = Pool(one_model(1, 131_072), streaming(answer))
+    assert pool.result(text="abc " * 11_200).output_tokens == 20
+    assert pool.result(live=True).output_tokens == 900
+
+
+@pytest.mark.parametrize("stated", [{"most_output_tokens": 12}, {"context_tokens": 600}])
+def test_a_limit_in_a_refusal_binds_no_other_step_until_that_one_has_kept_to_it(stated):
+    def answer(attempt):
+        is_odd = attempt.task.request.input == "odd"
+        return Failure(Fault.CONTEXT, "quoted", 400, **stated) if is_odd else writing(900, attempt)
+
+    pool = Pool(one_model(1), answer)
+    assert pool.result(text="odd") == "context_exceeded"
+    assert pool.result().attempts == 1 and pool.sent[-1].max_tokens == 8192
+
+
+def test_a_live_step_that_the_default_limit_cuts_says_so():
+    pool = Pool(one_model(1, 131_072), streaming(vllm(8400, 131_072)))
+    assert pool.result(live=True) == "unusable_output"
+    assert "default limit of 8192 tokens" in pool.messages[pool.sent[-1].task]
+    assert pool.result(live=True, step=StepRequest(max_tokens=9000)).output_tokens == 8400
+
+
+def test_a_limit_that_was_lowered_a_little_is_raised_again():
+    pool = Pool(one_model(1, 4096), vllm(990, 4096, prompt_tokens=2480))
+    result = pool.result(text="word " * 2480, step=StepRequest(max_tokens=1000))
+    assert result.output_tokens == 990
+
+
+@pytest.mark.parametrize("live", [False, True])
+def test_a_padded_prompt_that_fits_is_answered(live):
+    pool = Pool(one_model(1, 4096), streaming(vllm(990, 4096, prompt_tokens=1800)))
+    table = "".join(f"{f'row{n}':<250}|\n" for n in range(200))
+    assert (
+        pool.result(text=table, step=StepRequest(max_tokens=1000), live=live).output_tokens == 990
+    )
+
+
+@pytest.mark.parametrize("tokens", [1200, 5000])
+def test_a_trial_leaves_its_split_only_for_an_output_that_does_not_fit(tokens):
+    pool = Pool(models(contexts=(4096, 32_768)), lambda attempt: writing(tokens, attempt))
+    used = {pool.result(trial=Trial("cheap", 1.0, {"small": 1})).model for _ in range(40)}
+    assert used == {"small" if tokens < 4000 else "large"}
+
+
+def test_a_new_server_that_answers_as_another_model_is_refused():
+    ids = {"large-0": "large", "large-1": "small"}
+    pool = Pool(models(), naming(ids))
+    assert {pool.result(step=StepRequest(min_model="large")).output for _ in range(20)} == {"large"}
+    assert pool.load("large-1").changed_id == ("large", "small")
+
+
+def test_a_router_does_not_accept_an_id_that_only_its_own_servers_give():
+    ids = {"only-0": "old", "only-1": "old"}
+    pools = [Pool(one_model(), naming(ids)) for _ in ids]
+    for pool, url in zip(pools, ids, strict=True):
+        pool.router.use_model_ids(pools[0].router.state.model_ids)
+        pool.router.hold(pool.now, pool.models, {url: 4})
+        assert pool.result().output == "old"
+    ids["only-0"] = "new"
+    assert pools[0].result() == "unusable_output"
+    ids["only-1"] = "new"
+    assert [pool.result().output for pool in reversed(pools)] == ["new", "new"]
+
+
+def test_no_reload_makes_a_misplaced_servers_first_id_its_own():
+    ids = {"large-0": "large", "large-1": "small"}
+    pool, step = Pool(models(), naming(ids)), StepRequest(min_model="large")
+    for _ in range(3):
+        assert {pool.result(step=step).output for _ in range(20)} == {"large"}
+        assert pool.load("large-1").changed_id == ("large", "small")
+        pool.router.state.model_ids.note_reload()
+        pool.run(5)
+    ids["large-1"] = "large-v2"
+    assert "large-v2" in {pool.result(step=step).output for _ in range(20)}
+
+
+@pytest.mark.parametrize(("context", "tokens"), [(8192, 100), (32_768, 26_000)])
+def test_a_count_that_only_follows_the_limit_does_not_walk_a_live_step_down(context, tokens):
+    def answer(attempt):
+        if tokens + attempt.max_tokens <= context:
+            return writing(3000, attempt, tokens)
+        seen = context - attempt.max_tokens + 1
+        return Failure(Fault.CONTEXT, "long", 400, context_tokens=context, prompt_tokens=seen)
+
+    pool = Pool(one_model(1, context), streaming(answer))
+    assert pool.result(text="why " * tokens, live=True).output_tokens == 3000

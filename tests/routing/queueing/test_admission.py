@@ -4,6 +4,7 @@ import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.trials import Trial
 from keelhaul.routing.interface import Task
 
 
@@ -215,3 +216,28 @@ def test_a_model_whose_requests_are_all_silent_reserves_nothing(seed):
     loads = pool.router.model_loads(pool.now)
     assert any(load.running for load in loads)
     assert [load.reserved_tokens for load in loads] == [0, 0]
+
+
+@pytest.mark.parametrize("bound_by", ["min_model", "context", "trial"])
+def test_an_overload_that_is_confined_to_one_model_is_refused(bound_by):
+    pool = ScriptedPool(models(1, 4, contexts=(4096, 32_768)))
+    job = {
+        "step": StepRequest(min_model="large" if bound_by == "min_model" else None),
+        "text": "line of code; " * (4000 if bound_by == "context" else 1),
+        "trial": Trial("all-large", 1.0, {"large": 1}) if bound_by == "trial" else None,
+    }
+    pool.run(8, 2, **job)
+    pool.completed.clear()
+    pool.run(8, 30, deadline_s=5, timeout_s=15, **job)
+    pool.run(60)
+    assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed) < 15
+
+
+@pytest.mark.parametrize("timeout_s", [10, 20])
+def test_jobs_that_would_time_out_in_the_queue_are_refused(timeout_s):
+    pool = ScriptedPool(models(2, 16, ("only",)))
+    pool.run(10, 5, steps=3)
+    pool.run(50, 20, steps=3, timeout_s=timeout_s)
+    pool.run(60)
+    late = [task for task in pool.completed if pool.ended_at[task] - task.accepted_at > timeout_s]
+    assert len(late) < 0.1 * len(pool.refusals)

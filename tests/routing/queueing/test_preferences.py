@@ -1,10 +1,12 @@
+from statistics import fmean
+
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
 
-def large_share(large_tokens_per_s, tokens, **job):
+def large_share(large_tokens_per_s, tokens, seed=1, **job):
     """On an idle pool whose small model writes 100 tokens a second."""
-    pool = ScriptedPool(models(2, 32))
+    pool = ScriptedPool(models(2, 32), seed)
     pool.length = lambda attempt: tokens
     for url in ("large-0", "large-1"):
         pool.servers[url].tokens_per_s = large_tokens_per_s
@@ -28,5 +30,6 @@ def test_speed_keeps_a_stronger_model_that_is_hardly_slower():
 
 
 def test_quality_waits_for_a_model_that_is_too_slow_for_the_default():
-    assert large_share(5, 400, deadline_s=300) < 0.5
+    # One seed's share is from 0.25 to 0.4.
+    assert fmean(large_share(5, 400, seed, deadline_s=300) for seed in range(1, 5)) < 0.4
     assert large_share(5, 400, deadline_s=300, prefer="quality") > 0.7

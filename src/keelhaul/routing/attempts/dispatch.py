@@ -169,6 +169,7 @@ class Dispatcher:
     def withdraw(self, step: Step) -> None:
         ticket, step.ticket = step.ticket, None
         if ticket is not None:
+            ticket.step = None
             if ticket.choice is None:
                 self._state.stranded.pop(step, None)
                 self._state.backlog.unpark(step.job)
@@ -183,7 +184,7 @@ class Dispatcher:
             steps = model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants)
             if any(self._take_slot(now, step, model.waiting[step]) for step in steps):
                 continue
-            shunning = [step for step in steps if step.avoided]
+            shunning = [step for step in steps if step.is_choosy]
             if not shunning or len(model.waiting) < QUEUE_LOOKAHEAD:
                 return
             for step in shunning:
@@ -243,9 +244,8 @@ class Dispatcher:
         for _ in range(REROUTED_PER_TICK):
             if not postponed or postponed[0][0] > now:
                 break
-            ticket = heapq.heappop(postponed)[2]
-            if ticket.step.ticket is ticket:
-                self.route(now, ticket.step)
+            if (due := heapq.heappop(postponed)[2].step) is not None:
+                self.route(now, due)
         for model in self._state.models:
             model.rests = None
             if model.slots:
@@ -274,7 +274,7 @@ class Dispatcher:
         if step.ticket is None:
             return
         allowed = fitting.allowed_models(step, self._state.models)
-        if step.drafts or step.avoided or not any(model.slots for model in allowed):
+        if step.drafts or step.is_choosy or not any(model.slots for model in allowed):
             self.route(now, step)
         else:
             self.start(now, step)

@@ -25,6 +25,8 @@ GRACE = 0.25
 class SideRequests:
     def __init__(self, state: RouterState) -> None:
         self._state = state
+        # With those of models that a reload has removed.
+        self._runs: dict[Run, None] = {}
         # Set while background jobs use the same slots. Their requests give way first.
         self.preempt_background: Callable[[float, ModelState], int] | None = None
 
@@ -52,7 +54,7 @@ class SideRequests:
     def _send(self, now: float, stand_in: Step, choice: Choice, server: Server) -> None:
         assert stand_in.original is not None
         requests.send(self._state, now, stand_in, choice, server)
-        choice.model.sides[stand_in.runs[0]] = None
+        self._runs[stand_in.runs[0]] = choice.model.sides[stand_in.runs[0]] = None
         stand_in.original.sides += stand_in.runs
 
     def awaited_until(self, now: float, step: Step) -> float | None:
@@ -68,7 +70,7 @@ class SideRequests:
         """Call once a side request has been released. Returns the step that it ran beside."""
         step = run.step.original
         assert step is not None
-        del run.choice.model.sides[run]
+        del self._runs[run], run.choice.model.sides[run]
         step.sides.remove(run)
         if draft is not None and draft.vote is not None:
             step.voters.append(draft)
@@ -102,9 +104,8 @@ class SideRequests:
                     self.close(now, run)
 
     def cancel(self, now: float, task: Task) -> None:
-        for model in self._state.models:
-            for run in [run for run in model.sides if run.task is task]:
-                self.close(now, run)
+        for run in [run for run in self._runs if run.task is task]:
+            self.close(now, run)
 
 
 def _stand_in(step: Step, reason: str) -> Step:

@@ -23,6 +23,8 @@ IDLE_FADE = 0.9
 # A server that ignores probes may still run steps, so one is tried now and then.
 SILENT_CANARY_S = 10.0
 UNMEASURED_PREFILL_S = 12.0
+# Short prompts can suggest that a long one takes hours to read, so patience has this bound.
+MOST_READING_S = 120.0
 MAX_LIVE_ATTEMPTS = 3
 SECOND_PATIENCE = 3
 # A request is closed for silence only after this many times its patience. A live server gets
@@ -107,6 +109,7 @@ class Watchdog:
 
     def _probe(self, now: float, server: Server) -> None:
         if server.url not in self._state.servers and not server.runs:
+            server.lost.clear()
             server.probe_at = now + QUIET_S[1]
         elif now - server.alive_at < QUIET_S[0] and not (server.breaker.strikes or server.lost):
             server.probe_at = server.alive_at + self._state.rng.uniform(*QUIET_S)
@@ -206,7 +209,8 @@ def _patience_s(run: Run) -> float:
     if run.last_heard_at is not None:
         usual_s = 4 * (speed.pause_s if speed.samples else max(speed.pause_s, speed.prefill_s))
     elif speed.samples:
-        usual_s = 4 * speed.seconds(run.step.prompt_chars)
+        most_s = max(MOST_READING_S, 4 * speed.prefill_s)
+        usual_s = min(4 * speed.seconds(run.step.prompt_chars), most_s)
     else:
         usual_s = max(UNMEASURED_PREFILL_S, 4 * speed.prefill_s)
     if run.last_heard_at is None:

@@ -109,7 +109,9 @@ class BackgroundRouter(PolicyRouter):
 
     def preempt(self, now: float, run: Run) -> None:
         """The step starts again later, as if this attempt had never been made."""
-        step = run.step
+        if (step := run.step).original is not None:
+            self._dispatcher.sides.close(now, run)
+            return
         requests.abandon(self.state, now, run)
         step.attempts -= 1
         self._preempted.append(step)
@@ -251,7 +253,7 @@ class PriorityRouter(PolicyRouter):
             # It goes first, so that the slots that it has given up are taken in this tick.
             background.tick(now)
             if now - background.used_at > UNUSED_S:
-                self._close_background()
+                self._close_background(now, background)
         super().tick(now)
 
     def economize(self, on: bool) -> None:
@@ -306,7 +308,9 @@ class PriorityRouter(PolicyRouter):
         self._dispatcher.sides.preempt_background = background.make_way
         return background
 
-    def _close_background(self) -> None:
+    def _close_background(self, now: float, background: BackgroundRouter) -> None:
+        # Its servers may still refer to steps, which refer back to them.
+        background.state.hold(now, (), {})
         self._background = self._dispatcher.sides.preempt_background = None
         for server in self.state.servers.values():
             server.twin = None

@@ -160,10 +160,12 @@ class ModelState:
         # That holds while requests end at random. Those that began together end together.
         if self.rests is None:
             runs = [run for server in self.servers if server.counted_slots for run in server.runs]
-            self.rests = sorted([run.unwritten_tokens(speed.chars_per_token) for run in runs])
+            self.rests = sorted([run.remaining_tokens() for run in runs])
         # Slots that are free or run something else may come at any time.
         ends = min(place - max(self.slots - len(self.rests), 0), len(self.rests))
-        return max(wait_s, self.rests[ends - 1] * speed.token_s) if ends > 0 else wait_s
+        least_s = self.rests[ends - 1] * speed.token_s if ends > 0 else 0.0
+        # A smooth maximum, so that the other requests still count a little.
+        return math.pow(wait_s**8 + least_s**8, 1 / 8)
 
     def _chance_of_outlasting(self, tokens: float) -> float:
         """The chance that a request outlasts a usual one, if both lengths are exponential."""

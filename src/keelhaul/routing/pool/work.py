@@ -61,6 +61,8 @@ class RoutedJob:
     last_server: Server | None = None
     # None while its prompts are too short for a cache to matter.
     prefix: Prefix | None = None
+    # About how many characters of its input differ from the one before, once that has mattered.
+    plain_chars: int | None = None
     # Whether its step is backing off or has no server, and so holds up no other job.
     is_parked: bool = False
     # How much longer than usual its last request took, and its prompt alone.
@@ -158,6 +160,11 @@ class Step(msgspec.Struct, eq=False):
         self.drafts, self.voters, self.best = [], [], None
 
     @property
+    def is_choosy(self) -> bool:
+        """Whether it has a history, here or elsewhere, that rules out some servers."""
+        return bool(self.avoided or self.crashes)
+
+    @property
     def votes(self) -> list[Vote]:
         return [draft.vote for draft in self.voters if draft.vote is not None]
 
@@ -212,9 +219,10 @@ class Choice(msgspec.Struct, eq=False):
 
 
 class Ticket(msgspec.Struct, eq=False):
-    """Valid while it is its step's `ticket`. Without a choice, the step is in no model's queue."""
+    """A step's place. Without a choice, the step is in no model's queue."""
 
-    step: Step
+    # None once the step has left, since a timer may keep the ticket long after its job has ended.
+    step: Step | None
     choice: Choice | None = None
 
 
@@ -257,16 +265,11 @@ class Run(Attempt):
         age_s = (self.last_heard_at or self.started_at) - self.started_at
         return is_past(self.step.crashes, age_s, self.streamed_chars)
 
-    def unwritten_tokens(self, chars_per_token: float) -> float:
-        """The predicted rest, less what has come since that was worked out."""
-        revised_at_chars = self.revise_at_chars - REVISION_CHARS * self.predicted_rest
-        return self.predicted_rest - (self.streamed_chars - revised_at_chars) / chars_per_token
-
     def revise(self) -> None:
-        self.predicted_rest = self._remaining_tokens()
+        self.predicted_rest = self.remaining_tokens()
         self.revise_at_chars = self.streamed_chars + REVISION_CHARS * self.predicted_rest
 
-    def _remaining_tokens(self) -> float:
+    def remaining_tokens(self) -> float:
         """The mean of what is still to come of a log-normal length, given how far it has got."""
         mean = self.choice.tokens
         done = self.streamed_chars / self.choice.model.speed.chars_per_token

@@ -1,7 +1,5 @@
 """Refuses the jobs that no server could run, and asks the policy about the rest."""
 
-import itertools
-
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
 from keelhaul.routing.backlog import Backlog
@@ -14,9 +12,8 @@ MAX_JOBS = 50_000
 MAX_JOBS_WITHOUT_SERVERS = 256
 # A tenant's jobs that may wait for a model with no working server, while other models work.
 MAX_STRANDED_JOBS = 1000
-# While every server fails, a tenant's jobs are still taken for this long, and up to this many.
-OUTAGE_DOUBT_S = 1.0
-OUTAGE_JOBS = 32
+# While every server fails, a tenant may have this many jobs waiting, and then adds one this often.
+OUTAGE_JOBS, OUTAGE_DOUBT_S = 32, 1.0
 CHARS_PER_TOKEN = 4
 
 
@@ -44,22 +41,12 @@ def _is_full(backlog: Backlog, tenant: str, limit: int) -> bool:
 
 def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
     backlog = state.backlog
-    failing = {s.model for s in state.servers.values() if s.breaker.tripped and s.down_at is None}
-    if not failing:
+    if not any(s.breaker.tripped and s.down_at is None for s in state.servers.values()):
         # The servers may be starting, or have said when to come back.
         return _is_full(backlog, tenant, MAX_JOBS_WITHOUT_SERVERS)
-    if backlog.tenants.parked[tenant] >= OUTAGE_JOBS:
-        # The waiting jobs may themselves be the cause of the failures, and only a new job can show
-        # that.
-        return now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
-    # A job is needless as a test only if one of the tenant's is already waiting to make it.
-    return any(
-        step.job.tenant == tenant
-        and not step.setbacks
-        and now - step.ready_at > OUTAGE_DOUBT_S
-        and failing.issubset(fitting.allowed_models(step, state.models))
-        for step in itertools.islice(state.stranded, MAX_JOBS_WITHOUT_SERVERS)
-    )
+    # The waiting jobs may themselves cause the failures, and only a new job can show that.
+    is_many = backlog.tenants.parked[tenant] >= OUTAGE_JOBS
+    return is_many and now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
 
 
 def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:

@@ -20,9 +20,13 @@ from keelhaul.routing.pool.work import Choice, Run, Step
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
 ESTIMATE_ERROR = 0.1
-# Even padding seldom has more characters to a token, so a prompt that is too long at this rate is
-# not tried.
-MOST_CHARS_PER_TOKEN = 64
+# No tokenizer gives more characters to a token of ordinary text, or of padding, so a prompt that is
+# too long even at these rates is not tried.
+MOST_CHARS_PER_TOKEN, MOST_PADDING_PER_TOKEN = 12, 128
+# Padding is looked for in about this many pairs of characters.
+SAMPLED_PAIRS = 1000
+# A second refusal that lowers the limit by less than this part has counted only up to the limit.
+LEAST_CUT = 0.1
 # An output is unlikely to pass this many times its predicted length.
 ROOM_MARGIN = 4
 # Between a cut and a refusal, an output is made again only with this many times the room.
@@ -51,9 +55,19 @@ def room(step: Step, model: ModelState) -> int:
         return step.fits[model].room
     if step.job.task.is_live:
         # A refusal comes before any text and can be mended, whereas a cut ends the job.
-        least_tokens = step.prompt_chars // MOST_CHARS_PER_TOKEN + TEMPLATE_TOKENS
-        return model.config.context_tokens - least_tokens
+        return model.config.context_tokens - _least_prompt_tokens(step) - TEMPLATE_TOKENS
     return model.config.context_tokens - _estimated_prompt_tokens(step, model)
+
+
+def _least_prompt_tokens(step: Step) -> int:
+    job, chars = step.job, step.prompt_chars
+    if job.plain_chars is None:
+        text = job.task.request.input_text
+        places = range(1, len(text), len(text) // SAMPLED_PAIRS | 1)
+        job.plain_chars = sum([text[at] != text[at - 1] for at in places]) * places.step
+    # Only the input is read, so any of the rest may be padding too.
+    plain = 0 if step.request.prompt else min(job.plain_chars, chars)
+    return plain // MOST_CHARS_PER_TOKEN + (chars - plain) // MOST_PADDING_PER_TOKEN
 
 
 def _estimated_prompt_tokens(step: Step, model: ModelState) -> int:
@@ -78,7 +92,8 @@ def permitted_models(request: StepRequest, models: Sequence[ModelState]) -> Sequ
 
 def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]:
     """The models that might run the step, whatever the state of their servers."""
-    least_context = step.prompt_chars / MOST_CHARS_PER_TOKEN
+    is_long = step.prompt_chars > min((m.config.context_tokens for m in models), default=0)
+    least_context = _least_prompt_tokens(step) if is_long else 0
     return [
         model
         for model in permitted_models(step.request, models)
@@ -297,21 +312,21 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
         stated = max(profile.room(_ample_prompt_tokens(step, model)), failure.context_tokens // 16)
     else:
         stated = failure.most_output_tokens or math.inf
-    if stated < run.max_tokens:
+    if stated < (1 - LEAST_CUT * (fit.refusals > 1)) * run.max_tokens:
         fit.room = int(stated)
         return
     if stated == math.inf:
         fit.unexplained.append(model.profiles[run.server])
+    estimated = model.config.context_tokens - _ample_prompt_tokens(step, model)
     if fit.cut_tokens:
         fit.room = (fit.cut_tokens + run.max_tokens) // 2
+    elif step.job.task.is_live and 1 <= estimated < run.max_tokens:
+        # It had asked for more than the estimate.
+        fit.room = estimated
     elif fit.refusals == 1:
         # Most often the estimate was only a little low.
         error = _ample_prompt_tokens(step, model) - _estimated_prompt_tokens(step, model)
         fit.room = max(run.max_tokens - error, run.max_tokens // 2)
-        estimated = model.config.context_tokens - _ample_prompt_tokens(step, model)
-        if step.job.task.is_live and estimated >= 1:
-            # It had asked for more than the estimate.
-            fit.room = min(fit.room, estimated)
     else:
         fit.room = run.max_tokens // 2 ** min(fit.refusals - 1, 3)
 
@@ -325,7 +340,7 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
     if cut_tokens < run.max_tokens:
         fit.room = 0  # the server stopped at the end of its context
         return
-    least_prompt_tokens = prompt_tokens or step.prompt_chars // MOST_CHARS_PER_TOKEN
+    least_prompt_tokens = prompt_tokens or _least_prompt_tokens(step)
     fit.room = model.config.context_tokens - least_prompt_tokens
     if fit.room >= fit.refused_tokens:
         fit.room = int(fit.cut_tokens + fit.refused_tokens) // 2

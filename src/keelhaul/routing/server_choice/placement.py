@@ -65,7 +65,7 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
 def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Server, float]:
     """A few free servers and any warm ones, even if those are full, each with its cost."""
     model, prefix = choice.model, step.job.prefix
-    if step.avoided:
+    if step.is_choosy:
         return _costs(now, step, choice, _sample(_open_for_retry(now, step, choice), rng))
     if prefix is None:
         return _costs(now, step, choice, _sample(model.open, rng))

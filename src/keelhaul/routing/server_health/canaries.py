@@ -3,10 +3,11 @@
 import math
 from collections.abc import Collection
 
-from keelhaul.routing.pool.breaker import LONGEST_CANARY_S
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import Choice, Step
+
+NEWCOMERS_S = 1.0
 
 
 class Canaries:
@@ -52,7 +53,7 @@ def _may_try_early(now: float, step: Step, server: Server, choice: Choice | None
     if not breaker.turns_work_away:
         return True
     # The steps that it has turned away would otherwise take every turn, and may be the cause.
-    if step.setbacks or now - breaker.newcomer_at < LONGEST_CANARY_S:
+    if step.setbacks or now - breaker.newcomer_at < NEWCOMERS_S:
         return False
     breaker.newcomer_at = now
     return True

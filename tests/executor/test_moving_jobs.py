@@ -1,0 +1,76 @@
+"""A job goes where it can run, with what is known of it and of its servers."""
+
+import pytest
+from support.scripted_partition import ScriptedPartition, pool
+
+from keelhaul.jobs.ledger import crashes_met
+from keelhaul.routing.interface import Failure, Fault, Probe
+
+
+@pytest.fixture
+def partition():
+    scripted = ScriptedPartition(pool((6, 4)))
+    yield scripted
+    assert not scripted.bugs
+
+
+def test_a_job_whose_request_is_silent_leaves_an_executor_that_has_lost_its_slots(partition):
+    node = partition.add_executor(is_runner=False)
+    job = partition.submit()
+    runner = partition.add_executor()
+    partition.run(15)
+    assert not node.runs and not node.attempts
+    partition.answer(runner)
+    assert partition.state(job).status == "completed"
+
+
+def test_a_live_step_streams_from_the_attempt_that_replaces_a_silent_one(partition):
+    executor = partition.add_executor()
+    job = partition.submit(live=True)
+    while len(partition.sent) < 2:
+        watched = partition.leader.watch(partition.now, job)
+        partition.run(1)
+    silent, second = partition.sent
+    for attempt, text in (second, "Be"), (silent, "Late"):
+        executor.drafted(attempt, 0, text)
+        partition.pump()
+    assert watched.text.text == "Be"
+
+
+def test_the_servers_that_a_step_has_crashed_still_count_on_the_next_executor(partition):
+    def crash_next(executor):
+        for _ in range(50):
+            partition.run(0 if executor.attempts else 0.1)
+        (attempt,) = executor.attempts
+        partition.dead.add(attempt.server)
+        executor.failed(partition.now, attempt, Failure(Fault.DISCONNECTED, "reset"))
+        partition.run(0.2)
+
+    first, job = partition.add_executor(), partition.submit()
+    for _ in range(3):
+        crash_next(first)
+    assert len(crashes_met(partition.replica.shards[0].ledger.live[job.record.key_hash])) == 3
+    partition.kill(first)
+    crash_next(partition.add_executor())
+    assert "4 servers crashed" in partition.state(job).error.message
+
+
+def test_a_server_is_not_shown_as_up_until_its_holder_has_heard_from_it(partition):
+    def states(executor):
+        return {load.state for load in executor.router.server_loads(partition.now)}
+
+    node = partition.add_executor(is_runner=False)
+    partition.submit()
+    partition.run(1)
+    assert states(node) == {"up"}
+    partition.frozen |= set(partition.models[0].servers[1:]) | {partition.sent[0].server}
+    runner = partition.add_executor()
+    runner.probed(partition.now, Probe("m0", "http://m0-0"), True)
+    partition.run(1)
+    shown = {load.url: load.state for load in runner.router.server_loads(partition.now)}
+    assert {shown[url] for url in partition.frozen} == {"unknown"}
+    partition.dead, partition.frozen = partition.frozen, set()
+    partition.run(8)
+    for executor in node, runner:
+        loads = executor.router.server_loads(partition.now)
+        assert all(load.state == "down" for load in loads if load.url in partition.dead)

@@ -1,0 +1,89 @@
+"""Jobs that can run do so, whatever has happened to other jobs, models and machines."""
+
+import threading
+
+from support.machines import machines_in, unique_answer
+from support.scripted_server import DONE, END, HEAD, delta, finish, framed
+from support.waiting import repeating, within
+
+
+def chats(server):
+    return [request for request in server.requests if request.method == "POST"]
+
+
+def add_working_runner(machines):
+    def has_worked():
+        machines.post("n1")
+        counters = machines.loads("n1").get(machines.api("r1"), {}).get("counters", {})
+        return counters.get("output_tokens_used")
+
+    machines.start_runner("r1")
+    machines.wait_ready("r1")
+    assert within(30, has_worked)
+
+
+def test_jobs_for_an_idle_model_are_taken_while_those_for_a_full_one_are_refused(tmp_path):
+    large = {"input": "Take 3 s.", "steps": [{"min_model": "large"}], "deadline_s": 20}
+    small = {"input": "Easy.", "steps": [{"max_model": "small"}]}
+    with machines_in(tmp_path, 1, models={"small": {"slots": 64}, "large": {"slots": 2}}) as m:
+        codes = []
+        with repeating(
+            lambda: codes.append(m.call("n1", "/v1/jobs", large)[1].get("code")), 2, 0.02
+        ):
+            assert within(30, lambda: codes.count("busy") > 200)
+            assert {m.call("n1", "/v1/jobs", small)[0] for _ in range(60)} == {202}
+
+
+def test_a_runners_step_outlives_a_restart_of_the_only_node(tmp_path):
+    may_end = threading.Event()
+
+    def answer(body):
+        yield from [HEAD] if "Long" in str(body) else unique_answer(body)
+        if "Long" in str(body):
+            for number in range(600):
+                yield from () if may_end.is_set() else (framed(delta(f"w{number} ")), 0.1)
+            yield framed(finish() + DONE) + END
+
+    with machines_in(tmp_path, 1, answer=answer) as m:
+        add_working_runner(m)
+        job_id, server = m.submit("n1", "Long"), m.servers["only"]
+        assert within(10, lambda: any("Long" in str(each.body) for each in chats(server)))
+        assert m.stop("n1") == [0]
+        m.start("n1")
+        m.wait_ready("n1")
+        m.completed("n1", 1)
+        may_end.set()
+        assert m.call("n1", f"/v1/jobs/{job_id}?wait=10")[1]["status"] == "completed"
+        assert sum("Long" in str(each.body) for each in chats(server)) == 1
+
+
+def test_a_runner_that_outlives_a_restore_commits_nothing_from_before_it(tmp_path):
+    def answer(body):
+        asked = body["messages"][-1]["content"]
+        yield HEAD
+        for number in range(100 if "cats" in asked else 0):
+            yield from (framed(delta(f"w{number} ")), 0.1)
+        yield framed(delta(f"About {asked[-5:]}") + finish() + DONE) + END
+
+    def append(path, topic, **fields):
+        body = {"after": 1, "steps": [{"instruction": f"Tell of {topic}."}], **fields}
+        assert within(30, lambda: m.call("n1", f"{path}/steps", body)[0] == 200)
+
+    with machines_in(tmp_path, 1, answer=answer) as m:
+        add_working_runner(m)
+        paths = [f"/v1/jobs/{m.submit('n1', open=True)}" for _ in range(12)]
+        assert all(m.call("n1", f"{path}?wait=10")[1]["waiting"] for path in paths)
+        backup, folder = tmp_path / "backup", tmp_path / "restored"
+        assert m.run("backup", "--data", m.folder("n1"), "--to", backup).returncode == 0
+        for path in paths:
+            append(path, "cats")
+        assert within(
+            10, lambda: sum("cats" in str(c.body) for c in chats(m.servers["only"])) == 12
+        )
+        m.kill("n1")
+        assert m.run("restore", "--from", backup, "--data", folder).returncode == 0
+        m.start("n1", data=folder, vouch=True)
+        m.wait_ready("n1")
+        for path in paths:
+            append(path, "dogs", close=True)
+        assert {m.call("n1", f"{path}?wait=14")[1]["output"] for path in paths} == {"About dogs."}

@@ -1,0 +1,60 @@
+"""What one tenant's labels and scores teach does not take the strong model from the others."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.jobs.request import StepRequest
+
+REVIEW = StepRequest("Review the code.", "review")
+
+
+def share_on_large(pool, tenant="acme"):
+    tasks = [pool.submit(text=f"def f{n}()", step=REVIEW, tenant=tenant) for n in range(12)]
+    pool.run(10)
+    return sum(task.results[0].model == "large" for task in tasks) / len(tasks)
+
+
+def restarted(pool):
+    again = ScriptedPool(pool.models)
+    again.score = pool.score
+    assert again.router.restore(pool.router.save())
+    return again
+
+
+@pytest.mark.parametrize("labels", [60, 1500])
+def test_labels_reroute_only_their_own_tenant(labels):
+    pool = ScriptedPool(models(1, 64))
+    assert share_on_large(pool) == 1
+    for _ in range(labels // 60):
+        bounds = [{"min_model": "large"}, {"max_model": "small"}] * 30
+        tasks = [
+            pool.submit(text=f"def f{n}()", step=replace(REVIEW, **bound), tenant="zenith")
+            for n, bound in enumerate(bounds)
+        ]
+        pool.run(3)
+        for task in tasks:
+            pool.router.feedback(pool.now, task, task.results[0].model == "small")
+    for each in pool, restarted(pool):
+        assert (share_on_large(each), share_on_large(each, "zenith")) == (1, 0)
+
+
+def test_a_weak_score_that_favours_one_tenant_does_not_condemn_the_others():
+    pool = ScriptedPool([replace(model, quality="logprobs") for model in models(1, 64)])
+    rng, template = random.Random(1), " ".join(f"rule{n}" for n in range(150))
+
+    def score(attempt):
+        if attempt.task.request.tenant == "zenith":
+            return min(rng.gauss(0.95, 0.02), 1.0)
+        return rng.gauss({"small": 0.62, "large": 0.66}[attempt.model], 0.1)
+
+    pool.score, pool.length = score, lambda attempt: 10
+    for tick in range(900):
+        words = " ".join(f"name{rng.randrange(3000)}" for _ in range(30))
+        pool.submit(3, words, REVIEW, tenant="acme")
+        if tick > 60:
+            pool.submit(3, template, StepRequest("", "fill", min_model="large"), tenant="zenith")
+        pool.run(0.1)
+    assert min(share_on_large(pool), share_on_large(restarted(pool))) > 0.8
