@@ -18,16 +18,15 @@ class Pool:
     def __init__(self, machines, servers):
         self.machines, self.ids = machines, ["big"] * servers
         self.urls = [machines.add_server(self._answer(n)).url for n in range(servers)]
-        self._rounds = 0
+        self.pause_s = self._rounds = 0
 
     def _answer(self, number):
         def answer(_):
             name = self.ids[number]
             choices = {"delta": {"content": name}}, {"delta": {}, "finish_reason": "stop"}
-            return [
-                0.2,
-                *streamed(*[event({"model": name, "choices": [c]}) for c in choices], DONE),
-            ]
+            events = [event({"model": name, "choices": [choice]}) for choice in choices]
+            head, text, *rest = streamed(*events, DONE)
+            return [0.2, head, text, self.pause_s or 0.001, *rest]
 
         return answer
 
@@ -130,4 +129,16 @@ def test_when_a_change_of_servers_moves_it_to_another_workers_partition(machines
     pool.ids[pool.urls.index(moved)] = "tiny"
     serve(order[5:])
     assert pool.authors() == pool.authors() == {"big"}
+    assert within(10, pool.is_named)
+
+
+def test_a_live_chat_is_sent_none_of_its_text(machines):
+    pool = Pool(machines, 2)
+    start(machines, ["n1"], Model("large", tuple(pool.urls)))
+    assert pool.authors() == {"big"}
+    pool.ids[0], pool.pause_s = "tiny", 0.3
+    chat = {"model": "auto", "stream": True, "messages": [{"role": "user", "content": "Who?"}]}
+    for _ in range(12):
+        status, text = machines.call("n1", "/v1/chat/completions", chat)
+        assert status == 200 and '"big"' in text and "[DONE]" in text and "tiny" not in text
     assert within(10, pool.is_named)

@@ -50,7 +50,7 @@ class Answer:
         self._prompt = prompt
         self._model = model
         self._dialect = dialect
-        self._model_id = ""
+        self.model_id = ""
         self._pieces: list[str] = []
         self._reasoning: list[str] = []
         self._reasoning_chars = 0
@@ -85,9 +85,9 @@ class Answer:
             raise AttemptError(Fault.UNUSABLE, f"one event passed {MAX_EVENT_BYTES >> 20} MiB")
         if not events or self.done:
             return
-        chunks, self.done = decode_events(events, Chunk if self._model_id else NamedChunk)
+        chunks, self.done = decode_events(events, Chunk if self.model_id else NamedChunk)
         self.chunk_count += len(chunks)
-        if not self._model_id:
+        if not self.model_id:
             self._read_names(chunks)
             if self.fingerprint == OLLAMA_FINGERPRINT and self._dialect.takes_developer:
                 self._refuse_developer()
@@ -108,7 +108,7 @@ class Answer:
             if isinstance(chunk, NamedChunk):
                 self.fingerprint = self.fingerprint or chunk.system_fingerprint
                 if chunk.model and isinstance(chunk.model, str):
-                    self._model_id = storable(chunk.model[:_MAX_NAME_CHARS])
+                    self.model_id = storable(chunk.model[:_MAX_NAME_CHARS])
                     return
 
     def _refuse_developer(self) -> None:
@@ -224,7 +224,7 @@ class Answer:
             prompt_tokens if counted else None,
             self._quality(),
             _count(cached, least=0),
-            self._model_id or None,
+            self.model_id or None,
             self._whole_calls(is_cut=is_cut),
             came_by_token=is_cut and counted is None and self._came_by_token(pieces),
         )

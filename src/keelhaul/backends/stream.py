@@ -156,7 +156,7 @@ class Stream(Exchange):
     def _note_progress(self, connection: Connection) -> None:
         attempt, chars = self.attempt, self._answer.chars
         if chars > attempt.streamed_chars:
-            attempt.streamed_chars = chars
+            attempt.streamed_chars, attempt.model_id = chars, self._answer.model_id
             attempt.last_heard_at = connection.heard_at
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at

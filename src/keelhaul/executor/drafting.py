@@ -33,7 +33,7 @@ class DraftSender:
             self._followed[attempt] = Draft(len(run.results), number, 0, "", source)
         return Follow(attempt)
 
-    def note_end(self, attempt: Attempt) -> None:
+    def unfollow(self, attempt: Attempt) -> None:
         self._followed.pop(attempt, None)
 
     def notice(self, run: RunningJob, attempt: Attempt, offset: int, text: str) -> Drafted | None:

@@ -51,8 +51,11 @@ class Requests:
         self._running[attempt.server] -= 1
         run = cast(RunningJob, attempt.task)
         run.requests -= 1
-        self._drafting.note_end(attempt)
+        self.unfollow(attempt)
         return run
+
+    def unfollow(self, attempt: Attempt) -> None:
+        self._drafting.unfollow(attempt)
 
     def watch(self, run: RunningJob, *, is_watched: bool) -> None:
         run.is_watched = is_watched

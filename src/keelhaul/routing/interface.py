@@ -68,6 +68,8 @@ class Attempt:
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None
+    # What the server calls the model in its reply, from the first text on.
+    model_id: str = field(default="", kw_only=True)
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.
     stop_loops: bool = True
     # Set by the driver once the server is done and the output is being checked or scored.

@@ -351,3 +351,15 @@ def test_a_count_that_only_follows_the_limit_does_not_walk_a_live_step_down(cont
 
     pool = Pool(one_model(1, context), streaming(answer))
     assert pool.result(text="why " * tokens, live=True).output_tokens == 3000
+
+
+@pytest.mark.parametrize(("text", "prompt_tokens"), [("1 2 " * 112, 480), ("🙂" * 160, 480)])
+def test_a_dense_live_step_is_not_cut_by_a_model_that_stops_at_its_context(text, prompt_tokens):
+    def answer(attempt):
+        room = {"small": 512, "large": 4096}[attempt.model] - prompt_tokens
+        return Completion("text", "length", min(room, attempt.max_tokens), prompt_tokens)
+
+    pool = Pool(models(contexts=(512, 4096)), streaming(answer))
+    job = {"text": text, "step": StepRequest(max_tokens=45), "live": True, "prefer": "speed"}
+    assert {pool.result(**job).output_tokens for _ in range(20)} == {45}
+    assert {attempt.model for attempt in pool.sent} == {"large"}

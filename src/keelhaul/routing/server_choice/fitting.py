@@ -23,6 +23,8 @@ ESTIMATE_ERROR = 0.1
 # No tokenizer gives more characters to a token of ordinary text, or of padding, so a prompt that is
 # too long even at these rates is not tried.
 MOST_CHARS_PER_TOKEN, MOST_PADDING_PER_TOKEN = 12, 128
+# Beyond ASCII, each of a character's bytes may be a token.
+MOST_TOKENS_PER_CHAR = 3
 # Padding is looked for in about this many pairs of characters.
 SAMPLED_PAIRS = 1000
 # A second refusal that lowers the limit by less than this part has counted only up to the limit.
@@ -113,7 +115,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     If none of those has a healthy server, any that has one and room for the usual output is added.
     """
     is_plain = not (step.fits or step.barred or step.request.is_restricted)
-    if is_plain and fits_all(step.prompt_chars, step.wanted_tokens, models):
+    if is_plain and fits_all(_most_prompt_tokens(step), step.wanted_tokens, models):
         return dict.fromkeys(models, step.wanted_tokens)
     allowed = allowed_models(step, models)
     ample = step.wanted_tokens
@@ -123,7 +125,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
     chosen = chosen or _roomiest(step, allowed)
     if not any(model.slots for model in chosen):
         usual = min(step.tokens, step.wanted_tokens)
-        chosen = [m for m in allowed if m in chosen or (m.slots and _likely_room(step, m) >= usual)]
+        chosen = [m for m in allowed if m in chosen or (m.slots and _usual_room(step, m) >= usual)]
     return {model: _limit(step, model) for model in chosen}
 
 
@@ -140,8 +142,21 @@ def _needs_most_room(step: Step) -> bool:
 
 def _likely_room(step: Step, model: ModelState) -> int:
     if step.job.task.is_live and model not in step.fits:
-        return model.config.context_tokens - _ample_prompt_tokens(step, model)
+        return model.config.context_tokens - _most_prompt_tokens(step) - TEMPLATE_TOKENS
     return room(step, model)
+
+
+def _most_prompt_tokens(step: Step) -> int:
+    """Some servers just stop where their context ends, so a live step trusts no estimate."""
+    task = step.job.task
+    is_dense = task.is_live and not task.request.input_text.isascii()
+    return step.prompt_chars * (MOST_TOKENS_PER_CHAR if is_dense else 1)
+
+
+def _usual_room(step: Step, model: ModelState) -> int:
+    return min(
+        room(step, model), model.config.context_tokens - _estimated_prompt_tokens(step, model)
+    )
 
 
 def _roomiest(step: Step, models: list[ModelState]) -> list[ModelState]:
