@@ -5,6 +5,8 @@ from copy import copy
 import pytest
 from simulation.script import Script
 
+from keelhaul.consensus.limits import Limits
+
 
 def bare_majority(size=3):
     cluster = Script(size, shards=1)
@@ -62,4 +64,56 @@ def test_a_start_that_misses_a_witness_waits():
     cluster = Script(3, shards=1)
     cluster.stop(1)
     cluster.cut([1], [2])
+    assert not comes_up(cluster, 1)
+
+
+def test_witnesses_that_make_no_quorum_with_their_node_attest_nothing():
+    cluster = Script(5, shards=1)
+    mend = cluster.cut([1], [2, 3, 4])
+    cluster.wait(1)
+    cluster.stop(1)
+    mend()
+    for node in cluster.pick(3, 4):
+        cluster.kill(node)
+    assert not comes_up(cluster, 1)
+
+
+def test_a_witness_attests_though_its_disk_takes_no_write():
+    cluster = Script(3, shards=1)
+    cluster.nodes[2].disk_failures = 1
+    cluster.stop(1)
+    assert comes_up(cluster, 1)
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_a_node_that_was_seen_to_stop_counts_when_another_crashes(size):
+    cluster = Script(size, shards=1)
+    cluster.stop(size - 1)
+    for node in cluster.nodes[cluster.quorum : -1]:
+        cluster.kill(node)
+    cluster.commit(0)
+    cluster.kill(cluster.nodes[1])
+    assert comes_up(cluster, 1)
+
+
+def test_a_stopped_node_does_not_count_while_it_has_what_the_others_lack():
+    cluster = Script(3, shards=1)
+    # Node 2 hears everything, but takes no more entries.
+    cluster.replica(2).limits = Limits(backlog_bytes=-1)
+    cluster.wait(0.1)
+    cluster.commit(0)
+    cluster.replica(0).stop()
+    assert cluster.within(2, lambda: cluster.replica(0).has_stopped)
+    cluster.kill(cluster.nodes[0])
+    cluster.empty_disk(cluster.nodes[1])
+    assert 0 in cluster.replica(2)._life.witness.stops
+    assert not comes_up(cluster, 1)
+
+
+def test_a_stopped_node_no_longer_counts_once_it_has_started_again():
+    cluster = Script(3, shards=1)
+    cluster.stop(2)
+    assert comes_up(cluster, 2)
+    for node in cluster.pick(1, 2):
+        cluster.kill(node)
     assert not comes_up(cluster, 1)

@@ -133,3 +133,50 @@ def test_vouching_for_a_bare_majority_saves_what_its_one_surviving_disk_holds():
     assert cluster.within(5, lambda: all(node.up for node in cluster.nodes))
     cluster.commit(0)
     assert len(cluster.checks.committed[0]) > 3
+
+
+def test_an_empty_disk_does_not_recover_from_an_old_one_that_is_itself_recovering():
+    """Of four nodes, only the one that is away still has the entry."""
+    cluster = Script(4, shards=1)
+    backup = copy(cluster.nodes[1].disk)
+    cluster.kill(cluster.nodes[3])
+    cluster.commit(0)
+    cluster.kill(cluster.nodes[0])
+    cluster.restore_disk(cluster.nodes[1], backup)
+    cluster.empty_disk(cluster.nodes[2])
+    for node in cluster.pick(1, 2, 3):
+        cluster.start(node)
+    assert not cluster.within(10, lambda: cluster.nodes[2].up)
+    cluster.start(cluster.nodes[0])
+    assert cluster.within(5, lambda: all(node.up for node in cluster.nodes) and cluster.is_led())
+    cluster.commit(0)
+
+
+def test_a_node_that_copies_a_log_and_wins_does_not_set_its_clock_back():
+    cluster = Script(5, shards=1)
+    for node in cluster.pick(0, 2):
+        cluster.kill(node)
+    assert cluster.within(2, cluster.is_led)
+    cluster.commit(0)
+    (leader,) = cluster.leaders(0)
+    lead_s = leader.replica.shards[0].clock(leader.now) - cluster.timeline.now
+    cluster.kill(leader.node)
+    cluster.wait(40)
+    for node in cluster.pick(0, 2):
+        cluster.start(node)
+    assert cluster.within(8, cluster.is_led)
+    (leader,) = cluster.leaders(0)
+    assert leader.me in (0, 2)
+    clock_s = leader.replica.shards[0].clock(leader.now)
+    assert clock_s - cluster.timeline.now == pytest.approx(lead_s, abs=0.1)
+
+
+def test_news_of_a_start_that_a_restore_gave_up_does_not_undo_the_vouch():
+    cluster = Script(3, shards=1)
+    cluster.kill(cluster.nodes[2])
+    cluster.restart(1, vouched=True)
+    assert cluster.within(4, lambda: cluster.nodes[1].up and cluster.is_led())
+    given_up = cluster.replica(1).detector.incarnations[1] + (5 << 32)
+    cluster.replica(0)._life.merge_incarnations({1: given_up})
+    assert cluster.within(1, lambda: not cluster.nodes[1].up)
+    assert cluster.within(5, lambda: cluster.nodes[1].up and cluster.is_led())

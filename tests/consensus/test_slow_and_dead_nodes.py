@@ -4,6 +4,8 @@ from simulation.script import Script
 from keelhaul.consensus.membership import leader_of_term
 from keelhaul.consensus.outbox import Gained, Lost
 from keelhaul.gateway.condition import Condition
+from keelhaul.jobs.records import Accepted
+from keelhaul.runtime.starvation import Starvation
 
 
 def starve(cluster, node, seconds, longest_s):
@@ -121,3 +123,29 @@ def test_a_late_node_is_shown_as_up_and_a_lost_one_soon_as_down():
     assert [node.state for node in condition.nodes("", {})] == ["up", "up", "up"]
     cluster.wait(1.5)
     assert [node.state for node in condition.nodes("", {})] == ["up", "up", "down"]
+
+
+@pytest.mark.parametrize(
+    ("gap_s", "cpu_share", "ticks", "is_starved"),
+    [(0.31, 0.03, 20, True), (0.31, 1.0, 200, False), (60.0, 0.0, 1, False)],
+    ids=["throttled", "overloaded", "paused once"],
+)
+def test_only_a_process_that_is_late_for_long_and_gets_little_cpu_is_starved(
+    gap_s, cpu_share, ticks, is_starved
+):
+    starvation = Starvation(0.0, 0.0)
+    for tick in range(1, ticks + 1):
+        starvation.observe(tick * gap_s, tick * gap_s * cpu_share, late_s=0.2)
+    assert starvation.share > 0.7 if is_starved else starvation.share < 0.2
+
+
+def test_an_entry_that_takes_seconds_to_arrive_deposes_no_leader():
+    cluster = Script(5, shards=1)
+    for link in cluster.links_from(cluster.pick(0), cluster.nodes):
+        link.bytes_per_s = 100_000
+    leader = cluster.nodes[0].process
+    leader.replica.propose(leader.now, 0, Accepted(b"key", "job", "tenant", 0.0, bytes(800_000)))
+    leader.settle()
+    assert cluster.within(10, lambda: b"key" in leader.replica.shards[0].ledger.live)
+    cluster.wait(5)
+    assert cluster.moves == 1

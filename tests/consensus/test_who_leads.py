@@ -2,6 +2,7 @@ import pytest
 from simulation.script import Script
 
 from keelhaul.consensus.membership import leader_of_term
+from keelhaul.consensus.messages import Means
 from keelhaul.consensus.placement import Placement
 
 
@@ -166,3 +167,16 @@ def test_a_leader_whose_disk_stuck_for_a_moment_stays():
     cluster.nodes[0].disk_failures = 0
     cluster.wait(8)
     assert cluster.moves == 1
+
+
+@pytest.mark.parametrize(
+    "poor", [Means(served_models=0), Means(served_models=1, starved_share=0.9)]
+)
+@pytest.mark.parametrize(("struck", "moves"), [(1, 2), (2, 1), (3, 1)])
+def test_a_leader_hands_over_for_what_it_lacks_only_if_most_peers_have_it(poor, struck, moves):
+    cluster = Script(3)
+    for number in range(3):
+        cluster.replica(number).means = poor if number < struck else Means(served_models=1)
+    cluster.wait(20)
+    assert cluster.is_led()
+    assert cluster.moves == moves

@@ -3,13 +3,16 @@
 Commits may then be given up, so the usual checks no longer apply. These take their place.
 """
 
+from contextlib import suppress
 from copy import copy
 from itertools import combinations
 
+from keelhaul.consensus.changes import UnsafeChange
 from keelhaul.consensus.outbox import Applied
 from keelhaul.jobs.records import Accepted
 from simulation.checks import require
-from simulation.endings import await_progress
+from simulation.endings import await_progress, finish_change
+from simulation.reconfiguring import ask_for
 from simulation.storm import Storm
 
 
@@ -23,14 +26,17 @@ def most_disks_are_restored(cluster):
     timeline.run(random.uniform(0, 1))
     chosen = random.sample(cluster.nodes, cluster.quorum)
     survivors = [node for node in cluster.nodes if node not in chosen]
+    if has_grown := cluster.size > 1 and random.random() < 0.25:
+        _grow(cluster)
+    added = [node for node in cluster.nodes if node not in backups]
     for node in cluster.nodes:
         cluster.cut_power(node)
     for node in chosen:
-        _put_back(cluster, node, backups[node])
+        _put_back(cluster, node, backups[node], "restored" if has_grown else None)
     for node in survivors:
         if random.random() < 0.5:
             _put_back(cluster, node, backups[node])
-        cluster.nodes.remove(node)
+    cluster.nodes, cluster.membership = list(chosen), cluster.founding
 
     checks = cluster.checks = _Checks(cluster, chosen)
     for node in chosen:
@@ -43,15 +49,24 @@ def most_disks_are_restored(cluster):
 
     for node in chosen:
         node.is_vouched_for = False
-    for node in survivors:
-        cluster.nodes.append(node)
+    cluster.nodes += survivors + added
+    for node in survivors + added:
         cluster.start(node)
-    await_progress(cluster, "a node that returns joins or stays apart", lambda: _settled(cluster))
+    await_progress(
+        cluster,
+        "a node that returns joins or stays apart",
+        lambda: all(node.up or node.process.replica.apart for node in survivors),
+    )
     for node in survivors:
-        if not node.up:
+        if not node.up or node.process.replica.history.forks == ():
             cluster.note("a node stays apart", node.number)
             cluster.empty_disk(node)
+            # It joins on the word of the members that the operator has restored.
+            node.disk.membership_forks = chosen[0].process.replica.membership_forks
             cluster.start(node)
+            await_progress(cluster, "an emptied node joins", lambda n=node: n.up)
+    for node in added:
+        cluster.destroy(node)
     if random.random() < 0.5:
         _rage(cluster)
     workload.active = False
@@ -68,8 +83,22 @@ def _back_up(cluster, node):
     return backup
 
 
-def _put_back(cluster, node, backup):
-    way = cluster.random.choice(["restored"] * 4 + ["damaged", "empty", "intact"])
+def _grow(cluster):
+    """A change of nodes that the restore will give up."""
+    names = [member.name for member in cluster.membership.members.values()]
+    await_progress(cluster, "every node recovers", lambda: all(n.up for n in cluster.nodes))
+    await_progress(cluster, "a change begins", lambda: _asks_for(cluster, [*names, "new"]))
+    cluster.timeline.run(1.0)
+    finish_change(cluster)
+
+
+def _asks_for(cluster, names):
+    with suppress(UnsafeChange):
+        return ask_for(cluster, names)
+
+
+def _put_back(cluster, node, backup, way=None):
+    way = way or cluster.random.choice(["restored"] * 4 + ["damaged", "empty", "intact"])
     if way == "restored":
         cluster.restore_disk(node, backup)
     elif way == "damaged":
@@ -82,10 +111,6 @@ def _rage(cluster):
     storm = Storm(cluster, spares_disks=True)
     cluster.timeline.run(cluster.random.uniform(1, 3))
     storm.end()
-
-
-def _settled(cluster):
-    return all(node.up or node.process.replica.apart for node in cluster.nodes)
 
 
 def _agreed(cluster):

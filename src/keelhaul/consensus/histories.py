@@ -2,7 +2,7 @@
 
 from operator import attrgetter
 
-from keelhaul.consensus.epochs import Forks, newest_epoch
+from keelhaul.consensus.epochs import Forks, History, newest_epoch
 from keelhaul.consensus.failure_detector import FailureDetector
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Heartbeat
@@ -15,18 +15,22 @@ class Histories:
         self.apart: set[int] = set()
         # The forks that travel with the detector's membership.
         self.membership_forks: Forks = ()
+        # A vouched node goes on in a history of its own, whichever it once joined.
+        self.is_vouched = False
         self._shards = shards
         self._detector = detector
         self._outbox = outbox
 
     def admits(self, node: int, heartbeat: Heartbeat) -> bool:
         """Whether the heartbeat may be read. If not, all that its sender said is forgotten."""
-        for shard, copy in zip(self._shards, heartbeat.copies, strict=True):
-            theirs = copy.history
-            if (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs):
-                self.apart.add(node)
-                self._detector.forget(node)
-                return False
+        histories = [copy.history for copy in heartbeat.copies]
+        if (self.membership_forks and self._joined().is_apart_from(histories[0])) or any(
+            (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs)
+            for shard, theirs in zip(self._shards, histories, strict=True)
+        ):
+            self.apart.add(node)
+            self._detector.forget(node)
+            return False
         self.apart.discard(node)
         return True
 
@@ -36,6 +40,10 @@ class Histories:
             self.admits(node, heartbeat)
         self.apart &= self._detector.peers.keys()
         self.learn_from_logs()
+
+    def hear_of(self, membership: Membership, forks: Forks) -> None:
+        if self._shards[0].history.believes(forks) and not self._joined().is_cut_by(forks):
+            self.learn(membership, forks)
 
     def learn(self, membership: Membership, forks: Forks | None = None) -> None:
         """With no `forks`, it is taken to hold in this log's own history.
@@ -54,6 +62,16 @@ class Histories:
     def learn_from_logs(self) -> None:
         decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
         self.learn(max(decided, key=attrgetter("version")))
+
+    def _joined(self) -> History:
+        """What the membership's forks show of the history that this node belongs to.
+
+        That is all that a node with an empty log has to tell one history from another.
+        """
+        forks = self.membership_forks
+        if not forks or self._shards[0].commit or self.is_vouched:
+            return History(forks)
+        return History(forks, (forks[-1].term, forks[-1].index))
 
     def _committed_forks(self) -> Forks:
         first = self._shards[0]

@@ -1,0 +1,97 @@
+"""What no protocol can do, since the nodes in reach see just what a harmless fault would show.
+
+The switches named "limit" in spec/cases.py show why the first two must wait.
+"""
+
+from copy import copy, deepcopy
+
+import pytest
+from simulation.checks import Violation
+from simulation.script import Script
+
+loses_a_commit = pytest.mark.xfail(strict=True, raises=Violation, reason="no node in reach knows")
+waits = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="going on could lose a commit")
+
+
+def go_on(cluster, *numbers, vouched=False):
+    """Starts those nodes. The simulator raises `Violation` if a commit is then found missing."""
+    for node in cluster.pick(*numbers):
+        cluster.start(node, vouched=vouched)
+    if not cluster.within(15, cluster.is_led):
+        raise TimeoutError
+    cluster.commit(0)
+
+
+def committed_without(cluster, number):
+    """Returns copies of the disks from before an entry that this node never hears of."""
+    backups = [copy(node.disk) for node in cluster.nodes]
+    cluster.cut([number], range(cluster.size))
+    cluster.commit(0)
+    return backups
+
+
+def join(cluster, *numbers):
+    for link in set(cluster.links_between(cluster.pick(*numbers), cluster.pick(*numbers))):
+        while link.cuts:
+            cluster.network.mend(link)
+
+
+@waits
+def test_a_bare_majority_of_three_goes_on_after_two_crashes():
+    cluster = Script(3, shards=1)
+    for node in cluster.pick(0, 1):
+        cluster.kill(node)
+    go_on(cluster, 1)
+
+
+@waits
+def test_two_of_three_go_on_after_all_were_stopped():
+    cluster = Script(3, shards=1)
+    for number in range(3):
+        cluster.stop(number)
+    go_on(cluster, 0, 1)
+
+
+@loses_a_commit
+def test_two_old_disks_of_four_lose_nothing():
+    cluster = Script(4, shards=1)
+    backups = committed_without(cluster, 3)
+    cluster.kill(cluster.nodes[0])
+    for number in 1, 2:
+        cluster.restore_disk(cluster.nodes[number], backups[number])
+    join(cluster, 1, 2, 3)
+    go_on(cluster, 1, 2)
+
+
+@loses_a_commit
+def test_an_old_disk_and_an_empty_one_of_three_lose_nothing():
+    cluster = Script(3, shards=1)
+    cluster.wait(1)
+    backups = committed_without(cluster, 2)
+    cluster.restore_disk(cluster.nodes[0], backups[0])
+    cluster.empty_disk(cluster.nodes[1])
+    join(cluster, 0, 1, 2)
+    go_on(cluster, 0, 1)
+
+
+@loses_a_commit
+def test_two_empty_disks_of_three_lose_nothing():
+    cluster = Script(3, shards=1)
+    committed_without(cluster, 2)
+    for node in cluster.pick(0, 1):
+        cluster.empty_disk(node)
+    cluster.kill(cluster.nodes[2])
+    join(cluster, 0, 1, 2)
+    go_on(cluster, 1, 2, vouched=True)
+
+
+@loses_a_commit
+def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_loses_nothing():
+    cluster = Script(3, shards=1)
+    process = cluster.nodes[1].process
+    snapshot = deepcopy(process.replica)
+    committed_without(cluster, 2)
+    cluster.kill(cluster.nodes[0])
+    process.replica = snapshot
+    join(cluster, 1, 2)
+    go_on(cluster)
