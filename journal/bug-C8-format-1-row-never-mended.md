@@ -9,6 +9,6 @@
 **Fix.** Each format's encoding is tried. Two releases may also have packed such a job differently, so a copy with the
 same key and id is stored afresh.
 
-**Test.** `test_a_damaged_job_of_format_1_is_copied_from_a_peer` in `tests/storage/test_upgraded_jobs.py`.
+**Test.** `test_a_damaged_job_of_an_earlier_release_is_copied_from_a_peer` in `tests/storage/test_upgraded_jobs.py`.
 
 **Cost.** None measured.

@@ -12,5 +12,4 @@ upgraded, and for rows and live jobs as they are read.
 
 **Test.** `test_every_node_lists_and_counts_the_jobs_of_format_1` in `tests/storage/test_upgraded_jobs.py`.
 
-**Cost.** The first start reads every kept job that ended under 0.3.0. A row that is damaged just then stays out of that
-node's reports.
+**Cost.** The first start reads every kept job that ended under 0.3.0.

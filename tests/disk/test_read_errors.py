@@ -79,6 +79,18 @@ def test_a_moment_of_failed_reads_makes_no_running_node_give_up_its_archive(tmp_
         assert statuses(machines, "n1", jobs) == {200}
 
 
+def test_one_failed_read_at_a_start_condemns_no_catalog(tmp_path):
+    with worn(tmp_path, ["n1"]) as (machines, disk):
+        jobs = machines.completed("n1", 3)
+        place_of(machines, "n1", jobs["job-2"]["id"])
+        machines.stop("n1")
+        disk.fail_one_read(archive_of(machines, "n1") / "catalog.sqlite", 3 * PAGE)
+        machines.start("n1", env=disk.env)
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}
+        assert not within(3, lambda: "archive failed" in machines.log("n1"))
+
+
 def test_nodes_that_all_give_up_their_archives_take_them_back(tmp_path):
     with worn(tmp_path, THREE) as (machines, disk):
         jobs = archived_and_unfinished(machines)

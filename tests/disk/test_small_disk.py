@@ -9,13 +9,15 @@ from functools import partial
 from pathlib import Path
 
 import pytest
+from support.disk_faults import flip_bit
 from support.machines import Machines
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
-from support.stored_jobs import statuses
+from support.stored_jobs import files_holding, statuses
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
 from keelhaul.local.processes import KEELHAUL
+from keelhaul.storage.files import remove
 
 
 @contextmanager
@@ -42,7 +44,7 @@ def small_disk(folder, size_mib, **options):
             "--preserve-credentials",
             *KEELHAUL,
         ]
-        yield machines, lambda: machines.start("n1", data=disk / "data", command=inside), seen
+        yield machines, partial(machines.start, "n1", data=disk / "data", command=inside), seen
 
 
 def unfinished(machines):
@@ -102,16 +104,36 @@ def test_outputs_leave_room_to_delete_expire_and_restart(tmp_path):
         assert "cannot write" not in machines.log("n1")
 
 
-@pytest.mark.parametrize("loses_its_archive", [False, True])
-def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, loses_its_archive):
+def test_a_vouched_node_with_no_room_to_copy_its_damaged_archive_gives_up_no_job(tmp_path):
+    with small_disk(tmp_path, 60) as (machines, start, disk):
+        start()
+        machines.wait_ready("n1")
+        ids = [machines.submit("n1", os.urandom(200_000).hex()) for _ in range(40)]
+        assert within(30, lambda: not unfinished(machines))
+        first_segment = disk / "data" / "worker-0" / "log" / f"{1:012}.segment"
+        # With the disk nearly full, the log lets go of the jobs that are archived.
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (8 << 20)))
+        assert within(60, lambda: files_holding(disk, ids[-1]) and not first_segment.exists())
+        machines.kill("n1")
+        fill(disk / "more")
+        os.truncate(disk / "more", (disk / "more").stat().st_size - (1 << 20))
+        flip_bit(disk / "data" / "worker-0" / "archive" / "progress", 13)
+        start(vouch=True)
+        assert within(30, lambda: "waiting for room" in machines.log("n1"))
+        (disk / "filler").unlink()
+        machines.wait_ready("n1")
+        assert {machines.call("n1", f"/v1/jobs/{job_id}")[0] for job_id in ids} == {200}
+
+
+@pytest.mark.parametrize("missing", ["nothing", "archive", "archive/catalog.sqlite-shm"])
+def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, missing):
     with small_disk(tmp_path, 40) as (machines, start, disk):
         start()
         machines.wait_ready("n1")
         jobs = machines.completed("n1", 3)
         machines.kill("n1")
-        if loses_its_archive:
-            # Its log still has the jobs, but it cannot start without writing.
-            shutil.rmtree(disk / "data" / "worker-0" / "archive")
+        # Its log still has the jobs, but without these it cannot start unless it writes.
+        remove(disk / "data" / "worker-0" / missing)
         fill(disk / "filler")
         start()
         assert not within(6, lambda: not machines.alive("n1"))

@@ -94,6 +94,19 @@ def test_a_restored_folder_holds_what_the_node_held(data, tmp_path):
     assert files.read_checked(restored / "worker-0" / "learned") == b"weights"
 
 
+def test_a_catalog_that_is_larger_than_sqlites_cache_is_copied_whole(data, tmp_path):
+    rows = [job_row(0, index) for index in range(51, 30_001)]
+    with closing(Archive(data / "worker-0" / "archive")) as archive:
+        archive.store([RowRange(0, rows, 30_000, after=50)])
+    made = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert "30,050 archived jobs" in made.output
+    assert (
+        keelhaul("restore", "--from", tmp_path / "backup", "--data", tmp_path / "new").exit_code
+        == 0
+    )
+    assert read_worker(tmp_path / "new" / "worker-0")[1] == ROWS + rows
+
+
 @pytest.mark.parametrize("name", FILES)
 def test_a_damaged_node_gives_no_backup(data, tmp_path, name):
     flip_bit(data / name, 25)

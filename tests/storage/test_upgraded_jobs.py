@@ -1,10 +1,11 @@
 """Jobs that earlier releases stored are listed, counted and repaired like any others."""
 
+import os
 import random
 import shutil
 
 import pytest
-from support.disk_faults import flip_bit
+from support.disk_faults import WornDisk, flip_bit
 from support.machines import Machines, job
 from support.releases import release
 from support.stored_jobs import only_archived, patiently, place_of, statuses
@@ -50,22 +51,42 @@ def test_every_node_lists_and_counts_the_jobs_of_format_1(tmp_path, by_way_of):
         assert [seen_at(machines, node) for node in THREE] == expected
 
 
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
 @pytest.mark.parametrize("damaged_node", ["n1", "n3"])
-def test_a_damaged_job_of_format_1_is_copied_from_a_peer(tmp_path, damaged_node):
+def test_a_damaged_job_of_an_earlier_release_is_copied_from_a_peer(tmp_path, damaged_node, version):
     with Machines(tmp_path) as machines:
         machines.file(THREE)
-        run_as(machines, THREE, "0.3.0")
-        # So the third node packs this job as today's release does.
+        run_as(machines, THREE, version)
+        # So the third node packs this job as today's release does. Each packs a large one itself.
         machines.kill("n3")
-        (ended,) = machines.completed("n1", 1).values()
+        job_id = machines.submit("n1", os.urandom(50_000).hex())
+        ended = machines.call("n1", f"/v1/jobs/{job_id}?wait=9")[1]
         for node in "n1", "n2":
-            place_of(machines, node, ended["id"])
+            place_of(machines, node, job_id)
         run_as(machines, THREE)
         only_archived(machines, THREE, 1, "new")
-        flip_bit(*place_of(machines, damaged_node, ended["id"]))
-        status, reply = machines.call(damaged_node, f"/v1/jobs/{ended['id']}")
+        flip_bit(*place_of(machines, damaged_node, job_id))
+        status, reply = machines.call(damaged_node, f"/v1/jobs/{job_id}")
         assert (status, reply["output"]) == (200, ended["output"])
         assert "repaired a job" in machines.log(damaged_node)
+
+
+@pytest.mark.parametrize(("nodes", "fault"), [(["n1"], "EIO"), (THREE, "checksum")])
+def test_jobs_that_the_upgrade_could_not_read_are_listed_once_they_can_be(tmp_path, nodes, fault):
+    disk = WornDisk(tmp_path)
+    with Machines(tmp_path) as machines:
+        machines.file(nodes)
+        run_as(machines, nodes, "0.3.0")
+        jobs = only_archived(machines, nodes, 5, workflow="review")
+        machines.kill(*nodes)
+        rows, at = place_of(machines, "n1", jobs["job-2"]["id"])
+        disk.fail_reads(rows) if fault == "EIO" else flip_bit(rows, at)
+        machines.start(*nodes, env=disk.env)
+        machines.wait_ready(*nodes)
+        if fault == "EIO":
+            disk.recover()
+        only_archived(machines, nodes, 1, "new", priority="background")
+        assert seen_at(machines, "n1") == (5, [("review", 5, 5)])
 
 
 def test_one_worker_upgrades_four_partitions(tmp_path):

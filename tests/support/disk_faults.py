@@ -19,6 +19,9 @@ class WornDisk:
     def fail_reads(self, *paths, start=0, end=1 << 40, writes_too=False):
         self._add("b" if writes_too else "r", paths, start, end)
 
+    def fail_one_read(self, path, at):
+        self._add("o", [path], at, at + 1)
+
     def fail_syncs(self, *paths):
         self._add("s", paths, 0, 1)
 

@@ -2,6 +2,7 @@
  *
  * Each line of the file that DISK_FAULTS names is a kind, an inode and a range of bytes:
  *   r  reads there fail with EIO
+ *   o  so do they, but only the first one in this process
  *   b  so do writes, as when part of a bad block is written
  *   s  syncs of the file fail with EIO
  *   h  durable writes to any file wait until the line is gone
@@ -49,6 +50,8 @@ ssize_t read(int fd, void *to, size_t size) {
 }
 
 ssize_t pread64(int fd, void *to, size_t size, off_t at) {
+    static int has_failed_once;
+    if (!has_failed_once && (has_failed_once = meets("o", fd, at, size))) return fail();
     return meets("rb", fd, at, size) ? fail() : syscall(SYS_pread64, fd, to, size, at);
 }
 

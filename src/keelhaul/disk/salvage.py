@@ -6,7 +6,7 @@ What made one unreadable may have passed, and may have struck every node at once
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -18,7 +18,7 @@ from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import Remains, open_remains
-from keelhaul.storage.errors import Damaged, StalePage
+from keelhaul.storage.errors import Damaged, StalePage, is_damage
 from keelhaul.storage.files import copies_set_aside
 
 _log = logging.getLogger(__name__)
@@ -82,8 +82,14 @@ class Salvage:
 def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:
     """Closes the gap `run` for a lone node, with any rows in it that can still be read."""
     for source in copies_set_aside(folder)[:1]:
-        with suppress(OSError, Damaged), open_remains(source, checked=False) as remains:
-            remains.archived()
+        with ExitStack() as opened:
+            try:
+                remains = opened.enter_context(open_remains(source, checked=False))
+            except (OSError, Damaged) as error:
+                if is_damage(error):
+                    break
+                raise
+            # If one cannot be stored, as for lack of room, the gap stays for the next try.
             for part in remains.all_that_is_left(run.shard, run.after, run.through):
                 archive.store([part._replace(term=run.term)])
     archive.store([run])

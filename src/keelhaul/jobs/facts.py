@@ -39,7 +39,7 @@ def workflow_of(accepted: Accepted) -> str | None:
 
 def with_facts(row: Row) -> Row:
     """Fills in what a job that ended under disk format 1 lacks."""
-    if row.facts is None and (history := _history_of_format_1(row)):
+    if row.facts is None and (history := readable_history(row)):
         accepted = history[0].record
         assert isinstance(accepted, Accepted)
         return replace(row, facts=facts_of(accepted, history))
@@ -48,17 +48,17 @@ def with_facts(row: Row) -> Row:
 
 def is_of_format_1(row: Row) -> bool:
     """Whether the row is that of a job which was accepted under disk format 1."""
-    return bool(_history_of_format_1(row))
+    first = (history := readable_history(row)) and history[0].record
+    return isinstance(first, Accepted) and not first.timeout_s
 
 
-def _history_of_format_1(row: Row) -> list[Entry]:
+def readable_history(row: Row) -> list[Entry]:
+    """Empty for a deletion, a verdict or a lost job."""
     try:
         history = unpack_history(row.records)
     except _UNREADABLE:
-        # It is a deletion, a verdict or a lost job.
         return []
-    accepted = history[0].record
-    return history if isinstance(accepted, Accepted) and not accepted.timeout_s else []
+    return history if isinstance(history[0].record, Accepted) else []
 
 
 def untimed_facts(request: JobRequest, outputs: Iterable[tuple[str, int]]) -> Facts:

@@ -17,6 +17,11 @@ class Damaged(StorageError):
     """The bytes on disk are not the bytes that were written."""
 
 
+def is_damage(error: Exception) -> bool:
+    """Whether stored bytes are wrong or cannot be read, as against a lack of room or the like."""
+    return isinstance(error, Damaged) or (isinstance(error, OSError) and is_unreadable(error))
+
+
 class StalePage(Damaged):
     """A page of the catalog is valid but out of date, so no answer from it can be believed."""
 

@@ -62,6 +62,8 @@ def check_copy(folder: Path) -> dict[int, Coverage]:
         with database.read_only(folder, checked=True) as (connection, damage):
             if damage:
                 raise Damaged(damage)
+            # This has SQLite read every page, and so check the checksums that the hashes leave out.
+            connection.execute("SELECT count(*) FROM dbstat").fetchall()
             return Remains(folder, connection).archived()
     finally:
         database.remove_idle_files(folder)

@@ -8,7 +8,9 @@ small progress file says what recovery has to find: the last commit, and the tot
 import errno
 import functools
 import os
+import shutil
 import struct
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -29,12 +31,17 @@ _SHARED_MEMORY_FILE = f"{MAIN_FILE}-shm"
 _PROGRESS = struct.Struct("<Q?q")
 _EARLIER_PROGRESS_BYTES = 9
 _UNKNOWN = -1
+# Before each try at checking the pages, since a read error may pass.
+_PAUSES_S = (0.0, 0.2, 0.8)
 # The most rows for which our widest statement is still short enough for apsw to cache.
 _ROWS_A_STATEMENT = 512
 # Enough for the upper pages of each tree. Every commit empties it anyway.
 _READER_CACHE_PAGES = 64
 _WAIT_FOR_READERS_MS = 100
 _WAIT_FOR_LOCK_MS = 5000
+# SQLite does not say when these are for lack of room.
+_SHARED_MEMORY_ERRORS = apsw.SQLITE_IOERR_SHMOPEN, apsw.SQLITE_IOERR_SHMMAP
+_FULL_BYTES = 1 << 20
 
 
 class Progress(NamedTuple):
@@ -269,8 +276,12 @@ def _try_to_copy(source: Path, target: Path, progress: Progress) -> bool:
             if read_progress(source) == progress:
                 raise
             return False
-        with _create_empty(target) as writer, writer.backup("main", reader, "main") as backup:
-            backup.step()
+        with _create_empty(target) as writer:
+            # Checksums are made only once the first page has been written. A large copy writes
+            # others before it, and those from the source's log have no valid one yet.
+            writer.pragma("user_version", 1)
+            with writer.backup("main", reader, "main") as backup:
+                backup.step()
     content, version = (
         Progress(commits, total=total).pack(),
         files.format_of(source / PROGRESS_FILE),
@@ -295,12 +306,17 @@ def _check(folder: Path, connection: apsw.Connection, pages: PageHashes, progres
     """Raises `Damaged` for what could change an answer, and describes any other damage."""
     frames = _log_frames(connection)
     _require_last_commit(folder, connection.pragma("user_version"), frames, progress)
-    pages.load(frames, progress.commits)
-    if pages.total == progress.total:
-        return ""
-    if progress.total == _UNKNOWN and pages.is_whole and _is_consistent(connection):
-        return ""
-    if not pages.has_evident_damage():
+    is_known = progress.total != _UNKNOWN
+    for pause_s in _PAUSES_S:
+        time.sleep(pause_s)
+        pages.load(frames, progress.commits)
+        if pages.is_whole and (
+            pages.total == progress.total if is_known else _is_consistent(connection)
+        ):
+            return ""
+        if pages.is_whole and is_known:
+            break
+    if pages.is_whole and not pages.has_evident_damage():
         raise StalePage(f"the disk has lost a write to {folder / MAIN_FILE}")
     return f"{folder / MAIN_FILE} fails a checksum, or cannot be read"
 
@@ -331,15 +347,25 @@ def translated_errors(folder: Path) -> Iterator[None]:
 
 def _translate(error: apsw.Error, folder: Path) -> Exception:
     path = folder / MAIN_FILE
-    if isinstance(error, apsw.CorruptError | apsw.NotADBError) or (
-        getattr(error, "extendedresult", None) == apsw.SQLITE_IOERR_DATA
-    ):
+    code = getattr(error, "extendedresult", None)
+    if isinstance(error, apsw.CorruptError | apsw.NotADBError) or code == apsw.SQLITE_IOERR_DATA:
         return Damaged(f"{path} fails a checksum, or cannot be read")
-    if isinstance(error, apsw.FullError):
+    lacks_a_file = isinstance(error, apsw.CantOpenError) or code in _SHARED_MEMORY_ERRORS
+    lacks_room = isinstance(error, apsw.FullError) or code == apsw.SQLITE_IOERR_SHMSIZE
+    if lacks_room or (lacks_a_file and _is_full(folder)):
         return OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
-    if isinstance(error, apsw.IOError | apsw.CantOpenError | apsw.ReadOnlyError | apsw.BusyError):
+    if lacks_a_file or isinstance(error, apsw.ReadOnlyError | apsw.BusyError):
+        # Not EIO, which would pass for a bad sector.
+        return OSError(errno.EAGAIN, str(error), str(path))
+    if isinstance(error, apsw.IOError):
         return OSError(errno.EIO, str(error), str(path))
     return RuntimeError(f"{path}: {error!r}")
+
+
+def _is_full(folder: Path) -> bool:
+    with suppress(OSError):
+        return shutil.disk_usage(folder).free < _FULL_BYTES
+    return False
 
 
 @functools.cache

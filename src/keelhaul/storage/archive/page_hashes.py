@@ -54,6 +54,8 @@ class PageHashes:
 
     def load(self, frames: int, commit: int) -> None:
         """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
+        self.total, self.is_whole, self._frames_seen = 0, True, 0
+        self._hashes, self._logged = array("I"), set()
         for first in self._chunks():
             self._take({n: _hash(n, page) for n, page in self._read(first, _CHUNK_PAGES)})
         self._take_logged(self._read_log(frames, commit))

@@ -1,7 +1,7 @@
 """What can still be read of an archive that was set aside. Nothing in it is changed."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +12,7 @@ from keelhaul.storage.archive import catalog, database
 from keelhaul.storage.archive.catalog import row_id
 from keelhaul.storage.archive.reading import NO_STAND_INS, ROWS_FOLDER, RowReader
 from keelhaul.storage.archive.row_files import decode_addresses
-from keelhaul.storage.errors import Damaged, DamagedRow
+from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
 
 _PAGE_ROWS = 2048
 _PAGE_BYTES = 4 << 20
@@ -62,7 +62,9 @@ class Remains:
         while after < through:
             try:
                 run = read(shard, after, through)
-            except (OSError, Damaged):
+            except (OSError, Damaged) as error:
+                if not is_damage(error):
+                    raise
                 skipped += (step := 1 + skipped // _SKIPPING)
                 after += step
             else:
@@ -77,7 +79,9 @@ class Remains:
             return RowRange(shard, [lost] if lost else [], damage.index, after)
 
     def _page(self, shard: int, after: int, through: int, most: int) -> RowRange:
-        ((expired,),) = self._query(catalog.READ_EXPIRED, shard)
+        expired = 0
+        with suppress(Damaged):
+            ((expired,),) = self._query(catalog.READ_EXPIRED, shard)
         first, last = row_id(shard, max(after, expired)), row_id(shard, through)
         addresses = decode_addresses(self._query(catalog.PAGE, first, last, most)[0][0])
         rows = self._rows.read_up_to(_PAGE_BYTES, addresses, NO_STAND_INS)
