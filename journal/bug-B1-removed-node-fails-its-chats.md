@@ -16,5 +16,8 @@ They dial those as soon as the node is on its way out.
 
 **Cost.** A wait that was under way may end up to 2.5 s late.
 
+**What failed.** At first a node that returned after its removal passed waits on too, which the check of promises
+caught. Only a process that has been up does so now (`test_a_node_that_returns_after_its_removal_serves_no_wait`).
+
 **Options.** Draining a stage earlier would have made the change wait up to 22 s for each removed node's
 callers.

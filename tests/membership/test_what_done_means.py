@@ -8,7 +8,7 @@ import msgspec
 import pytest
 from support.machines import machines_in
 from support.reconfiguring import change_to, reconfigure, statuses, voters
-from support.waiting import within
+from support.waiting import repeating, within
 
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Cluster, split_address
@@ -146,3 +146,14 @@ def test_a_cluster_that_only_the_file_names_is_neither_changed_nor_called_done(t
             asked = m.run("reconfigure", "--config", file, "--url", m.url("gone"), "--patience", 1)
             assert asked.returncode == 1 and "No node answered" in asked.stderr
         assert voters(m, "n1") == ["n1", "n2"]
+
+
+def test_a_node_that_returns_after_its_removal_serves_no_wait(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        job_id = m.completed("n1", 1)["job-0"]["id"]
+        m.kill("n3")
+        change_to(m, ["n1", "n2"], "n1")
+        with repeating(lambda: m.call("n3", f"/v1/jobs/{job_id}?wait=5")[0], 4, 0.01) as reads:
+            m.start("n3")
+            assert m.children["n3"].wait(60) == 0
+        assert {status for *_, status in reads} == {0, 503}

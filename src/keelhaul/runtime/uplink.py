@@ -69,8 +69,9 @@ class Uplink:
 
     @property
     def is_removed(self) -> bool:
-        """Whether this process's own node says that it is no longer a member."""
-        return self.own is not None and self._machine not in self.own.book.peers
+        """Whether this process's own node says that it has been removed while it served."""
+        own = self.own
+        return own is not None and own.is_leaving and self._machine not in own.book.peers
 
     def alerts(self) -> list[Alert]:
         return [
