@@ -123,3 +123,14 @@ def test_a_runner_with_an_older_file_leaves_the_work_to_a_node(stale):
     runner.configure(partition.now, [small, large])
     partition.run(2)
     assert runner.assignment.hold.slots == {"small-0": 8, "large-0": 8}
+
+
+def test_a_step_waits_for_an_option_that_this_machine_has_not_heard_of():
+    small, large = models(1, 1)
+    pool = ScriptedPool([small, large])
+    task = pool.submit(step=StepRequest(sampling={"top_a": 1}))
+    pool.run(10)
+    assert not pool.sent and "`sampling.top_a`" in task.obstacle
+    reload(pool, [replace(small, extra_sampling=("top_a",)), large])
+    pool.run(5)
+    assert task.results[0].model == "small"
