@@ -24,6 +24,26 @@ def test_a_job_whose_request_is_silent_leaves_an_executor_that_has_lost_its_slot
     assert partition.state(job).status == "completed"
 
 
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_runner_that_is_cut_off_from_one_model_leaves_its_slots_to_a_node(is_dead):
+    partition = ScriptedPartition(pool((3, 4), (3, 4)))
+    node, runner = partition.add_executor(is_runner=False), partition.add_executor()
+    partition.cuts = {(runner, url) for url in partition.models[1].servers}
+    partition.dead = set(partition.models[1].servers if is_dead else ())
+    partition.run(15)
+    assert (bool(node.assignment.hold.slots), bool(runner.assignment.hold.slots)) == (
+        not is_dead,
+        is_dead,
+    )
+    partition.cuts, partition.dead = set(), set()
+    for _ in range(3 if is_dead else 0):
+        partition.run(1)
+        assert not node.assignment.hold.slots
+    partition.run(10)
+    assert runner.assignment.hold.slots and not node.assignment.hold.slots
+    assert not partition.bugs
+
+
 def test_a_live_step_streams_from_the_attempt_that_replaces_a_silent_one(partition):
     executor = partition.add_executor()
     job = partition.submit(live=True)

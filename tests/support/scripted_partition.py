@@ -44,6 +44,8 @@ class ScriptedPartition:
         self.late, self.stalled = {}, {}
         # The servers that fail their probes, and those whose probes never end.
         self.dead, self.frozen = set(), set()
+        # Pairs of an executor and a server that it cannot reach.
+        self.cuts = set()
         self._random = Random(0)
         self._new_leader()
         while not self.leader.shards:
@@ -173,7 +175,8 @@ class ScriptedPartition:
             if isinstance(request, Send):
                 self.sent.append(request.attempt)
             elif isinstance(request, Probe) and request.server not in self.frozen:
-                executor.probed(self.now, request, request.server not in self.dead)
+                is_cut = (executor, request.server) in self.cuts
+                executor.probed(self.now, request, request.server not in self.dead and not is_cut)
         notices = executor.take_notices()
         if connection in self.stalled:
             self.stalled[connection] += notices

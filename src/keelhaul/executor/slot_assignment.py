@@ -2,20 +2,18 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
+from keelhaul.executor.reach import Reach
 from keelhaul.leader.protocol import Hold, Slots
 from keelhaul.routing.interface import Probe, Router, ServerLoad
 
 # If no server shows life for this long, the fault is more likely this machine's than theirs.
 _BLIND_S = 4.0
 _SURVEY_S = 1.0
-# Machines read `servers_file` at different moments, so theirs may differ for this long.
-_DISCOVERY_S = 6.0
-# An executor that cannot use more than this part of a model's servers leaves the work to others.
-_MOST_UNLISTED = 0.2
+_PROBED_WHILE_CUT_OFF = 8
 _TAKES_NO_WORK = ("down", "failing", "degraded")
 
 
@@ -27,9 +25,10 @@ class SlotAssignment:
         self.running = Counter[str]()
         self.down: list[str] = []
         self.lacks_models = 0
-        # The leader's servers by model, and since when some have not been that model's here.
-        self._pool: Mapping[str, Sequence[str]] = {}
-        self._unlisted: dict[str, float] = {}
+        self._reach = Reach()
+        # The servers that the leader last asked about, and those of them that have answered since.
+        self._asked: Collection[str] = ()
+        self.answered: list[str] = []
         self._usable: Slots = {}
         # Servers that have left or regained `up`, for the driver to log and clear.
         self.changes: list[ServerLoad] = []
@@ -44,15 +43,23 @@ class SlotAssignment:
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         self.models = models
-        self._find_unlisted(now)
+        self._reach.compare(now, models)
+        self.lacks_models = self._reach.lacked_models(now)
         self._usable = self._usable_slots()
         self._router.hold(now, models, self._usable)
         self._occupy()
 
     def compare(self, now: float, pool: Mapping[str, Sequence[str]]) -> None:
-        self._pool = pool
-        self._find_unlisted(now)
+        self._reach.compare(now, self.models, pool)
+        self.lacks_models = self._reach.lacked_models(now)
         self.take(now, self.hold)
+
+    def check(self, urls: Collection[str]) -> list[Probe]:
+        self._asked = set(urls)
+        return self._probes(self._asked)
+
+    def note_reachable(self, now: float, urls: Collection[str]) -> None:
+        self._reach.note_cut_off(now, [url for url in urls if self._states.get(url) == "down"])
 
     def take(self, now: float, hold: Hold) -> None:
         self.hold = hold
@@ -81,22 +88,32 @@ class SlotAssignment:
 
     def probed(self, now: float, probe: Probe) -> None:
         self.reached_at, self._reached = now, probe
+        self._reach.cut_off.pop(probe.server, None)
+        if probe.server in self._asked:
+            self.answered.append(probe.server)
 
     def survey(self, now: float) -> list[Probe] | None:
-        """Once a second, note which servers are down, and return any that should be probed.
-
-        An executor with no working server probes others, to learn whether it could use any.
-        """
+        """Once a second, note which servers are down, and return any that should be probed."""
         if now - self._surveyed_at < _SURVEY_S:
             return None
         self._surveyed_at, slots = now, self.hold.slots
         loads = self._router.server_loads(now)
         self.down = [s.url for s in loads if s.state in _TAKES_NO_WORK and s.url in slots]
-        self.down += [url for url in self._long_unlisted(now) if url in slots]
-        self._count_lacking(now)
+        for server in loads if self._reach.cut_off else ():
+            # One that is streaming is not probed.
+            if server.state not in ("down", "unknown"):
+                self._reach.cut_off.pop(server.url, None)
+        self.down += sorted(self._reach.lasting(now) & slots.keys() - set(self.down))
+        self.lacks_models = self._reach.lacked_models(now)
         loads = [server for server in loads if server.state != "unknown"]
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
         self._states = {server.url: server.state for server in loads}
+        lost = [url for url in self._reach.cut_off if url not in slots]
+        lost = self._random.sample(lost, min(_PROBED_WHILE_CUT_OFF, len(lost)))
+        return (self._probes(lost) if lost else []) + self._probes_for_life(now)
+
+    def _probes_for_life(self, now: float) -> list[Probe]:
+        """An executor with no working server probes others, to learn whether it could use any."""
         if now - self.reached_at < _SURVEY_S:
             return []
         known, self._reached = self._reached, None
@@ -107,29 +124,12 @@ class SlotAssignment:
 
     def _usable_slots(self) -> Slots:
         """A server that the two files give to different models gets no step from here."""
-        return {url: count for url, count in self.hold.slots.items() if url not in self._unlisted}
-
-    def _find_unlisted(self, now: float) -> None:
-        own = {model.name: set(model.servers) for model in self.models}
-        self._unlisted = {
-            url: self._unlisted.get(url, now)
-            for name, urls in self._pool.items()
-            for url in urls
-            if url not in own.get(name, ())
+        return {
+            url: count for url, count in self.hold.slots.items() if url not in self._reach.unlisted
         }
-        self._count_lacking(now)
 
-    def _long_unlisted(self, now: float) -> set[str]:
-        return {url for url, since in self._unlisted.items() if now - since > _DISCOVERY_S}
-
-    def _count_lacking(self, now: float) -> None:
-        lasting = self._long_unlisted(now)
-        self.lacks_models = sum(
-            all(url in self._unlisted for url in urls)
-            or len(lasting.intersection(urls)) > _MOST_UNLISTED * len(urls)
-            for urls in self._pool.values()
-            if urls
-        )
+    def _probes(self, urls: Collection[str]) -> list[Probe]:
+        return [Probe(m.name, url) for m in self.models for url in m.servers if url in urls]
 
     def _occupy(self) -> None:
         self._router.occupy(self.hold.slots if self._is_paused else self.hold.occupied)
