@@ -288,6 +288,30 @@ def test_missing_jobs_get_503_until_the_node_that_has_them_returns(tmp_path):
             assert statuses(m, machine, deleted) == {404}
 
 
+@pytest.mark.heavy
+def test_only_what_may_be_among_the_missing_jobs_is_refused(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        kept, _ = vouched_without_the_ended_jobs(m)
+        missing, newer = (f"/v1/jobs/{job['id']}" for job in (kept["kept"], m.post("n1")[1]))
+        assert m.call("n1", f"{newer}?wait=10")[1]["status"] == "completed"
+        time.sleep(IN_MEMORY_S)
+        assert m.call("n2", newer)[1]["correct"] is None
+        assert m.call("n1", f"{newer}/feedback", {"correct": True})[0] == 204
+        assert m.call("n2", newer, method="DELETE")[0] == 204
+        assert m.call("n2", newer)[0] == 404
+
+        began = time.monotonic()
+        replies = [
+            m.call("n1", missing, method="DELETE"),
+            m.call("n1", f"{missing}/feedback", {"correct": True}),
+            m.post("n2", "job-0", key="job-0"),
+            *(m.call("n1", path) for path in (missing, "/v1/jobs", "/v1/ended", "/v1/report")),
+        ]
+        assert time.monotonic() - began < 10
+        for status, reply in replies:
+            assert (status, "--abandon-missing-jobs" in reply["detail"]) == (503, True), reply
+
+
 def test_the_operator_can_abandon_missing_jobs(tmp_path):
     with machines_in(tmp_path, 3) as m:
         kept, _ = vouched_without_the_ended_jobs(m)

@@ -79,7 +79,9 @@ async def test_readers_of_a_large_job_take_bounded_memory(tmp_path):
 async def test_erasing_a_tag_takes_bounded_memory(tmp_path):
     with machines_in(tmp_path, 1) as machines:
         job = {"input": noise(8_000_000), "tags": ["batch"], "steps": ENDED}
-        await submit_all(machines, [job] * 120, at_once=2)
+        for job_id in await submit_all(machines, [job] * 120, at_once=2):
+            machines.call("n1", f"/v1/jobs/{job_id}?wait=30")
+            assert machines.call("n1", f"/v1/jobs/{job_id}/feedback", {"correct": True})[0] == 204
         before = await archived(machines)
         async with AsyncClient(machines.url("n1")) as client:
             assert await client.delete_tag("batch") == 120
