@@ -21,6 +21,9 @@ def revise(use, name=None, **fields):
 
 WORKFLOWS = (
     Workflow("review", (SOLVE, CHECK, revise("solve"))),
+    Workflow(
+        "strict", (SOLVE, CHECK, StepRequest("Revise.", skip_if=SkipIf("check", "solve", "A+")))
+    ),
     Workflow("twice", (SOLVE, CHECK, revise("solve", "again"), revise("again"))),
     Workflow("searching", (StepRequest(name="solve", tools=(SEARCH,)), CHECK, revise("solve"))),
     Workflow("late-tools", (SOLVE, CHECK, revise("solve", tools=(SEARCH,)))),
@@ -98,11 +101,10 @@ def test_a_skipped_last_step_keeps_the_tool_call(running, model, fields):
     assert '"name":"search"' in chat(running, model, stream=True, live=True, **fields)[1]
 
 
-@pytest.mark.parametrize("model", ["review", "twice"])
-@pytest.mark.parametrize(("limit", "tokens"), [(299, 5), (400, 300)])
-def test_a_draft_is_not_cut_by_the_limit_nor_given_if_it_passes_it(running, model, limit, tokens):
+@pytest.mark.parametrize(("model", "tokens"), [("review", 300), ("strict", 5)])
+def test_the_limit_cuts_no_draft(running, model, tokens):
     messages = [{"role": "user", "content": "Long."}]
-    (choice,) = chat(running, model, messages=messages, max_tokens=limit)[1]["choices"]
+    (choice,) = chat(running, model, messages=messages, max_tokens=100)[1]["choices"]
     assert (len(choice["message"]["content"].split()), choice["finish_reason"]) == (tokens, "stop")
 
 

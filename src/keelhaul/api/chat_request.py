@@ -133,7 +133,6 @@ def to_job(
         messages=chat.messages,
         tenant=tenant,
         live=bool(chat.stream) and (workflow.live if chat.live is None else chat.live),
-        answer_tokens=options["max_tokens"] if last.skip_if else None,
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
         overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),
@@ -157,7 +156,7 @@ def _as_stand_in(
             raise invalid(f"`{field}` cannot be given for this workflow, since {cause}.")
         return step
     fields = step_fields | _given(chat, _TOOL_OPTIONS)
-    # A draft may be longer than the answer, which `answer_tokens` sees to.
+    # A draft may need more room than its revision, and a cut one would spoil the whole job.
     fields.pop("max_tokens", None)
     if not has_format:
         # Any text will do, and a `skip_if` may rely on the step's own format.

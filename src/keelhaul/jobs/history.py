@@ -53,7 +53,7 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
         second = _as_in_format_1(second)
     second_digest = second.overrides_digest
     # These say how the job is asked for and watched, and not what it is.
-    incidental = ("overrides_digest", "traceparent", "live", "trial", "answer_tokens")
+    incidental = ("overrides_digest", "traceparent", "live", "trial")
     second = replace(second, **{name: getattr(first, name) for name in incidental})
     if second_digest is not None and second_digest == first.overrides_digest:
         # Any difference in these comes from an edit of the workflow.

@@ -161,5 +161,3 @@ class JobRequest(JobBody, frozen=True):
     # Whether a client is sent the last step's text as it comes, which cannot be taken back.
     live: bool = False
     trial: Trial | None = None
-    # A chat's own limit. Its last step is not skipped for an output with more tokens.
-    answer_tokens: int | None = None

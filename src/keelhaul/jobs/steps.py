@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from keelhaul.jobs import template
-from keelhaul.jobs.request import JobBody, JobRequest, SkipIf, StepRequest
+from keelhaul.jobs.request import JobBody, SkipIf, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 
@@ -93,14 +93,10 @@ def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
         yield index
 
 
-def local_result(request: JobRequest, results: Sequence[StepResult]) -> StepResult | None:
+def local_result(request: JobBody, results: Sequence[StepResult]) -> StepResult | None:
     """The next step's result if it needs no server. Raises UnknownCallError."""
     step = request.steps[len(results)]
-    if (
-        (test := step.skip_if)
-        and _holds(test, named_texts(request, results)[test.step])
-        and not _would_answer_too_long(request, results)
-    ):
+    if (test := step.skip_if) and _holds(test, named_texts(request, results)[test.step]):
         return skipped_result(request, results)
     if step.output is None:
         return None
@@ -114,14 +110,6 @@ def skipped_result(request: JobBody, results: Sequence[StepResult]) -> StepResul
     test = request.steps[len(results)].skip_if
     assert test is not None
     return StepResult(named_texts(request, results)[test.use], "", None, 0, SKIPPED, 0)
-
-
-def _would_answer_too_long(request: JobRequest, results: Sequence[StepResult]) -> bool:
-    if request.answer_tokens is None or len(results) + 1 < len(request.steps):
-        return False
-    used = (results[place] for place in stand_ins(request.steps, len(results)))
-    written = next(result for result in used if result.finish_reason != SKIPPED)
-    return written.output_tokens > request.answer_tokens
 
 
 def _holds(test: SkipIf, output: str) -> bool:
