@@ -136,3 +136,15 @@ def test_a_change_that_a_restore_gave_up_is_forgotten_by_a_node_that_had_heard_o
     assert cluster.replica(2).membership == given_up
     assert cluster.within(3, lambda: cluster.nodes[2].up)
     assert [p.replica.membership for p in cluster.running()] == [cluster.founding] * 3
+
+
+def test_an_absent_learner_keeps_no_emptied_voter_from_recovering():
+    cluster = Script(3)
+    begin(cluster, "abcd")
+    cluster.wait(1)
+    for node in cluster.pick(0, 1, 2):
+        cluster.cut_power(node)
+    cluster.empty_disk(cluster.nodes[2])
+    for node in cluster.pick(0, 1, 2):
+        cluster.start(node)
+    assert cluster.within(8, cluster.is_led)
