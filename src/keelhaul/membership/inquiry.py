@@ -54,7 +54,7 @@ class Inquiry(Waiting):
             self._own.rivals.note(peer, link)
         else:
             # If this disk's history is one that a restore gave up, a sole voter must not serve it.
-            self._has_answer |= not own.history.is_cut_by(peer.forks)
+            self._has_answer |= not own.history.is_apart_from(peer.history)
             if own.would_take(peer):
                 self._identity = replace(own, membership=peer.current, forks=peer.forks)
 
