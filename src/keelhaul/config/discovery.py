@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from keelhaul.config.error import ConfigError
 from keelhaul.config.rules import check_server_url
 from keelhaul.config.schema import Config, Model
-from keelhaul.eventloop.lookups import on_own_thread, resolve
+from keelhaul.eventloop.lookups import resolve
+from keelhaul.eventloop.threads import on_own_thread
 
 _log = logging.getLogger(__name__)
 _Reader = Callable[[str], list[str]]

@@ -8,32 +8,14 @@ import asyncio
 import ipaddress
 import socket
 import ssl
-import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import TypeVar
 
+from keelhaul.eventloop.threads import on_own_thread
+
 _P = TypeVar("_P", bound=asyncio.Protocol)
-_T = TypeVar("_T")
 _in_flight: dict[str, Future[list[str]]] = {}
-
-
-def on_own_thread(work: Callable[[], _T]) -> Future[_T]:
-    """Runs a call that may block for long, on a thread that the exit does not wait for."""
-    outcome: Future[_T] = Future()
-    outcome.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            outcome.set_result(work())
-        except Exception as error:
-            outcome.set_exception(error)
-
-    try:
-        threading.Thread(target=run, daemon=True).start()
-    except RuntimeError as error:
-        outcome.set_exception(OSError(str(error)))
-    return outcome
 
 
 def resolve(host: str) -> list[str]:

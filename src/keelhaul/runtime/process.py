@@ -19,8 +19,8 @@ from keelhaul.config.load import load_config
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
-from keelhaul.eventloop.lookups import on_own_thread
 from keelhaul.eventloop.sockets import bind
+from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import CannotStart, ClusterLayout
 from keelhaul.runtime import signals, tracing

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
-from keelhaul.eventloop.lookups import on_own_thread
+from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.membership.identity import CannotStart
 from keelhaul.runtime import signals
 
