@@ -33,7 +33,8 @@ model-check: install
 	$(BIN)/python spec/check.py
 
 simulate: install
-	PYTHONPATH=tests $(BIN)/python -m simulation run 1:500 3:3000 5:1000 12:50 jobs:3:500
+	PYTHONPATH=tests $(BIN)/python -m simulation run 1:500 3:3000 5:1000 12:50 changes:3:500 \
+		restores:3:1000 restores:5:200 jobs:3:500 late:3:100
 
 install: $(INSTALLED)
 

@@ -79,12 +79,13 @@ MUST_HOLD = [
     large("4 nodes, reads", "N=4 TERMS=2 CRASHES=1 UNSYNCED=0"),
     large("4 nodes, 2 crashes", f"N=4 TERMS=1 CRASHES=2 {LEAN}"),
     large("3 nodes, 2 crashes, reads", "N=3 TERMS=2 CRASHES=2"),
-    large("4 nodes, 3 crashes of followers", f"{THREE_CRASHES} VICTIMS=6"),
-    large("4 nodes, 3 crashes with the leader", f"{THREE_CRASHES} VICTIMS=3"),
+    # The followers are alike, so between them these two cover any three crashes.
+    large("4 nodes, 3 crashes of followers", f"{THREE_CRASHES} VICTIMS={bits('123')}"),
+    large("4 nodes, 3 crashes with the leader", f"{THREE_CRASHES} VICTIMS={bits('012')}"),
     large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
-    large("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
+    large("planned stop, 3 crashes", f"{STOP} CRASHES=3"),
     large(
         "planned stop in a change",
         change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2", entries=3),

@@ -1,8 +1,10 @@
 """Real nodes after a restore or a vouch: nothing that they acknowledge is lost or overwritten."""
 
 import fcntl
+import json
 import os
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -321,3 +323,27 @@ def test_the_operator_can_abandon_missing_jobs(tmp_path):
         m.spawn("n2", [*words, "--data", m.folder("n2"), "--abandon-missing-jobs"])
         assert within(30, lambda: statuses(m, "n1", kept) == statuses(m, "n2", kept) == {404})
         assert statuses(m, "n1", m.completed("n1", 3, "later")) == {200}
+
+
+@pytest.mark.heavy
+def test_a_change_that_a_crash_interrupts_ends_in_a_cluster_that_was_once_vouched_for(tmp_path):
+    with machines_in(tmp_path, 2, cluster=Cluster(workers=2, partitions=2)) as m:
+        m.kill("n2")
+        m.start("n2", vouch=True)
+        m.wait_ready("n1", "n2")
+        m.completed("n1", 5)
+        m.start("n3", file=(file := m.file(ALL, "new")))
+        assert within(30, lambda: "to add it" in why_unready(m, "n3"))
+        # Each partition returns to its home: the first to n1, and the second to n2.
+        assert within(30, lambda: [m.loads("n1")[n].get("shards_led") for n in ALL[:2]] == [1, 1])
+        lines = [json.loads(line) for line in m.log("n2").splitlines() if line.startswith("{")]
+        worker = [line["pid"] for line in lines if line["node"] == "n2/1"][-1]
+        # So the second partition's leader has not heard of the stage when n1 dies.
+        os.kill(worker, signal.SIGSTOP)
+        m.spawn("operator", ["reconfigure", "--config", file, "--url", m.url("n1")])
+        assert within(20, lambda: '"stage":"learning"' in m.log("n1"))
+        m.kill("n1", "operator")
+        os.kill(worker, signal.SIGCONT)
+        m.start("n1")
+        m.wait_ready("n1", "n2")
+        change_to(m, ALL, "n1")
