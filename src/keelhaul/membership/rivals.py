@@ -38,7 +38,7 @@ class Rivals:
             return
         key = peer.layout.id, peer.name
         if key not in self._current():
-            facts = {"node": peer.name, "caller": link.other_host, "cluster": peer.layout.id.hex()}
+            facts = {"peer": peer.name, "caller": link.other_host, "cluster": peer.layout.id.hex()}
             _log.error("a node of another cluster calls this one as its member", extra=facts)
         self._callers[key] = _Caller(peer, link.other_host, time.monotonic())
 
