@@ -1,0 +1,22 @@
+# C13: a bare odd majority waited for an operator
+
+**Found by** the first independent review of consensus (a model).
+
+**How it showed.** One node of three was stopped for maintenance, a second crashed and came back, and nothing was
+served.
+
+**Cause.** The second needs reports from both others.
+
+**Fix.** Heartbeats carry the stops that a node has witnessed. A stopped node counts as a reporter, with its last
+position and term, if the reporters saw it stop and have heard of no start since.
+
+**Test.** `test_two_of_three_serve_again_after_a_crash_while_the_third_is_stopped` in
+`tests/consensus/test_real_restarts.py`; `test_planned_restarts.py`. The models fail if its position is ignored, if it
+has started since, or if one witness speaks for all.
+
+**Cost.** Heartbeats are longer while a node is stopped.
+
+**What remains.** It still waits after two crashes, and after a planned stop of all, and both have tests that are
+expected to fail. In the first, b and c commit without a, c dies, and b's disk is put back: a and b see a plain crash.
+In the second, b and c start and commit, and b's disk is put back: a and b see an untouched stop. `BARE_MAJORITY` and
+`STOP_OF_ALL` in `spec/restarts.pml` each lose the entry.

@@ -1,0 +1,18 @@
+# C25: after a second restore, an empty node copied the first
+
+**Found by** the tester of the fixes to consensus and membership (a model).
+
+**How it showed.** It then stayed apart from the live nodes, in half of all tries.
+
+**Cause.** An empty log admits every history, and copied the highest position. Joining also took two restores for one,
+since their memberships are equal.
+
+**Fix.** Members support each other only if their histories agree. Until its log has a commit, a node judges peers by
+the forks under which it joined.
+
+**Test.** `tests/membership/test_two_restores.py`, and the `restores` schedules.
+
+**Cost.** None.
+
+**What went wrong on the way.** The second half alone passed the simulator, which stands in for joining, and failed on
+real nodes.
