@@ -139,9 +139,3 @@ def test_a_partition_can_use_the_others_servers_when_each_has_one_slot():
     own = partition_slots(models, 0, 2)[0]
     (share,) = assign([own], [{}], down=set(own))
     assert share.keys() & (set(model.servers) - own.keys())
-
-
-@pytest.mark.xfail(strict=True, reason="Partitions cannot lend each other slots.")
-def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled():
-    parts = [partition_slots(pool((1, 2)), partition, 8)[0] for partition in range(8)]
-    assert sum(map(Counter, parts), Counter()).total() == 2

@@ -1,10 +1,14 @@
 """Jobs that can run do so, whatever has happened to other jobs, models and machines."""
 
 import threading
+import time
 
+import pytest
 from support.machines import machines_in, unique_answer
 from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import repeating, within
+
+from keelhaul.config.schema import Cluster
 
 
 def chats(server):
@@ -87,3 +91,34 @@ def test_a_runner_that_outlives_a_restore_commits_nothing_from_before_it(tmp_pat
         for path in paths:
             append(path, "dogs", close=True)
         assert {m.call("n1", f"{path}?wait=14")[1]["output"] for path in paths} == {"About dogs."}
+
+
+@pytest.mark.parametrize(
+    ("nodes", "workers"),
+    [
+        (1, 1),
+        (3, 1),
+        pytest.param(
+            1, 4, marks=pytest.mark.xfail(reason="Processes cannot lend each other slots.")
+        ),
+    ],
+)
+def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled(
+    tmp_path, nodes, workers
+):
+    spans = []
+
+    def answer(body):
+        began_at = time.monotonic()
+        yield from (HEAD, framed(delta("Well")), 0.3)
+        spans.append((began_at, time.monotonic()))
+        yield framed(finish() + DONE) + END
+
+    options = {"models": {"only": {"slots": 2}}, "cluster": Cluster(workers=workers, partitions=8)}
+    with machines_in(tmp_path, nodes, answer=answer, **options) as m:
+        # Until every machine has probed the server, the leaders may choose different ones.
+        m.completed("n1", 8, "first", deadline_s=600)
+        spans.clear()
+        m.completed("n1", 32, deadline_s=600)
+    assert len(spans) == 32
+    assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 2

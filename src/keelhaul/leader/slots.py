@@ -41,6 +41,11 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
     return parts
 
 
+def is_scarce(model: Model, partitions: int) -> bool:
+    """Whether it has slots, but not one for each partition."""
+    return 0 < model.slots * (len(model.servers) - len(model.draining)) < partitions
+
+
 def assign(
     pool: Sequence[Slots],
     held: Sequence[Slots],

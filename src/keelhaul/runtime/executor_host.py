@@ -18,6 +18,7 @@ from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.executor.requests import Request
+from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
@@ -29,6 +30,8 @@ from keelhaul.runtime.output_batching import OutputBatching
 from keelhaul.telemetry.counters import Counters, add
 
 _log = logging.getLogger(__name__)
+# A server gets this long to notice that a request is over, before its shared slot is used again.
+_TURN_S = 0.05
 
 
 class ExecutorHost:
@@ -40,6 +43,7 @@ class ExecutorHost:
         load: LoadSignal,
         on_busy: Callable[[float], None],
         model_ids: ModelIds,
+        shared_slots: SharedSlots,
     ) -> None:
         """`on_busy` is called with the time whenever there was work to do."""
         self._loop = asyncio.get_running_loop()
@@ -60,6 +64,9 @@ class ExecutorHost:
         self._turns = Turns(load)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)
+        self._shared_slots = shared_slots
+        # Requests that wait for another executor's to end, and whether each is followed.
+        self._held_back: dict[Attempt, bool] = {}
         self._counters = counters
         self._on_busy = on_busy
         self._models: dict[str, Model] = {}
@@ -141,21 +148,41 @@ class ExecutorHost:
 
     def _perform(self, now: float, request: Request) -> None:
         if isinstance(request, Send):
-            try:
-                self._client.send(request.attempt, self._models[request.attempt.model])
-            except Exception as error:
-                self.core.raised(now, request.attempt, error)
+            attempt = request.attempt
+            start = partial(self._loop.call_later, _TURN_S, self._start_held_back, attempt)
+            if self._shared_slots.enter(attempt, self._models[attempt.model], start):
+                self._start(now, attempt)
+            else:
+                self._held_back[attempt] = False
         elif isinstance(request, Close):
             # One that has finished was counted then.
             if not self._outputs.discard(request.attempt):
                 count_usage(self._counters, request.attempt)
             self._client.close(request.attempt)
+            self._held_back.pop(request.attempt, None)
+            self._shared_slots.leave(request.attempt)
+        elif isinstance(request, Follow) and request.attempt in self._held_back:
+            self._held_back[request.attempt] = True
         elif isinstance(request, Follow):
             self._client.watch(
                 request.attempt, partial(self._drafted, request.attempt), self._turns
             )
         else:
             self._spawn(self._probe(request))
+
+    def _start(self, now: float, attempt: Attempt) -> None:
+        try:
+            self._client.send(attempt, self._models[attempt.model])
+        except Exception as error:
+            self._shared_slots.leave(attempt)
+            self.core.raised(now, attempt, error)
+
+    def _start_held_back(self, attempt: Attempt) -> None:
+        if self._is_running and (is_followed := self._held_back.pop(attempt, None)) is not None:
+            self._start(now := self._now(), attempt)
+            if is_followed:
+                self._perform(now, Follow(attempt))
+            self._pump()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         try:
@@ -173,6 +200,7 @@ class ExecutorHost:
         self._send_soon()
 
     def _finished(self, attempt: Attempt, completion: Completion) -> None:
+        self._shared_slots.leave(attempt)
         count_usage(self._counters, attempt, completion)
         self._outputs.add(attempt, completion)
 
@@ -180,6 +208,7 @@ class ExecutorHost:
         self.core.finished(self._now(), attempt, completion)
 
     def _failed(self, attempt: Attempt, failure: Failure) -> None:
+        self._shared_slots.leave(attempt)
         add(self._counters.attempts_failed, failure.fault.value)
         count_usage(self._counters, attempt)
         self.core.failed(self._now(), attempt, failure)

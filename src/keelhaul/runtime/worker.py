@@ -24,6 +24,7 @@ from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
+from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
@@ -75,8 +76,11 @@ class Worker:
         self._batching = EventBatching()
         self._load = LoadSignal()
         self.model_ids = ModelIds()
+        shared_slots = SharedSlots(layout.partitions)
         self.executors = {
-            number: ExecutorHost(profile, config(), counters, self._load, self.stir, self.model_ids)
+            number: ExecutorHost(
+                profile, config(), counters, self._load, self.stir, self.model_ids, shared_slots
+            )
             for number in own or [profile.worker % layout.partitions]
         }
         self.uplinks = {number: self._uplink(number) for number in range(layout.partitions)}
