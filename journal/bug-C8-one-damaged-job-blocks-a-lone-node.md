@@ -12,7 +12,7 @@ EIO only once that has lasted 10 s. Reading a marker asks the peers again.
 
 **Test.** The first two tests in `tests/disk/test_damaged_jobs.py`.
 
-**Cost.** Growing past unreadable jobs takes 10 s for each. A marker has no tags, and reports leave it out.
+**Cost.** Growing past unreadable jobs takes 10 s for each. Reports leave a marker out.
 
 **Options.** The feed could have skipped the job, or shown it as failed. The first is silent, and the second is a wrong
 answer.

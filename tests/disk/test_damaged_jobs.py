@@ -49,7 +49,7 @@ def test_a_lone_node_with_a_damaged_job_can_grow(tmp_path, fault):
     with Machines(tmp_path) as machines:
         machines.start("n1", file=machines.file(["n1"]), env=disk.env)
         machines.wait_ready("n1")
-        jobs = only_archived(machines, ["n1"], 10)
+        jobs = only_archived(machines, ["n1"], 10, tags=["all"])
         damaged = jobs.pop("job-3")
         rows, at = place_of(machines, "n1", damaged["id"])
         flip_bit(rows, at) if fault == "checksum" else disk.fail_reads(rows, start=at, end=at + 1)
@@ -58,6 +58,7 @@ def test_a_lone_node_with_a_damaged_job_can_grow(tmp_path, fault):
         assert statuses(machines, "n2", jobs) == {200}
         status, reply = machines.call("n2", f"/v1/jobs/{damaged['id']}")
         assert status == 503 and damaged["id"] in reply["detail"]
+        assert len(machines.call("n2", "/v1/jobs?tag=all")[1]["jobs"]) == 10
         # The first node can read it after all.
         flip_bit(rows, at) if fault == "checksum" else disk.recover()
         assert patiently(machines, "n2", f"/v1/jobs/{damaged['id']}") == (200, damaged)

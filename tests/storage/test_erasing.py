@@ -8,7 +8,7 @@ from support.disk_faults import flip_bit
 
 from keelhaul.disk import archiver
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive import Archive, writer
 
 
 @pytest.fixture
@@ -54,6 +54,13 @@ def test_expired_text_goes_though_the_rows_after_it_were_deleted(archive, tmp_pa
         archive.expire(0, (index - 6) / 10)
     archive.purge()
     assert not holds(tmp_path, 1)
+
+
+def test_files_of_nothing_but_erased_rows_do_not_pile_up(archive, tmp_path, monkeypatch):
+    monkeypatch.setattr(writer, "FILE_BYTES", 1000)
+    for index in range(1, 200, 2):
+        store(archive, job_row(0, index, key="probe"), deletion_row(index + 1, "probe"))
+    assert len(list(tmp_path.glob("rows/*"))) <= 2
 
 
 def test_a_backfilled_file_goes_though_the_last_row_to_expire_is_in_another(archive, tmp_path):

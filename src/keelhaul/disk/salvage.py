@@ -6,8 +6,9 @@ What made one unreadable may have passed, and may have struck every node at once
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 from functools import partial
+from os.path import samestat
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import Remains, open_remains
 from keelhaul.storage.errors import Damaged, StalePage, is_damage
-from keelhaul.storage.files import copies_set_aside
+from keelhaul.storage.files import copies_set_aside, set_aside, sync
 
 _log = logging.getLogger(__name__)
 _ROUND_S = 1.0
@@ -27,14 +28,26 @@ _ROUND_S = 1.0
 _RESTING = 10
 
 
+class ReadsAgain(Exception):
+    """An archive that was set aside is sound after all, and there is no room to copy it."""
+
+    def __init__(self, source: Path) -> None:
+        self.source = source
+
+
 class Salvage:
     def __init__(
-        self, folder: Path, replica: Replica, store: Callable[[RowRange], Awaitable[bool]]
+        self,
+        folder: Path,
+        replica: Replica,
+        store: Callable[[RowRange], Awaitable[bool]],
+        room_bytes: Callable[[], float],
     ) -> None:
         """`folder` is the archive's."""
         self._folder = folder
         self._replica = replica
         self._store = store
+        self._room_bytes = room_bytes
         self._thread = DiskThread("salvage")
         self._now = asyncio.get_running_loop().time
 
@@ -55,8 +68,12 @@ class Salvage:
         try:
             opening = partial(opened.enter_context, open_remains(source, checked=True))
             remains = await self._thread.run(opening)
-            for number, held in (await self._thread.run(remains.archived)).items():
-                await self._fill(self._replica.shards[number], remains, held)
+            archived, shards = await self._thread.run(remains.archived), self._replica.shards
+            usable = {n: held for n, held in archived.items() if _is_of_history(held, shards[n])}
+            if usable == archived and await self._thread.run(partial(self._must_return, source)):
+                raise ReadsAgain(source)
+            for number, held in usable.items():
+                await self._fill(shards[number], remains, held)
         except StalePage:
             return False
         except (OSError, Damaged):
@@ -65,11 +82,16 @@ class Salvage:
             self._thread.run(opened.close)
         return source.exists()
 
+    def _must_return(self, source: Path) -> bool:
+        left_to_copy = _size(source) - _size(self._folder)
+        if left_to_copy <= max(self._room_bytes(), 0):
+            return False
+        with suppress(OSError, Damaged), closing(Archive(source)) as archive:
+            archive.scrub()
+            return True
+        return False
+
     async def _fill(self, shard: Shard, remains: Remains, held: Coverage) -> None:
-        history = replace(shard.history, commit=(0, 0), rows=(held.term, held.through))
-        if history.is_cut_by(shard.history.forks):
-            # A restore has given up some of its rows since.
-            return
         for after, through in list(_overlaps(shard.archived, held)):
             runs = remains.readable(shard.number, after, through)
             # Peers fill the same gaps meanwhile.
@@ -94,6 +116,24 @@ def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:
                 archive.store([part._replace(term=run.term)])
     archive.store([run])
     _log.warning("gave up the ended jobs that cannot be read", extra={"shard": run.shard})
+
+
+def put_back(source: Path, folder: Path) -> None:
+    """The archive in `folder` is set aside in turn, so its newer rows are salvaged from there."""
+    before = source.stat()
+    set_aside(folder)
+    next(path for path in copies_set_aside(folder) if samestat(path.stat(), before)).rename(folder)
+    sync(folder.parent)
+
+
+def _is_of_history(held: Coverage, shard: Shard) -> bool:
+    """False if a restore has given up some of those rows since."""
+    history = replace(shard.history, commit=(0, 0), rows=(held.term, held.through))
+    return not history.is_cut_by(history.forks)
+
+
+def _size(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.rglob("*"))
 
 
 def _overlaps(own: Coverage, other: Coverage) -> Iterator[tuple[int, int]]:

@@ -37,7 +37,7 @@ class DiskSpace:
         self._folder = folder
         self._live_bytes = live_bytes
         # At the last measurement: the room beyond the reserve, and the size of the unfinished jobs.
-        self._room, self._live_then = math.inf, 0
+        self.room_bytes, self._live_then = math.inf, 0
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLES)
         # How many of the newest samples were taken while no node on this disk was copying ended
         # jobs.
@@ -47,11 +47,11 @@ class DiskSpace:
     def low(self) -> bool:
         # Jobs can come much faster than measurements.
         logged_since = max(0, (live := self._live_bytes()) - self._live_then)
-        return self._room - logged_since < _COPIES_TO_COME * live
+        return self.room_bytes - logged_since < _COPIES_TO_COME * live
 
     def room_for_outputs(self, unarchived_bytes: Callable[[], int]) -> float:
         """How many more bytes of them leave what it takes to delete and expire jobs."""
-        if not self.low and self._room > _RESERVE_BYTES:
+        if not self.low and self.room_bytes > _RESERVE_BYTES:
             return math.inf
         try:
             usage = shutil.disk_usage(self._folder)
@@ -68,7 +68,7 @@ class DiskSpace:
         reserve = min(_RESERVE_BYTES, _RESERVE_SHARE * usage.total)
         room = usage.free + reusable_bytes - reserve
         self.free_bytes = usage.free
-        self._room, self._live_then = min(room, usage.free - reserve / 2), self._live_bytes()
+        self.room_bytes, self._live_then = min(room, usage.free - reserve / 2), self._live_bytes()
         if not self._samples or now - self._samples[-1].at >= _SAMPLE_EVERY_S:
             self._samples.append(_Sample(now, used_bytes, room))
             self._shared_samples = min(self._shared_samples + 1, len(self._samples))

@@ -51,6 +51,7 @@ FROM (
     WHERE ?3 IS NULL OR tenant = ?3 GROUP BY 1, 2
 )
 """
+TAG_KEYS = "SELECT hex(key) FROM tags WHERE id = ? ORDER BY key"
 # Up to ?4 entries of key ?1 that come before (?2, ?3), newest first.
 TAGGED = """
 SELECT tags.created_at, tags.job_id, failed, tenant, workflow, ended_s, tags.id
@@ -71,14 +72,19 @@ def tag_key(tag: str, tenant: str | None) -> bytes:
     return hashlib.blake2b(msgspec.msgpack.encode((tag, tenant)), digest_size=16).digest()
 
 
+def _tag_keys(row: Row) -> list[bytes]:
+    if row.is_lost:
+        return [bytes.fromhex(key) for key in row.tags]
+    # The second is for an operator who lists every tenant's jobs.
+    return [tag_key(tag, tenant) for tag in row.tags for tenant in (row.tenant, None)]
+
+
 def add_tags(database: Database, rows: Mapping[int, Row]) -> None:
     """Call this within the transaction that stores these rows, which are given by id."""
     entries: list[Any] = []
     for row_id, row in rows.items():
-        for tag in row.tags:
-            # The second is for an operator who lists every tenant's jobs.
-            for tenant in row.tenant, None:
-                entries += (tag_key(tag, tenant), row.created_at, row.job_id, row_id)
+        for key in _tag_keys(row) if row.tags else ():
+            entries += (key, row.created_at, row.job_id, row_id)
     database.insert("tags", 4, entries)
 
 

@@ -8,7 +8,7 @@ from typing import Any
 from keelhaul.jobs.facts import with_facts
 from keelhaul.jobs.records import Facts
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.storage.archive import catalog
+from keelhaul.storage.archive import catalog, extras
 from keelhaul.storage.archive.catalog import row_id
 from keelhaul.storage.archive.row_files import Address, as_first_written, read_rows
 from keelhaul.storage.errors import DamagedRow
@@ -55,8 +55,9 @@ class RowReader:
         """The row as far as the catalog knows it, marked as lost. None if there is no such row."""
         if not (found := self._query(catalog.DESCRIPTION, row_id(shard, index))):
             return None
-        # A catalog of format 1 has no column for the workflow.
+        # A catalog of format 1 has no column for the workflow, and no tags.
         _, key_hash, _, ended_s, _, _, _, _, failed, job_id, tenant, created_at, *named = found[0]
         listed = job_id or "", tenant or "", bool(failed), created_at or 0.0
         facts = Facts("".join(filter(None, named)), 0, False, {}, is_reported=False)
-        return Row(index, key_hash, ended_s, LOST, *listed, facts)
+        tags = self._query(extras.TAG_KEYS, row_id(shard, index)) if named else []
+        return Row(index, key_hash, ended_s, LOST, *listed, facts, tuple(key for (key,) in tags))
