@@ -1,4 +1,4 @@
-# J6: a model with fewer slots than partitions is overfilled
+# J6: a model with fewer slots than partitions was overfilled
 
 **Found by** the independent tester of the operator's tools (a model).
 
@@ -6,10 +6,15 @@
 
 **Cause.** Every partition needs a slot of every model, and takes one whether or not there is one.
 
-**Fix.** Not fixed. It needs partitions to lend each other slots. `repartition` reads no config file, and a reload
-can shrink a model later, so refusing there would not do.
+**Fix.** With such a model, every partition's leader chooses the same machine, and a process holds back its
+requests to that model until one of its slots is free. This is only partly fixed: each worker of that machine
+counts by itself, and so do two machines while the work moves between them.
 
 **Test.** `test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled` in
-`tests/leader/test_slot_assignment.py`, which is expected to fail.
+`tests/operations/test_jobs_beside_trouble.py`. Its case with four workers is expected to fail.
 
-**Cost.** None.
+**Cost.** One machine then runs all the jobs. A router takes a request that is held back for a slow one, and
+`/v1/pool` counts it as running.
+
+**Options.** The whole fix is for partitions to lend each other slots, which needs messages between their leaders.
+`repartition` reads no config file, and a reload can shrink a model later, so refusing there would not do.

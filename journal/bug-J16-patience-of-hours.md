@@ -1,4 +1,4 @@
-# J7: a long prompt's silent request was awaited for hours
+# J16: a long prompt's silent request was awaited for hours
 
 **Found by** the router's seeded fuzzer, while its author (a model) was adding invariants.
 
