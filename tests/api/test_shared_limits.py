@@ -18,9 +18,10 @@ from support.scripted_api import JOB, assert_problem, scripted_api, until
 from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
-from keelhaul.api import limits, submitting
+from keelhaul.api import limits, results, submitting
 from keelhaul.config.schema import Key, Tls, split_address
 from keelhaul.eventloop.room import Room
+from keelhaul.jobs.problem import outcome_unknown
 
 KEYS = (Key("hog", "hog"), Key("other", "other"))
 HOG, OTHER = ({"Authorization": f"Bearer {key.token}"} for key in KEYS)
@@ -181,3 +182,32 @@ async def test_the_time_that_a_change_has_queued_counts_toward_its_limit(api, mo
     room.release(1)
     asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
     assert_problem(await asking, 504, "outcome_unknown")
+
+
+async def test_a_chats_tries_share_one_limit(api, monkeypatch):
+    tries = []
+
+    async def never_sure(*arguments):
+        tries.append(arguments)
+        await asyncio.sleep(0.6)
+        raise outcome_unknown()
+
+    monkeypatch.setattr(submitting, "_ROUNDS_S", 1.0)
+    monkeypatch.setattr(api.service, "submit", never_sure)
+    reply = await api.ask("POST", "/v1/responses", json={"model": "auto", "input": "Why?"})
+    assert_problem(reply, 504, "outcome_unknown")
+    assert (reply.headers["X-Should-Retry"], len(tries) < 3) == ("false", True)
+
+
+async def test_a_crowd_of_idle_feed_readers_polls_less_often(api, monkeypatch):
+    polls = []
+
+    async def nothing_new(*arguments):
+        polls.append(arguments)
+        return [], "cursor", True
+
+    monkeypatch.setattr(results, "_POLLS_PER_S", 10)
+    monkeypatch.setattr(api.service, "ended", nothing_new)
+    await asyncio.gather(*(api.ask("GET", "/v1/ended?wait=2") for _ in range(50)))
+    # Each polls when it comes and when its time is up.
+    assert len(polls) < 2 * 50 + 60

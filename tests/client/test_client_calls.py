@@ -301,3 +301,22 @@ async def test_a_short_wait_does_not_take_all_the_patience(api, client):
     async with asyncio.timeout(20):
         with pytest.raises(Unavailable):
             await client.wait("job_0000", timeout_s=0.1)
+
+
+async def test_a_tag_call_that_has_begun_never_says_that_nothing_changed(api, monkeypatch):
+    delete, api.service.automatic = api.service.delete, True
+
+    async def cut_off(*_):
+        raise unavailable("Cut off.")
+
+    async def only_once(*arguments):
+        await delete(*arguments)
+        monkeypatch.setattr(api.service, "delete", cut_off)
+        monkeypatch.setattr(api.service, "list_jobs", cut_off)
+
+    await asyncio.gather(api.submit(), api.submit())
+    monkeypatch.setattr(api.service, "delete", only_once)
+    async with AsyncClient(api.url, patience_s=0) as client:
+        with pytest.raises(OutcomeUnknown):
+            await client.delete_tag("t")
+    assert len(api.service.jobs) == 1

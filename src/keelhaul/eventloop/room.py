@@ -43,18 +43,20 @@ class Room:
         """Whether `take` would return at once."""
         return not self._waiters and self._fits(size)
 
-    async def take(self, tenant: str | None, size: int) -> None:
+    async def take(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
         """A claim that passes the limit by itself is granted when the room is empty."""
         if self.is_free(size):
             self._used += size
             return
+        if waited_s >= _MOST_WAIT_S:
+            raise unavailable(self._cause)
         loop, queue = asyncio.get_running_loop(), (tenant, size > _LARGE_BYTES)
         finish = self._last_finish.get(queue, self._served) + max(size, 1)
         self._last_finish[queue] = finish
         waiter = _Waiter(finish, next(self._numbers), size, queue, loop.create_future())
         heapq.heappush(self._waiters, waiter)
         self._grant()
-        timer = loop.call_later(_MOST_WAIT_S, _refuse, waiter.granted)
+        timer = loop.call_later(_MOST_WAIT_S - waited_s, _refuse, waiter.granted)
         try:
             if not await waiter.granted:
                 raise unavailable(self._cause)
@@ -66,9 +68,9 @@ class Room:
             timer.cancel()
             self._grant()
 
-    async def take_turn(self, tenant: str | None, size: int) -> None:
+    async def take_turn(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
         """Holds the room until the loop's next turn, which bounds the work of each turn."""
-        await self.take(tenant, size)
+        await self.take(tenant, size, waited_s)
         asyncio.get_running_loop().call_soon(self.release, size)
 
     @asynccontextmanager

@@ -1,0 +1,20 @@
+# C14: a flood was answered late
+
+**Found by** the first independent review of behaviour under stress (a model).
+
+**How it showed.** Three nodes on one core, at 6,000 keyed submits a second with the leader killed, took up to
+12.1 and 14.7 s in two runs of 0.4.0. With the other fixes of this release and without this one, four runs
+took 16.8 to 19.9 s.
+
+**Cause.** A turn of the loop handled all that had arrived, so heartbeats and replies waited for seconds
+behind it. A request's limit began only when its handler ran.
+
+**Fix.** Changes take turns by tenant, 128 at a time, and one limit of 9 s counts from their arrival. One that
+has had no turn in 4.5 s gets 503 before its body is read. The finder's script then passed in all three runs,
+two of them with 64 at a time.
+
+**Test.** `test_a_flood_of_changes_is_handled_a_few_at_a_time` in `tests/api/test_shared_limits.py`, and the
+test after it.
+The flood itself is in `tests/operations/test_floods.py`.
+
+**Cost.** In such a flood some requests get `unavailable` in place of `busy`, repeats among them.
