@@ -10,4 +10,4 @@
 
 **Test.** `test_parallel_tool_calls_applies_to_a_workflows_tools` in `tests/api/test_chat_answers.py`.
 
-**Cost.** A keyed repeat of such a chat across the upgrade is another body.
+**Cost.** It caused W60.

@@ -12,6 +12,4 @@ only find. It gets the refusal only if no job has the key.
 **Test.** `test_a_repeat_finds_its_job_after_what_it_names_is_removed` in
 `tests/api/test_edited_workflows.py`.
 
-**Cost.** Such a refusal now needs the leader. One case remains: a chat with `tool_choice` of `auto` or
-`none`, or `parallel_tool_calls`, for a workflow's own tools, gets `key_reused` once that workflow or its
-tools are gone.
+**Cost.** Such a refusal now needs the leader.

@@ -4,7 +4,8 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 from support.local_cluster import eventually, running_cluster
-from support.machines import machines_in
+from support.machines import Machines, machines_in
+from support.releases import release
 from support.scripted_api import JOB, Api, assert_problem
 
 from keelhaul.config.schema import Workflow
@@ -13,6 +14,7 @@ from keelhaul.jobs.packing import pack_request, unpack_request
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.local.fetch import fetch
 from keelhaul.local.layout import write_config
+from keelhaul.local.processes import KEELHAUL
 
 BEFORE = Workflow("review", (StepRequest("Go on.", max_tokens=20),) * 2, deadline_s=50)
 AFTER = Workflow("review", (StepRequest("Be brief.", max_tokens=10),), timeout_s=600)
@@ -82,6 +84,7 @@ def test_a_repeat_finds_its_job_after_what_it_names_is_removed(tmp_path):
         ("/v1/chat/completions", CHAT | {"top_k": 2}),
         ("/v1/chat/completions", CHAT | {"model": "auto", "grammar": "root ::= x"}),
         ("/v1/chat/completions", CHAT | {"model": "billing", "tool_choice": "required"}),
+        ("/v1/chat/completions", CHAT | {"model": "billing", "tool_choice": "auto"}),
         ("/v1/responses", NAMED | {"workflow": None, "model": "review"}),
     ]
     with machines_in(tmp_path, 1, models=models, workflows=workflows) as machines:
@@ -93,6 +96,9 @@ def test_a_repeat_finds_its_job_after_what_it_names_is_removed(tmp_path):
             ]
 
         ids = [reply["id"] for _, reply in send("first")]
+        billing = CHAT | {"model": "billing"}
+        for body, status in (billing, 200), (billing | {"tool_choice": "none"}, 422):
+            assert machines.call("n1", "/v1/chat/completions", body, key="plain")[0] == status
         without_tools = (Workflow("billing", (StepRequest(),)),)
         machines.file(["n1"], workflows=without_tools, models=machines.models[:1])
         machines.reload("n1")
@@ -101,8 +107,37 @@ def test_a_repeat_finds_its_job_after_what_it_names_is_removed(tmp_path):
         assert [(status, reply["id"]) for status, reply in send("first")] == [
             (200, id) for id in ids
         ]
-        assert [status for status, _ in send("new")] == [422, 422, 404, 422, 422, 404]
-        assert len(machines.call("n1", "/v1/jobs")[1]["jobs"]) == len(bodies)
+        assert [status for status, _ in send("new")] == [422, 422, 404, 422, 422, 200, 404]
+        assert len(machines.call("n1", "/v1/jobs")[1]["jobs"]) == len(bodies) + 2
+        machines.start_runner("runner")
+        machines.wait_ready("runner")
+        no_name = CHAT | {"model": "x" * 257}
+        assert machines.call("runner", "/v1/chat/completions", no_name, key="k")[0] == 404
+
+
+@pytest.mark.heavy
+def test_a_repeat_finds_the_job_that_0_4_0_made_of_its_body(tmp_path):
+    tool = {"type": "function", "function": {"name": "pay"}}
+    history = [
+        {"role": "assistant", "content": "Let me see."},
+        {"type": "function_call", "call_id": "c", "name": "pay", "arguments": "{}"},
+        {"role": "assistant", "content": "Paying."},
+        {"type": "function_call_output", "call_id": "c", "output": "Paid."},
+    ]
+    bodies = {
+        "/v1/chat/completions": CHAT | {"model": "billing", "parallel_tool_calls": False},
+        "/v1/responses": {"model": "auto", "input": history},
+    }
+    with Machines(tmp_path, workflows=(Workflow("billing", (StepRequest(tools=(tool,)),)),)) as m:
+        ids = []
+        for command in release("0.4.0"), KEELHAUL:
+            m.start("n1", file=m.file(["n1"]), command=command)
+            m.wait_ready("n1")
+            ids.append(
+                [m.call("n1", path, body, key=path)[1]["id"] for path, body in bodies.items()]
+            )
+            m.stop("n1")
+    assert ids[0] == ids[1]
 
 
 async def test_null_keeps_a_workflows_times(api):

@@ -83,3 +83,14 @@ async def test_a_chat_whose_caller_hangs_up_in_an_outage_is_cancelled_after_it(a
     await until(lambda: api.server.shared.waiting)
     writer.close()
     await until(lambda: api.service.jobs["job_0000"].status == "failed")
+
+
+async def test_so_is_one_whose_caller_hangs_up_while_its_submit_is_in_doubt(api):
+    api.service.submit_gate = asyncio.Event()
+    api.service.refusals = [outcome_unknown(), *[unavailable("Cut off.")] * 2]
+    _, writer = await api.connect(HEAD + BODY)
+    await until(lambda: api.service.submit_gate._waiters)
+    writer.close()
+    await writer.wait_closed()
+    api.service.submit_gate.set()
+    await until(lambda: [job.status for job in api.service.jobs.values()] == ["failed"])

@@ -1,5 +1,6 @@
 import asyncio
 import json
+import os
 import re
 from subprocess import PIPE
 
@@ -173,4 +174,23 @@ async def test_following_the_feed_gives_its_cursor_after_sigterm(api):
     await follower.stdout.readline()
     follower.terminate()
     _, errors = await follower.communicate()
-    assert (follower.returncode, errors) == (143, b"For later jobs, add --cursor cursor\n")
+    assert (follower.returncode, errors) == (-15, b"For later jobs, add --cursor cursor\n")
+
+
+async def test_following_the_feed_ends_on_sigterm_though_its_reader_has_stalled(api, monkeypatch):
+    jobs, *_ = await api.service.ended(None, "", 1)
+
+    async def long_page(*arguments):
+        return jobs * 10_000, "cursor", True
+
+    monkeypatch.setattr(api.service, "ended", long_page)
+    unread, output = os.pipe()
+    words = "ended", "--follow", "--url", api.url
+    follower = await asyncio.create_subprocess_exec(*KEELHAUL, *words, stdout=output)
+    try:
+        await asyncio.to_thread(os.read, unread, 1)
+        follower.terminate()
+        assert await asyncio.wait_for(follower.wait(), 20) == -15
+    finally:
+        os.close(unread)
+        os.close(output)

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from msgspec.structs import replace
-from support.scripted_api import scripted_api, until
+from support.scripted_api import JOB, scripted_api, until
 
 from keelhaul.client import (
     AsyncClient,
@@ -172,7 +172,10 @@ async def test_a_refusal_after_a_lost_reply_is_an_unknown_outcome(api, client, s
     assert list(api.service.keys) == [("default", raised.value.idempotency_key)]
 
 
-async def test_a_job_that_was_deleted_between_two_tries_is_not_made_again(api, client, monkeypatch):
+@pytest.mark.parametrize("key", [None, "mine"])
+async def test_a_job_that_was_deleted_between_two_tries_is_not_made_again(
+    api, client, monkeypatch, key
+):
     submit, api.service.automatic = api.service.submit, True
 
     async def erased_at_once(*arguments):
@@ -182,8 +185,15 @@ async def test_a_job_that_was_deleted_between_two_tries_is_not_made_again(api, c
 
     monkeypatch.setattr(api.service, "submit", erased_at_once)
     with pytest.raises(OutcomeUnknown):
-        await client.submit("x", STEPS)
+        await client.submit("x", STEPS, idempotency_key=key)
     assert len(api.service.requests) == 1
+
+
+async def test_nor_does_a_node_make_it_again_for_a_proxy_in_doubt(api):
+    api.service.automatic, key = True, {"Idempotency-Key": "k"}
+    await api.service.delete(await api.submit(headers=key), None)
+    reply = await api.ask("POST", "/v1/jobs", json=JOB, headers=key | {"Keelhaul-In-Doubt": "1"})
+    assert (reply.status, api.service.jobs) == (504, {})
 
 
 async def test_a_deletion_whose_reply_was_lost_succeeds(api, client, monkeypatch):

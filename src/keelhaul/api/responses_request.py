@@ -80,8 +80,8 @@ class ResponsesRequest(msgspec.Struct):
     background: bool = False
 
 
-def as_chat(given: _Fields) -> _Fields:
-    """`given` must hold no null at its top level."""
+def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
+    """`given` must hold no null at its top level. Jobs that 0.4.0 stored were not reordered."""
     if name := next((name for name in _STATEFUL if name in given), None):
         raise invalid(f"`{name}` is not supported. Send the whole history in `input`.")
     if isinstance(given.get("input"), list):
@@ -99,7 +99,7 @@ def as_chat(given: _Fields) -> _Fields:
         raise invalid("`background` is not supported. Submit a job to /v1/jobs instead.")
     chat = {
         "model": request.model,
-        "messages": _messages(request),
+        "messages": _messages(request, reorders=reorders),
         "max_tokens": request.max_output_tokens,
         "tools": [_function(msgspec.to_builtins(tool)) for tool in request.tools],
         "tool_choice": request.tool_choice,
@@ -120,16 +120,16 @@ def _with_type(item: Any) -> Any:
     return {"type": "message"} | {name: value for name, value in item.items() if value is not None}
 
 
-def _messages(request: ResponsesRequest) -> list[_Fields]:
+def _messages(request: ResponsesRequest, *, reorders: bool) -> list[_Fields]:
     messages: list[_Fields] = []
     if request.instructions:
         messages.append({"role": "system", "content": request.instructions})
     if isinstance(request.input, str):
         return [*messages, {"role": "user", "content": request.input}]
-    return messages + _history(request.input)
+    return messages + _history(request.input, reorders=reorders)
 
 
-def _history(items: list[_Message | _Call | _CallOutput]) -> list[_Fields]:
+def _history(items: list[_Message | _Call | _CallOutput], *, reorders: bool) -> list[_Fields]:
     """In a chat, an answer's text and calls are one message, and their results follow at once."""
     # Each is a message, and then the results of its calls.
     turns: list[list[_Fields]] = []
@@ -147,8 +147,13 @@ def _history(items: list[_Message | _Call | _CallOutput]) -> list[_Fields]:
             function = {"name": item.name, "arguments": item.arguments}
             call = {"id": item.call_id, "type": "function", "function": function}
             last[0].setdefault("tool_calls", []).append(call)
-            unanswered[item.call_id] = last
-        elif item.role == "assistant" and len(last) <= len(last[0].get("tool_calls", ())):
+            if reorders:
+                unanswered[item.call_id] = last
+        elif (
+            reorders
+            and item.role == "assistant"
+            and len(last) <= len(last[0].get("tool_calls", ()))
+        ):
             _add_text(last[0], _content(item.content))
         else:
             turns.append([{"role": item.role, "content": _content(item.content)}])

@@ -9,7 +9,7 @@ import re
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from keelhaul.api.call import Call
+from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.jobs.problem import Problem, deletion_in, outcome_unknown
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import Rendered
@@ -32,36 +32,32 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
 
 
 async def submit_keyed(
-    call: Call, request: JobRequest, key: str, refusal: Problem | None
+    call: Call, request: JobRequest, key: str, *, is_in_doubt: bool = False
 ) -> tuple[Rendered, bool]:
-    """The job of the caller's own key, and whether this call created it.
-
-    `refusal` is why the settings now allow no such job. They may have allowed it at an earlier try.
-    """
-    if refusal is not None:
-        return await _find(call, request, key, refusal)
+    """The job of the caller's own key, and whether this call created it."""
     named = call.http.headers.get("Keelhaul-Follows")
     if named is not None and not _DELETION_NAME.fullmatch(named):
         detail = "Keelhaul-Follows must be 0, or the number that a `key_ended` reply gave."
         raise Problem(400, "invalid_request", detail)
+    # After a try in doubt, the job that was deleted may be this request's own.
+    may_renew = named is None and not is_in_doubt and not is_proxy_in_doubt(call.http)
     follows = int(named or 0)
     while True:
         try:
             return await call.service.submit(request, key, follows)
         except Problem as problem:
-            if named is not None or problem.code != "key_ended":
+            if not may_renew or problem.code != "key_ended":
                 raise
             follows = deletion_in(problem.detail)
         call.need_caller()
 
 
-async def _find(
-    call: Call, request: JobRequest, key: str, refusal: Problem
-) -> tuple[Rendered, bool]:
+async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
+    """The key's job, which must have this request. It creates none."""
     try:
-        return await call.service.submit(request, key, _FIND_ONLY)
+        return (await call.service.submit(request, key, _FIND_ONLY))[0]
     except Problem as problem:
         # Both say that no job has the key.
         if problem.code in ("key_ended", "busy"):
-            raise refusal from None
+            return None
         raise

@@ -3,11 +3,25 @@
 from typing import Any
 
 from keelhaul.config.schema import Config, Workflow
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import StepRequest
+
+_AUTO = Workflow("auto", (StepRequest(kind="chat"),), live=True)
 
 
 def find_workflow(config: Config, name: object) -> Workflow | None:
     return next((workflow for workflow in config.workflows if workflow.name == name), None)
+
+
+def chat_workflows(config: Config) -> dict[str, Workflow]:
+    named = {workflow.name: workflow for workflow in config.workflows}
+    named.setdefault(_AUTO.name, _AUTO)
+    return named
+
+
+def no_such_model(config: Config) -> Problem:
+    detail = f"`model` must be `auto` or name a workflow. {known_workflows(config)}"
+    return Problem(404, "model_not_found", detail)
 
 
 def placeholder(name: str, *, has_tools: bool = False) -> Workflow:

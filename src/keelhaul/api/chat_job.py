@@ -1,0 +1,149 @@
+"""Starting a chat's job, finding it again for a repeat, and ending one that nobody waits for."""
+
+import asyncio
+import contextlib
+import secrets
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from keelhaul.api.access import acting_for
+from keelhaul.api.call import Call
+from keelhaul.api.chat_request import ChatRequest, decode_chat, to_job
+from keelhaul.api.jobs import check_models
+from keelhaul.api.parsing import check_steps
+from keelhaul.api.responses_request import as_chat
+from keelhaul.api.submitting import all_rounds, find, submit_keyed
+from keelhaul.api.workflows import chat_workflows, no_such_model, placeholder
+from keelhaul.jobs.problem import TURNED_AWAY, Problem, in_doubt, outcome_unknown
+from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
+from keelhaul.jobs.view import Rendered
+
+_SUBMIT_TRIES = 3
+_AGAIN_S = 1.0
+# How many times a job must be found absent before its last try is taken to be lost.
+_ABSENCES = 30
+
+_Fields = dict[str, Any]
+
+
+class Submitted(NamedTuple):
+    chat: ChatRequest
+    request: JobRequest
+    job: Rendered
+
+
+async def submit_chat(
+    call: Call, given: _Fields, key: str | None, *, is_response: bool
+) -> Submitted:
+    fields = as_chat(given) if is_response else given
+    try:
+        chat, request = _allowed_job(call, fields)
+    except Problem as problem:
+        if key is None:
+            raise
+        refusal = problem.with_traceback(None)
+    else:
+        call.need_room_to_wait()
+        if key is None:
+            return Submitted(chat, request, await _submit_keyless(call, request))
+        try:
+            return Submitted(chat, request, await _submit(call, request, key, is_drawn=False))
+        except Problem as problem:
+            if problem.code != "key_reused":
+                raise
+            refusal = problem.with_traceback(None)
+    call.need_room_to_wait()
+    forms = [fields, as_chat(given, reorders=False)] if is_response else [fields]
+    async with all_rounds(call.taken_s):
+        for chat, request in _earlier_jobs(call, forms):
+            try:
+                if (job := await find(call, request, key)) is None:
+                    break
+                return Submitted(chat, request, job)
+            except Problem as problem:
+                if problem.code != "key_reused":
+                    raise
+                refusal = problem.with_traceback(None)
+    raise refusal
+
+
+async def cancel_abandoned(call: Call, job_id: str) -> None:
+    """Nobody else knows of the job, so this keeps trying through a fail-over."""
+    while True:
+        try:
+            await call.service.cancel(job_id, call.tenant)
+            return
+        except Problem as problem:
+            if problem.code not in TURNED_AWAY or call.shared.stopping:
+                return
+        await asyncio.sleep(_AGAIN_S)
+
+
+def _allowed_job(call: Call, fields: _Fields) -> tuple[ChatRequest, JobRequest]:
+    config = call.service.config
+    extra_sampling = [name for model in config.models for name in model.extra_sampling]
+    chat, sampling = decode_chat(fields, extra_sampling)
+    tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
+    if (workflow := chat_workflows(config).get(chat.model)) is None:
+        raise no_such_model(config)
+    request = replace(to_job(chat, sampling, workflow, tenant), traceparent=call.traceparent())
+    check_steps(request.steps)
+    check_models(request.steps, config)
+    return chat, request
+
+
+def _earlier_jobs(call: Call, forms: list[_Fields]) -> Iterator[tuple[ChatRequest, JobRequest]]:
+    """What other settings, or 0.4.0, would have made of the same body."""
+    seen = []
+    for fields in forms:
+        with contextlib.suppress(Problem):
+            chat, sampling = decode_chat(fields, extra_sampling=fields)
+            tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
+            if len(chat.model) > MAX_LABEL_CHARS:
+                return
+            # 0.4.0 dropped this for a workflow's own tools.
+            dropped = chat if chat.tools else replace(chat, parallel_tool_calls=None)
+            # Without tools `tool_choice` is dropped, which must not make two bodies alike now.
+            current = chat_workflows(call.service.config).get(chat.model)
+            needs_tools = chat.demands_a_call or bool(current and current.steps[-1].tools)
+            for asked, has_tools in (chat, True), (dropped, True), (chat, needs_tools):
+                workflow = placeholder(chat.model, has_tools=has_tools)
+                request = to_job(asked, sampling, workflow, tenant)
+                if (likeness := (request.overrides_digest, request.messages)) not in seen:
+                    seen.append(likeness)
+                    yield chat, request
+
+
+async def _submit_keyless(call: Call, request: JobRequest) -> Rendered:
+    key = call.proxy_key() or f"chat-{secrets.token_hex(16)}"
+    try:
+        return await _submit(call, request, key, is_drawn=True)
+    except Problem as problem:
+        if problem.code != "outcome_unknown" or not call.connection.has_hung_up():
+            raise
+    absences = 0
+    while absences < _ABSENCES and not call.shared.stopping:
+        with contextlib.suppress(Problem):
+            if (job := await find(call, request, key)) is not None:
+                await cancel_abandoned(call, job.id)
+                break
+            absences += 1
+        await asyncio.sleep(_AGAIN_S)
+    call.connection.abort()
+    raise ConnectionResetError
+
+
+async def _submit(call: Call, request: JobRequest, key: str, *, is_drawn: bool) -> Rendered:
+    """Settle an unknown outcome here, since OpenAI's clients have no key to repeat a call with."""
+    async with all_rounds(call.taken_s):
+        for earlier_tries in range(_SUBMIT_TRIES):
+            try:
+                if is_drawn:
+                    return (await call.service.submit(request, key))[0]
+                return (await submit_keyed(call, request, key, is_in_doubt=earlier_tries > 0))[0]
+            except Problem as problem:
+                if problem.code != "outcome_unknown":
+                    raise in_doubt(problem) if earlier_tries else problem from None
+    raise outcome_unknown()
