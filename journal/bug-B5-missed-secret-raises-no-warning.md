@@ -9,6 +9,8 @@
 **Fix.** Each machine repeats the handshake with its connected nodes every 4 s, and raises an alert after two
 refusals in a row. That also finds a certificate which has expired.
 
+Since S15, a missed secret also ends the links, and the node is shown as down with that cause.
+
 **Test.** `test_a_node_that_missed_a_change_of_credentials_is_named` in `tests/peers/test_peer_ports.py`.
 
 **Cost.** One short connection for each pair of machines every 4 s.

@@ -82,7 +82,7 @@ def test_the_cluster_secret_rotates_by_reloads(tmp_path):
             for name in cluster.names:
                 log = cluster.log(name)
                 eventually(lambda n=reloads, log=log: log.read_text().count("reloaded") >= n)
-            # Connections are proved only when they open, so make the others open new ones.
+            # New connections must work at each step too.
             cluster.restart("n3")
             cluster.wait_ready()
         assert servers_used(cluster, pool)

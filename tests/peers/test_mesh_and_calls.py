@@ -23,7 +23,7 @@ class Ask(msgspec.Struct):
 
 class End:
     def __init__(self, number, ports, secret):
-        self.abandoned = asyncio.Event()
+        self.hanging, self.abandoned = asyncio.Event(), asyncio.Event()
         self.calls = Calls(self.serve)
         self.addresses = other = {1 - number: (("127.0.0.1", ports[1 - number]),)}
         greeting = f"private greeting {number}".encode()
@@ -35,6 +35,7 @@ class End:
         if text == "refuse":
             raise busy("Full.", 2.0, over_share=True)
         if text == "hang":
+            self.hanging.set()
             try:
                 await asyncio.Future()
             finally:
@@ -88,6 +89,7 @@ async def test_calls_of_any_size_get_their_own_replies_and_refusals():
 async def test_a_caller_that_gives_up_frees_the_peer():
     async with pair() as (first, second, _):
         asking = asyncio.create_task(first.ask("hang"))
+        await until(second.hanging.is_set)
         await first.ask("after it")
         asking.cancel()
         await until(second.abandoned.is_set)
@@ -96,6 +98,7 @@ async def test_a_caller_that_gives_up_frees_the_peer():
 async def test_a_broken_connection_leaves_the_outcome_open():
     async with pair() as (first, second, _):
         asking = asyncio.create_task(first.ask("hang"))
+        await until(second.hanging.is_set)
         await first.ask("after it")
         second.task.cancel()
         with pytest.raises(Interrupted):

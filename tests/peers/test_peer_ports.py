@@ -16,7 +16,7 @@ from support.releases import release
 from support.waiting import repeating, within
 
 from keelhaul.config.load import load_config
-from keelhaul.config.schema import Cluster, Tls, split_address
+from keelhaul.config.schema import Cluster, Key, Tls, split_address
 from keelhaul.local.layout import write_config
 from keelhaul.peers.calls import Call
 from keelhaul.peers.link import framed
@@ -176,9 +176,25 @@ def test_a_node_that_missed_a_change_of_credentials_is_named(tmp_path, change):
         m.reload("n1", "n2")
 
         def warned():
-            return [each for each in m.warnings("n1") if "n1 could not connect to n3" in each]
+            cause = "secret" if change == "secret" else "n1 could not connect to n3"
+            return [each for each in m.warnings("n1") if "n3" in each and cause in each]
 
         assert within(30, warned), m.warnings("n1")
-        assert m.is_ready(*NODES)
+        # A removed secret ends its links, while an old certificate's stay open.
+        m.wait_ready("n1", "n2")
+        assert within(15, lambda: m.is_ready("n3") == (change == "certificate"))
         m.reload("n3")
         assert within(30, lambda: not m.warnings("n1")), m.warnings("n1")
+
+
+def test_a_runner_with_no_secret_is_cut_off_once_a_reload_gives_the_nodes_one(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        m.start_runner("stranger", m.file(NODES, "keyless"))
+        m.wait_ready("stranger")
+        m.file(NODES, cluster=WITH_SECRET, keys=(Key("acme-token", "acme"),))
+        m.reload(*NODES)
+        assert within(10, lambda: m.call("stranger", "/v1/ended")[0] == 503)
+        m.token = "acme-token"
+        job_id = m.completed("n1", 1)["job-0"]["id"]
+        m.token = None
+        assert m.call("stranger", f"/v1/jobs/{job_id}")[0] == 503

@@ -242,18 +242,23 @@ async def test_a_message_counts_as_arriving_only_while_it_grows(start):
         await until(lambda: receiver.mesh.arriving() == [])
 
 
-async def test_a_secret_rotates_with_no_refusal_and_a_missed_step_is_found(start, monkeypatch):
-    monkeypatch.setattr("keelhaul.peers.mesh._PROBE_S", 0.02)
+async def test_a_secret_rotates_on_open_links_and_a_removed_one_ends_them(start, monkeypatch):
+    monkeypatch.setattr(link_module, "_NEW_SECRET_S", 0.3)
+    monkeypatch.setattr(link_module, "_OLD_SECRET_S", 1.5)
     other, new = start(1), b"the-secret-that-follows"
     node = start(0, {1: other.port})
     await until(lambda: node.mesh.outgoing)
-    probing = asyncio.create_task(node.mesh.keep_probing())
+    link = node.mesh.outgoing[1]
     for secrets in [SECRET, new], [new, SECRET], [new]:
         for peer in node, other:
             peer.secrets = secrets
-            await asyncio.sleep(0.15)
-            assert not node.mesh.probe_refusals
-    other.secrets = [SECRET]
-    await until(lambda: "secret" in node.mesh.probe_refusals.get(1, ""))
-    assert [link.closed for link in node.connections + other.connections] == [False, False]
-    probing.cancel()
+            await asyncio.sleep(0.3)
+    await asyncio.sleep(2)
+    link.write(b"under the new secret")
+    await until(lambda: other.heard)
+    assert not link.closed
+
+    # This end still seals with what the other accepts, so only its own check can end the link.
+    monkeypatch.setattr(link_module, "_NEW_SECRET_S", 60)
+    other.secrets = [b"a-secret-after-a-leak"]
+    await until(lambda: link.closed and "secret" in node.mesh.refusals.get(1, ""))
