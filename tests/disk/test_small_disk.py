@@ -140,3 +140,14 @@ def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, missin
         (disk / "filler").unlink()
         machines.wait_ready("n1")
         assert statuses(machines, "n1", jobs) == {200}
+
+
+@pytest.mark.xfail(strict=True, reason="a deletion is a write, and no room is held for it")
+def test_a_job_can_be_deleted_from_a_disk_that_another_program_has_filled(tmp_path):
+    with small_disk(tmp_path, 40) as (machines, start, disk):
+        start()
+        machines.wait_ready("n1")
+        jobs = machines.completed("n1", 100)
+        fill(disk / "filler")
+        for job in jobs.values():
+            assert machines.call("n1", f"/v1/jobs/{job['id']}", method="DELETE")[0] == 204

@@ -112,3 +112,12 @@ def test_a_page_that_fails_its_checksum_costs_only_the_rows_in_it(tmp_path, stal
     missing = set(ROWS) - {row for run in runs for row in run.rows}
     assert ROWS[149] in missing
     assert len([row for row in missing if f"{row.job_id}tenant".encode() not in page]) <= 3
+
+
+@pytest.mark.xfail(strict=True, reason="pages are checked by a scrub, and not as they are read")
+def test_a_read_that_comes_before_the_scrub_denies_no_job(tmp_path, stale_pages):
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        with closing(Archive(folder)) as archive, suppress(Damaged):
+            archive.store([RowRange(0, [], 402, after=401)])
+            lose_the_write()
+            assert [archive.find(row.key_hash) for row in ROWS] == ROWS

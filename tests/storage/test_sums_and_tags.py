@@ -2,12 +2,13 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from support.archive_rows import deletion_row, job_row
+from support.archive_rows import deletion_row, job_row, slot_of
 
 from keelhaul.cli.report import interval
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.jobs.records import Facts
+from keelhaul.jobs.records import Facts, Verdict
+from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
 
 
@@ -97,3 +98,14 @@ def test_the_reports_interval_holds_the_true_share_19_times_in_20(share, labels)
     hits = [sum(random.random() < share for _ in range(labels)) for _ in range(1000)]
     held = sum(low <= share <= high for low, high in (interval(n, labels) for n in hits))
     assert 930 <= held <= 975
+
+
+@pytest.mark.xfail(strict=True, reason="a verdict is counted as it comes, whatever its job's fate")
+def test_a_verdict_is_not_counted_if_its_job_is_deleted_before_it_is_backfilled(archive):
+    verdict = Row(11, slot_of("verdict"), 1.1, tenant="tenant-2", facts=Verdict(True, 0.5))
+    archive.store([RowRange(0, [verdict], 11, after=10)])
+    deletions = [deletion_row(12, "0-5"), deletion_row(13, "verdict")]
+    archive.store([RowRange(0, deletions, 13, after=11)])
+    archive.store([RowRange(0, [], 10)])
+    sums = archive.sums(0, 0, "trial", None).by_name.get("", {})
+    assert sums.get("labelled", 0) <= sums.get("ended", 0)
