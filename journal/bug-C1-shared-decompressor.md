@@ -14,3 +14,6 @@
 **Cost.** One more set of contexts for each thread that is busy at once.
 
 **What failed.** The first fix used `threading.local`, and broke the rule that the cores import no threads.
+
+**Beside it.** Those threads could also load SQLite's checksum extension at the same time, so that now takes a lock. A
+hang at such starts was seen with apsw 3.53; whether this was its cause was not established.

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import apsw
@@ -137,6 +138,20 @@ def test_a_damaged_row_is_named_and_mended_only_by_its_exact_copy(tmp_path):
         assert (damage.value.shard, damage.value.index) == (0, 7)
     assert archive.mend(0, ROWS[6])
     assert verdict(tmp_path, archive) == "right"
+
+
+def test_archives_that_open_at_once_load_the_checksum_extension_once(tmp_path, monkeypatch):
+    loads, load = [], apsw.sqlite_extra.load
+
+    def load_slowly(*arguments):
+        loads.append(time.sleep(0.2))
+        load(*arguments)
+
+    monkeypatch.setattr(apsw.sqlite_extra, "load", load_slowly)
+    database._checksum_vfs.cache_clear()
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda name: Archive(tmp_path / name).close(), "abcd"))
+    assert len(loads) == 1
 
 
 def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):

@@ -10,6 +10,7 @@ import functools
 import os
 import shutil
 import struct
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -42,6 +43,7 @@ _WAIT_FOR_LOCK_MS = 5000
 # SQLite does not say when these are for lack of room.
 _SHARED_MEMORY_ERRORS = apsw.SQLITE_IOERR_SHMOPEN, apsw.SQLITE_IOERR_SHMMAP
 _FULL_BYTES = 1 << 20
+_loading = threading.Lock()
 
 
 class Progress(NamedTuple):
@@ -377,7 +379,10 @@ def _checksum_vfs() -> str:
 
 
 def _open(path: Path, flags: int) -> apsw.Connection:
-    connection = apsw.Connection(str(path.absolute()), flags=flags, vfs=_checksum_vfs())
+    # Partitions open on several threads, and the extension must be registered only once.
+    with _loading:
+        vfs = _checksum_vfs()
+    connection = apsw.Connection(str(path.absolute()), flags=flags, vfs=vfs)
     connection.set_busy_timeout(_WAIT_FOR_LOCK_MS)
     connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
     connection.pragma("temp_store", "MEMORY")
