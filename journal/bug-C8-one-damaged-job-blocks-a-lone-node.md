@@ -16,3 +16,6 @@ EIO only once that has lasted 10 s. Reading a marker asks the peers again.
 
 **Options.** The feed could have skipped the job, or shown it as failed. The first is silent, and the second is a wrong
 answer.
+
+**Beside it.** A lone node with a bad page in an index of its catalog refused every new job, with no remedy. `--vouch`
+now rebuilds the catalog from the rows (`test_a_vouch_rebuilds_a_lone_nodes_catalog_in_which_an_index_is_damaged`).

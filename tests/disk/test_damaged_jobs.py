@@ -1,6 +1,7 @@
 """Real nodes whose archives hold wrong bytes."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 from support.disk_faults import PAGE, WornDisk, flip_bit, overwrite
@@ -16,6 +17,8 @@ from support.stored_jobs import (
     statuses,
 )
 from support.waiting import within
+
+from keelhaul.storage.archive import Archive
 
 THREE = ["n1", "n2", "n3"]
 
@@ -133,6 +136,23 @@ def test_a_lone_node_that_lost_a_write_waits_and_then_keeps_what_it_can_read(tmp
         machines.start("n1", vouch=True)
         machines.wait_ready("n1")
         assert statuses(machines, "n1", earlier) == {200}
+
+
+def test_a_vouch_rebuilds_a_lone_nodes_catalog_in_which_an_index_is_damaged(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        jobs = only_archived(machines, ["n1"], 3)
+        compact_logs(machines, ["n1"])
+        machines.kill("n1")
+        with closing(Archive(folder := archive_of(machines, "n1"))) as archive:
+            sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'tags'"
+            ((page,),) = archive._database.query(sql)
+        flip_bit(folder / "catalog.sqlite", page * PAGE - 20)
+        machines.start("n1", vouch=True)
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}
+        tagged = machines.completed("n1", 1, "new", tags=["t"])["new-0"]
+        place_of(machines, "n1", tagged["id"])
+        assert len(machines.call("n1", "/v1/jobs?tag=t")[1]["jobs"]) == 1
 
 
 def test_a_deletion_takes_the_text_out_of_a_lone_nodes_damaged_archive_too(tmp_path):

@@ -81,6 +81,10 @@ class Database:
             self._recover(progress)
             self._opened = opened.pop_all()
 
+    @property
+    def is_damaged(self) -> bool:
+        return bool(self._damage)
+
     def query(self, sql: str, *values: Any) -> list[Any]:
         """Reads committed data. Each row returned takes the GIL once, so aggregate many."""
         if self._is_closed:
