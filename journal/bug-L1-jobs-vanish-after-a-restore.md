@@ -27,6 +27,8 @@ archive are now kept, since a skip can also be for a lost membership alone.
 
 **What went wrong on the way.** With terms compared first, an archive of format 2 whose log is gone has term 0, and
 passed for one within any fork.
+The simulator also ended a job twice, in 1 of 1,500 restores: the winner had looked it up while its row was in a gap that a
+peer could fill. It now waits for those rows.
 
 **What remains.** A backup of an earlier format that overlapped a change of leader may hold a tail that was never
 committed, beside rows of an unknown term. If its log is the longer, nothing shows that.

@@ -42,11 +42,43 @@ def most_disks_are_restored(cluster):
     for node in chosen:
         node.is_vouched_for = True
         cluster.start(node)
+    if not has_grown and cluster.size % 2 and random.random() < 0.3:
+        _return_meanwhile(cluster, chosen, survivors)
+    else:
+        _return_afterwards(cluster, chosen, survivors, added)
     if random.random() < 0.5:
         _rage(cluster)
-    await_progress(cluster, "a vouched majority commits", checks.has_accepted)
-    timeline.run(random.uniform(0, 2))
+    workload.active = False
+    await_progress(cluster, "every copy catches up", lambda: _agreed(cluster))
+    checks.compare_copies()
 
+
+def _return_meanwhile(cluster, chosen, survivors):
+    """The old machines boot during the restore, so either history may win, or neither."""
+    cluster.nodes += survivors
+    for node in survivors:
+        cluster.timeline.after(cluster.random.uniform(0, 2), cluster.start, node)
+    _rage(cluster)
+    cluster.timeline.run(6.0)
+    # The operator keeps the side that has acknowledged jobs, and vouches for it.
+    kept = cluster.checks.last_to_accept or chosen[0]
+    cluster.checks.forget_restored_rows()
+    for node in cluster.nodes:
+        if node.number in kept.process.replica.apart:
+            cluster.note("a node stays apart", node.number)
+            cluster.empty_disk(node)
+    for node in cluster.nodes:
+        cluster.kill(node)
+        cluster.start(node, vouched=True)
+        node.is_vouched_for = False
+    await_progress(cluster, "every node recovers", lambda: all(n.up for n in cluster.nodes))
+
+
+def _return_afterwards(cluster, chosen, survivors, added):
+    if cluster.random.random() < 0.5:
+        _rage(cluster)
+    await_progress(cluster, "a vouched majority commits", cluster.checks.has_accepted)
+    cluster.timeline.run(cluster.random.uniform(0, 2))
     for node in chosen:
         node.is_vouched_for = False
     cluster.nodes += survivors + added
@@ -67,11 +99,6 @@ def most_disks_are_restored(cluster):
             await_progress(cluster, "an emptied node joins", lambda n=node: n.up)
     for node in added:
         cluster.destroy(node)
-    if random.random() < 0.5:
-        _rage(cluster)
-    workload.active = False
-    await_progress(cluster, "every copy catches up", lambda: _agreed(cluster))
-    checks.compare_copies()
 
 
 def _back_up(cluster, node):
@@ -141,19 +168,21 @@ class _Checks:
             for number in shards
         ]
         self._accepted = [set() for _ in shards]
+        self.last_to_accept = None
 
     def has_accepted(self):
         return any(self._accepted) and all(map(self._cluster.leaders, range(self._cluster.shards)))
 
     def observe(self, process, events):
         for event in events:
-            if type(event) is Applied:
-                self._accepted[event.shard].update(
-                    entry.record.key_hash
-                    for entry in event.entries
-                    if type(entry.record) is Accepted
-                    and int(entry.record.key_hash) > self._began_with
-                )
+            for entry in event.entries if type(event) is Applied else ():
+                record = entry.record
+                if type(record) is Accepted and int(record.key_hash) > self._began_with:
+                    self._accepted[event.shard].add(record.key_hash)
+                    self.last_to_accept = process.node
+
+    def forget_restored_rows(self):
+        self._kept = [{} for _ in self._kept]
 
     def synced(self, process, durable):
         if not durable.recovering:
