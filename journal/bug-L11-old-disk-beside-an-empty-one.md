@@ -14,4 +14,7 @@ holds for this case in 4,399,023 states, and fails without the rule.
 **Cost.** After a power loss on five nodes, three intact disks and an empty one now wait for the fifth node or a
 vouch. The simulator's `_can_recover` demanded more than that, and was changed.
 
+Going on there is not safe: one of the three may be old, and may have shared an entry with just the empty and the absent
+one. `EMPTY_TRUSTS_RECOVERING` on five nodes in `spec/restarts.pml` loses it. The wait has a test that is expected to fail.
+
 **What went wrong on the way.** It first asked for every member, which was C26.

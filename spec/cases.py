@@ -14,6 +14,8 @@ class Case:
     model: str = "replication.pml"
     # The longest path that the search has room for.
     depth: int = 10_000
+    # Keep a hash of each state in its place, which fits in memory but could miss a few states.
+    hashed: bool = False
 
 
 LOST = "committed_entry_is_in_every_later_log"
@@ -46,6 +48,10 @@ def change(
 
 def large(name, switches, breaks=None):
     return Case(name, switches, breaks, large=True)
+
+
+def vast(name, switches):
+    return Case(name, switches, large=True, hashed=True)
 
 
 def executors(name, switches="", breaks=None):
@@ -81,11 +87,11 @@ MUST_HOLD = [
     large("3 nodes, 2 crashes, reads", "N=3 TERMS=2 CRASHES=2"),
     # The followers are alike, so between them these two cover any three crashes.
     large("4 nodes, 3 crashes of followers", f"{THREE_CRASHES} VICTIMS={bits('123')}"),
-    large("4 nodes, 3 crashes with the leader", f"{THREE_CRASHES} VICTIMS={bits('012')}"),
+    vast("4 nodes, 3 crashes with the leader", f"{THREE_CRASHES} VICTIMS={bits('012')}"),
     large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
-    large("planned stop, 3 crashes", f"{STOP} CRASHES=3"),
+    vast("planned stop, 3 crashes", f"{STOP} CRASHES=3"),
     large(
         "planned stop in a change",
         change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2", entries=3),
@@ -198,6 +204,12 @@ MUST_FAIL = [
     late("limit: later than retention", "EXPIRY", ACTS_LATE),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
+    restarts(
+        "limit: an empty disk of five",
+        "EMPTY_TRUSTS_RECOVERING N=5 STOPPERS=1",
+        FORGOTTEN,
+        large=True,
+    ),
     restarts("limit: two old disks of four", "TWO_OLD N=4", FORGOTTEN, large=True),
     large("limit: old and lost disks", f"OLD_DISK_OVERLAPS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
 ]

@@ -38,6 +38,7 @@ def search(case, trace=False):
             "-w",
             "-DSAFETY",
             "-DNOREDUCE",
+            *["-DHC4"] * case.hashed,
             "-o",
             "pan",
             "pan.c",
@@ -52,7 +53,7 @@ def search(case, trace=False):
         return as_it_must, f"counterexample to {violation[1]}"
     if "errors: 0" not in output or re.search("not completed|too small|out of memory", output):
         return False, f"the search did not finish:\n{output}"
-    return case.breaks is None, f"holds in all {states:,} states"
+    return case.breaks is None, f"holds in all {states:,} states{', by hash' * case.hashed}"
 
 
 def main():

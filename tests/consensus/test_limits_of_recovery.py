@@ -1,6 +1,6 @@
 """What no protocol can do, since the nodes in reach see just what a harmless fault would show.
 
-The switches named "limit" in spec/cases.py show why the first two must wait.
+The switches named "limit" in spec/cases.py show why the first three must wait.
 """
 
 from copy import copy, deepcopy
@@ -50,6 +50,16 @@ def test_two_of_three_go_on_after_all_were_stopped():
     for number in range(3):
         cluster.stop(number)
     go_on(cluster, 0, 1)
+
+
+@waits
+def test_three_intact_disks_and_an_empty_one_of_five_go_on_after_a_power_loss():
+    """One of the three may be old, with an entry that it shared with the empty and the absent."""
+    cluster = Script(5, shards=1)
+    for node in cluster.nodes:
+        cluster.cut_power(node)
+    cluster.empty_disk(cluster.nodes[3])
+    go_on(cluster, 0, 1, 2, 3)
 
 
 @loses_a_commit
