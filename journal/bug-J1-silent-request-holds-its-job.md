@@ -6,7 +6,7 @@
 
 **Cause.** Only jobs with no open request were given back.
 
-**Fix.** Those whose requests have all stalled are too.
+**Fix.** Those whose requests have all been silent for long are too (see J20).
 
 **Test.** `test_a_job_whose_request_is_silent_leaves_an_executor_that_has_lost_its_slots` in
 `tests/executor/test_moving_jobs.py`.

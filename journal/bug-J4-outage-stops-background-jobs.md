@@ -6,9 +6,9 @@
 
 **Cause.** An executor never gave back a job that had met a failure, so those filled its window.
 
-**Fix.** It gives them back too when nothing flows. Their failures and crashes are in the log.
+**Fix.** It gives them back too when nothing flows, if the servers that failed them are out of service (see W70).
 
 **Test.** `test_jobs_that_failed_on_a_model_that_is_out_do_not_keep_others_from_an_idle_one` in
 `tests/leader/test_background_queue.py`.
 
-**Cost.** Such a step may try a server again that has failed it.
+**Cost.** Such a step may try one of those servers again.

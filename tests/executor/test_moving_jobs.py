@@ -18,7 +18,9 @@ def test_a_job_whose_request_is_silent_leaves_an_executor_that_has_lost_its_slot
     node = partition.add_executor(is_runner=False)
     job = partition.submit()
     runner = partition.add_executor()
-    partition.run(15)
+    partition.run(18)
+    assert node.attempts, "it may only be thinking"
+    partition.run(3)
     assert not node.runs and not node.attempts
     partition.answer(runner)
     assert partition.state(job).status == "completed"
@@ -42,6 +44,21 @@ def test_a_runner_that_is_cut_off_from_one_model_leaves_its_slots_to_a_node(is_d
     partition.run(10)
     assert runner.assignment.hold.slots and not node.assignment.hold.slots
     assert not partition.bugs
+
+
+def test_a_live_step_that_began_slowly_is_not_moved_with_its_slots(partition):
+    node = partition.add_executor(is_runner=False)
+    job = partition.submit(live=True)
+    partition.run(14)
+    slow = partition.sent[0]
+    assert slow.stalled
+    partition.leader.watch(partition.now, job)
+    partition.pump()
+    slow.first_heard_at = slow.last_heard_at = partition.now
+    node.drafted(slow, 0, "Be")
+    partition.add_executor()
+    partition.run(30)
+    assert list(node.attempts) == [slow]
 
 
 def test_a_live_step_streams_from_the_attempt_that_replaces_a_silent_one(partition):

@@ -131,7 +131,7 @@ def test_jobs_that_failed_on_a_model_that_is_out_do_not_keep_others_from_an_idle
             executor.failed(partition.now, attempt, Failure(Fault.UNREACHABLE, "refused"))
     partition.dead.add("http://m1-0")
     for run in executor.runs.values():
-        run.has_failed = True
+        run.failed_on.add("http://m1-0")
     others = submit(partition, tenant="other", step=StepRequest(max_model="m0"))
     partition.run(15)
     assert "m0" in [attempt.model for attempt in executor.attempts]
@@ -157,3 +157,16 @@ def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partit
     assert statuses(partition, jobs[:: len(jobs) - 1]) == {"accepted"}
     partition.run(1.2)
     assert not partition.replica.shards[0].ledger.live
+
+
+def test_a_job_that_only_a_busy_model_can_do_keeps_its_attempts_for_it(partition):
+    executor = partition.add_executor()
+    jobs = submit(partition, 100)
+    too_long = Failure(Fault.CONTEXT, "long", 400, context_tokens=100, prompt_tokens=5000)
+    for _ in range(600):
+        partition.run(0.1)
+        for attempt in [each for each in executor.attempts if each.model == "m0"]:
+            executor.failed(partition.now, attempt, too_long)
+        for attempt in executor.attempts:
+            attempt.last_heard_at = partition.now
+    assert statuses(partition, jobs) == {"accepted"}

@@ -1,11 +1,13 @@
 """Jobs that can run do so, whatever has happened to other jobs, models and machines."""
 
+import asyncio
 import threading
 import time
 
+import aiohttp
 import pytest
-from support.machines import machines_in, unique_answer
-from support.scripted_server import DONE, END, HEAD, delta, finish, framed
+from support.machines import job, machines_in, unique_answer
+from support.scripted_server import DONE, END, HANG, HEAD, delta, finish, framed
 from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
@@ -122,3 +124,24 @@ def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled(
         m.completed("n1", 32, deadline_s=600)
     assert len(spans) == 32
     assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 2
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="Each time-out takes a record, and a leader makes about 16,000 a second.")
+async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off(tmp_path):
+    async def submit(session, numbers):
+        for _ in numbers:
+            while (left_s := cut_off_at - time.monotonic()) > 1:
+                body = job(priority="background", timeout_s=left_s)
+                async with session.post(f"{m.url('n1')}/v1/jobs", json=body) as reply:
+                    if reply.status == 202:
+                        break
+                await asyncio.sleep(0.1)
+
+    with machines_in(tmp_path, 1, answer=lambda _: [HANG], models={"only": {"slots": 1}}) as m:
+        cut_off_at, numbers = time.monotonic() + 120, iter(range(200_000))
+        async with aiohttp.ClientSession() as session:
+            await asyncio.gather(*(submit(session, numbers) for _ in range(48)))
+        # A submission's way to the leader is allowed half a second.
+        await asyncio.sleep(cut_off_at + 10.5 - time.monotonic())
+        assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == []

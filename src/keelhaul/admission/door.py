@@ -35,7 +35,9 @@ def likeness(request: JobRequest) -> Hashable:
         (step.min_model, step.max_model, *extra_options(step.sampling)) for step in request.steps
     )
     most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
-    sizes = timeout_s, deadline_s, request.input_chars >> 10, most_tokens, len(request.steps)
+    own_chars = (len(step.prompt or step.instruction) + len(step.system) for step in request.steps)
+    chars = request.input_chars + max(own_chars, default=0)
+    sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps)
     trial = request.trial and request.trial.name
     has_deadline = request.deadline_s is not None
     return bounds, trial, request.live, has_deadline, *[int(size).bit_length() for size in sizes]

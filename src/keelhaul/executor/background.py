@@ -29,17 +29,18 @@ class SurplusJobs:
         self._flowing_at = -math.inf
 
     def find(
-        self, now: float, room: BackgroundRoom, runs: Collection[RunningJob]
+        self, now: float, room: BackgroundRoom, runs: Collection[RunningJob], down: Collection[str]
     ) -> list[RunningJob]:
-        """Call about once a second."""
+        """Call about once a second, with the servers that take no work."""
         held = [run for run in runs if run.is_background]
         if room.free <= room.running / 4 or len(held) < window(room) - _SPARE_JOBS / 2:
             self._flowing_at = now
-        waiting = [run for run in held if run.may_move(now)]
+        # Only this router knows which servers a step has failed on. Asking a working one again
+        # would spend its attempts.
+        out = set(down)
+        waiting = [run for run in held if run.may_move(now) and run.failed_on <= out]
         if now - self._flowing_at >= _STUCK_S:
             self._flowing_at = now
             return waiting[:_MOST_GIVEN_BACK]
-        # Only this router knows which servers a step has failed on.
-        waiting = [run for run in waiting if not run.has_failed]
         excess = min(len(held) - 2 * window(room), _MOST_GIVEN_BACK)
         return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))

@@ -1,10 +1,11 @@
 """Which of its leader's servers an executor cannot use, though another could."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 
 from keelhaul.config.schema import Model
 
-# Machines read `servers_file`, and notice that a server is back, at moments that differ by less.
+# Machines are reloaded, and notice that a server is back, at moments that differ by less.
 _LASTING_S = 6.0
 # An executor that cannot use more than this part of a model's servers leaves the work to others.
 _MOST_LACKED = 0.2
@@ -24,10 +25,12 @@ class Reach:
         self, now: float, models: Sequence[Model], pool: Mapping[str, Sequence[str]] | None = None
     ) -> None:
         """`pool` has the leader's servers by model, if they have changed."""
+        # What differs from the start is no reload that has yet to reach this machine.
+        since = now if self._pool else -math.inf
         self._pool = self._pool if pool is None else pool
         own = {model.name: set(model.servers) for model in models}
         self.unlisted = {
-            url: self.unlisted.get(url, now)
+            url: self.unlisted.get(url, since)
             for name, urls in self._pool.items()
             for url in urls
             if url not in own.get(name, ())
@@ -44,8 +47,6 @@ class Reach:
     def lacked_models(self, now: float) -> int:
         lasting = self.lasting(now)
         return sum(
-            all(url in self.unlisted for url in urls)
-            or len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
+            len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
             for urls in self._pool.values()
-            if urls
         )

@@ -36,7 +36,8 @@ class RunningJob(Task):
     failures: int = 0
     requests: int = 0
     drafted_at: float = -math.inf
-    has_failed: bool = False
+    # The servers that have failed it for more than being busy or away.
+    failed_on: set[str] = field(default_factory=set)
     # The `obstacle` that the leader was last told of.
     told_obstacle: str = ""
     # How often the router raised an error while it was working on this job.
@@ -104,6 +105,7 @@ class RunningJob(Task):
         self.shown_bytes += shown_bytes(result)
         self.history.append(Entry(0, 0.0, output.record))
         self.pending, self.drafted_at, self.crashes = None, -math.inf, ()
+        self.failed_on.clear()
         self.failures = self.inherited_failures = self.sent = 0
         return output.record
 

@@ -74,12 +74,16 @@ class Attempt:
     stop_loops: bool = True
     # Set by the driver once the server is done and the output is being checked or scored.
     is_being_judged: bool = False
+    started_at: float = field(default=0.0, kw_only=True)
     # The router writes these two: whether it runs beside the step's own attempts, and whether it
     # has been silent for so long that another is wanted.
     is_side: bool = field(default=False, kw_only=True)
     stalled: bool = field(default=False, kw_only=True)
     # Set by the driver if the attempt has a span of its own.
     traceparent: str | None = field(default=None, kw_only=True)
+
+    def silent_s(self, now: float) -> float:
+        return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):

@@ -82,11 +82,11 @@ class RouterState:
             if gone in self.models:
                 continue
             self.removed.add(gone.name)
-            same = [
-                m
-                for m in self.models
-                if m not in before and asked_for(m.config) == asked_for(gone.config)
-            ]
+            model_id = asked_for(gone.config)
+            same = [m for m in self.models if m not in before and asked_for(m.config) == model_id]
+            if len(same) > 1 or sum(asked_for(m.config) == model_id for m in before) > 1:
+                # Some engines answer to any id, so a shared one does not tell which model it is.
+                same = []
             stronger = [m for m in before[place:] if m in self.models]
             weaker = [m for m in reversed(before[:place]) if m in self.models]
             for heir in (same or stronger)[:1]:

@@ -218,7 +218,7 @@ def test_a_model_whose_requests_are_all_silent_reserves_nothing(seed):
     assert [load.reserved_tokens for load in loads] == [0, 0]
 
 
-@pytest.mark.parametrize("bound_by", ["min_model", "context", "trial"])
+@pytest.mark.parametrize("bound_by", ["min_model", "context", "trial", "prompt", "instruction"])
 def test_an_overload_that_is_confined_to_one_model_is_refused(bound_by):
     pool = ScriptedPool(models(1, 4, contexts=(4096, 32_768)))
     job = {
@@ -226,6 +226,10 @@ def test_an_overload_that_is_confined_to_one_model_is_refused(bound_by):
         "text": "line of code; " * (4000 if bound_by == "context" else 1),
         "trial": Trial("all-large", 1.0, {"large": 1}) if bound_by == "trial" else None,
     }
+    if bound_by == "prompt":
+        job |= {"text": "line of code; " * 4000, "step": StepRequest(prompt="Review: {{input}}")}
+    if bound_by == "instruction":
+        job["step"] = StepRequest("line of code; " * 4000)
     pool.run(8, 2, **job)
     pool.completed.clear()
     pool.run(8, 30, deadline_s=5, timeout_s=15, **job)

@@ -117,7 +117,9 @@ def test_a_runner_with_an_older_file_leaves_the_work_to_a_node(stale):
         ],
     }
     runner.configure(partition.now, older[stale])
-    partition.run(2)
+    partition.run(3)
+    assert runner.assignment.hold.slots, "a reload that is only a little late moves nothing"
+    partition.run(5)
     assert not runner.assignment.hold.slots
     assert node.assignment.hold.slots == {"small-0": 8, "large-0": 8}
     runner.configure(partition.now, [small, large])
@@ -134,3 +136,20 @@ def test_a_step_waits_for_an_option_that_this_machine_has_not_heard_of():
     reload(pool, [replace(small, extra_sampling=("top_a",)), large])
     pool.run(5)
     assert task.results[0].model == "small"
+
+
+def test_an_id_that_two_models_share_does_not_tell_their_new_names():
+    small, large = (replace(model, model="any") for model in models(1, 1))
+    pool = ScriptedPool([small, large])
+    reload(pool, [replace(small, name="small-v2"), replace(large, name="large-v2")])
+    task = pool.submit(step=StepRequest(min_model="large"))
+    assert pool.failures == {task: "rejected"}
+
+
+@pytest.mark.xfail(strict=True, reason="A removed model looks like one whose reload was missed.")
+def test_a_router_that_starts_after_a_rename_ends_the_steps_that_use_the_old_name():
+    small, large = models(1, 1)
+    pool = ScriptedPool([small, replace(large, name="big", model="large")])
+    task = pool.submit(step=StepRequest(min_model="large"))
+    pool.run(60)
+    assert task in pool.ended_at

@@ -164,6 +164,8 @@ class Watchdog:
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
         patience_s = _patience_s(run)
         if run is run.task.streaming:
+            if run.stalled:
+                self._resume(now, run)
             most_s = max(ABANDON_FACTOR * patience_s, ABANDON_LIVE_S)
             if server.down_at is not None:
                 most_s = max(patience_s, STREAM_DOWN_S)

@@ -232,7 +232,6 @@ class Run(Attempt):
     choice: Choice
     host: Server
     reason: str
-    started_at: float
     # The standard deviation of the logarithm of its length.
     spread: float
     job_remaining_tokens: int
@@ -252,9 +251,6 @@ class Run(Attempt):
     # Whether its server has gone down under it.
     has_crashed: bool = False
     live: bool = True
-
-    def silent_s(self, now: float) -> float:
-        return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
 
     def is_suspect(self, now: float) -> bool:
         """Whether its step may have crashed servers, and it has yet to get past that point."""

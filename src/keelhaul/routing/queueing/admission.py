@@ -2,6 +2,7 @@
 
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, RoutedJob, Step
@@ -59,15 +60,24 @@ def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
 def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     request, models, wait_s = job.task.request, state.models, 0.0
-    chars = request.input_chars
+    written = 0
     for index, (asked, tokens) in enumerate(zip(request.steps, job.step_tokens, strict=True)):
         is_free = not asked.is_restricted and request.trial is None
+        chars = _prompt_chars(request, asked, written)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
-            # A step's own prompt may leave the input out.
-            step = Step(job, index, asked, now, 0 if asked.prompt else chars, tokens, spent=0)
+            step = Step(job, index, asked, now, chars, tokens, spent=0)
             confined = list(eligible.wanted(now, step, models))
             if asked.is_restricted or len(confined) < len(models):
                 wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
-        chars += int(CHARS_PER_TOKEN * tokens)
+        written += int(CHARS_PER_TOKEN * tokens)
     return wait_s
+
+
+def _prompt_chars(request: JobRequest, step: StepRequest, written: int) -> int:
+    """Roughly, if the earlier steps write this much. A template's own outputs are left out."""
+    if step.prompt is None:
+        return request.input_chars + written + len(step.system) + len(step.instruction)
+    text = len(request.input_text)
+    filled = len(step.prompt) + text * step.prompt.count("{{input}}")
+    return request.input_chars - text + len(step.system) + filled
