@@ -9,12 +9,18 @@ took 16.8 to 19.9 s.
 **Cause.** A turn of the loop handled all that had arrived, so heartbeats and replies waited for seconds
 behind it. A request's limit began only when its handler ran.
 
-**Fix.** Changes take turns by tenant, 128 at a time, and one limit of 9 s counts from their arrival. One that
-has had no turn in 4.5 s gets 503 before its body is read. The finder's script then passed in all three runs,
-two of them with 64 at a time.
+**Fix.** Changes take turns by tenant, 128 at a time, and one limit of 9 s covers all of a change. It counts
+from when the kernel got the request, and is 1.5 s shorter in a flood, since timers and replies are then late
+too. One that has had no turn in 4.5 s gets 503 before its body is read. The listener accepts 1,024
+connections a turn. In three runs on a crowded machine the slowest answers took 8.8, 8.8 and 9.2 s.
 
 **Test.** `test_a_flood_of_changes_is_handled_a_few_at_a_time` in `tests/api/test_shared_limits.py`, and the
 test after it.
 The flood itself is in `tests/operations/test_floods.py`.
 
 **Cost.** In such a flood some requests get `unavailable` in place of `busy`, repeats among them.
+
+**Tried.** Turns alone passed the finder's script three times, but failed the same flood in front of the
+simulated pool. Counting from the kernel's time gave 9.8, 11.3 and 9.9 s: new connections waited up to 10 s
+to be accepted, at 256 a turn. Accepting more gave 10.0 and 9.8 s. The slack for queued requests alone gave
+8.8 and 10.1 s, since some find the queue empty just after it has been shed.
