@@ -13,4 +13,4 @@ answers.
 **Test.** `test_a_server_is_not_shown_as_up_until_its_holder_has_heard_from_it` in
 `tests/executor/test_moving_jobs.py`.
 
-**Cost.** First probes go out together, so `test_probes_are_spread_in_time` now leaves out the first 10 s.
+**Cost.** First probes go out together, so `test_probes_are_spread_in_time` now leaves out that round.

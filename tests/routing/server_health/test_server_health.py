@@ -151,9 +151,8 @@ def test_a_stalled_process_blames_no_server():
 def test_probes_are_spread_in_time():
     pool = one_model(servers=200)
     # A server is shown as up only once it has answered, so the first probes go out together.
-    pool.run(10)
-    first, *later = Counter(at for at, _ in pool.probes).values()
-    assert first == 200 and max(later) <= 45 and sum(later) < 200 * 10 / 1.5
+    pool.perform()
+    assert len(pool.probes) == 200
     pool.probes.clear()
     pool.run(20)
     assert max(Counter(at for at, _ in pool.probes).values()) <= 25

@@ -19,6 +19,7 @@ SUSPECT_S = SILENCE_S - CALM_INSPECTION_S
 # A server is probed after this much quiet. With one round and the probe's 2 s, that is less than
 # the 5 s within which a dead server must be shown as down.
 QUIET_S = (1.4, 2.0)
+PROBES_AT_ONCE = 25
 IDLE_FADE = 0.9
 # A server that ignores probes may still run steps, so one is tried now and then.
 SILENT_CANARY_S = 10.0
@@ -74,7 +75,11 @@ class Watchdog:
         sent_at, server.probed_at = server.probed_at, None
         if sent_at is None:
             return
-        server.probe_at = now + self._state.rng.uniform(*QUIET_S)
+        soonest_s = QUIET_S[0]
+        if server.state == "unknown" and len(self._state.servers) > PROBES_AT_ONCE:
+            # The first probes went out together, so the second are spread over a whole period.
+            soonest_s, server.is_probed_early = 0.0, True
+        server.probe_at = now + self._state.rng.uniform(soonest_s, QUIET_S[1])
         if alive:
             # The server may be idle because it was slow, and only a request can tell whether it
             # still is. So its measured slowness fades.
@@ -108,10 +113,12 @@ class Watchdog:
             server.breaker.canary_at = now + SILENT_CANARY_S
 
     def _probe(self, now: float, server: Server) -> None:
+        is_early, server.is_probed_early = server.is_probed_early, False
+        is_wanted = is_early or server.breaker.strikes or server.lost
         if server.url not in self._state.servers and not server.runs:
             server.lost.clear()
             server.probe_at = now + QUIET_S[1]
-        elif now - server.alive_at < QUIET_S[0] and not (server.breaker.strikes or server.lost):
+        elif now - server.alive_at < QUIET_S[0] and not is_wanted:
             server.probe_at = server.alive_at + self._state.rng.uniform(*QUIET_S)
         else:
             blame.probe(self._state, now, server)

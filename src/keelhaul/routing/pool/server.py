@@ -55,6 +55,8 @@ class Server:
     down_at: float | None = None
     inspect_at: float = -math.inf
     probed_at: float | None = None
+    # Whether its next probe goes out even though it has just shown life.
+    is_probed_early: bool = False
     breaker: Breaker = field(default_factory=Breaker)
     # Set while it is left alone because it sent a Retry-After.
     throttled_until: float | None = None
