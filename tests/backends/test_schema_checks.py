@@ -177,6 +177,12 @@ async def test_a_long_list_of_choices_is_checked_in_time(checker):
     assert await cause(checker, json.dumps([999] * 6000), schema) is None
 
 
+async def test_a_large_schema_has_time_to_be_read(checker):
+    members = {f"field_{n}": {"type": "string", "enum": [f"v{n}", "none"]} for n in range(20_000)}
+    members["code"] = {"enum": [f"code-{n}" for n in range(100_000)]}
+    assert await cause(checker, '{"code": "code-7"}', {"properties": members}) is None
+
+
 async def test_a_number_of_any_length_is_json(checker):
     assert await cause(checker, "9" * 5000, {"minimum": 0}) is None
     assert await checker.require(f'{{"a": {"9" * 5000}}}', {"type": "json_object"}, "acme") is None
@@ -192,11 +198,12 @@ async def test_a_breach_is_placed_without_the_outputs_own_words(checker):
     ("text", "schema", "expected"),
     [
         ("{}", forking(), "took too long"),
+        ("{}", forking() | {"description": "Some words. " * 100_000}, "took too long"),
         (OUTPUT, {"anyOf": [{"maxItems": n} for n in range(3000)]}, "took too long"),
         (json.dumps({"a" * 60 + "!": 1}), forking(0) | {"patternProperties": {"^(a+)+$": {}}}, ""),
         ("[" * 5000 + "]" * 5000, {"items": {"$ref": "#"}}, "too deeply"),
     ],
-    ids=["forks", "long union", "regular expression", "deep value"],
+    ids=["forks", "padded", "long union", "regular expression", "deep value"],
 )
 async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, schema, expected):
     def spent_s():
@@ -208,7 +215,7 @@ async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, sch
     own_s, others_s = time.process_time(), spent_s()
     assert expected in await cause(checker, text, schema)
     assert time.process_time() - own_s < 0.2
-    assert spent_s() - others_s < 0.5 + 20e-6 * (len(text) + len(json.dumps(schema)))
+    assert spent_s() - others_s < 0.5 + 20e-6 * len(text) + 1e-6 * len(json.dumps(schema))
     assert await cause(checker, "1", {}) is None
 
 

@@ -1,9 +1,11 @@
 """What checking outputs against schemas may cost."""
 
-# A check gets several times the CPU that an ordinary schema needs, for each character of the
-# output and of the schema.
+# A check gets several times the CPU that an ordinary schema needs for an output of that length,
+# which is far less time than a model takes to write it. A step keeps its slot meanwhile, so the
+# schema's own length buys only the time to read it.
 CHECK_S = 0.25
 CHECK_S_PER_CHAR = 20e-6
+CHECK_S_PER_SCHEMA_CHAR = 1e-6
 CHECK_BYTES = 512 << 20
 
 # A tenant's waiting checks go to a process together, so that they do not wait for a turn of the

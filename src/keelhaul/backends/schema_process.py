@@ -10,8 +10,8 @@ import signal
 import sys
 import time
 
+from keelhaul.backends import schema_limits as limits
 from keelhaul.backends import schemas
-from keelhaul.backends.schema_limits import BATCH_S, CHECK_BYTES, CHECK_S, CHECK_S_PER_CHAR
 
 # Each level of a value takes about ten frames, and the usual 8 MiB of stack holds this many.
 _MOST_FRAMES = 8_000
@@ -24,16 +24,16 @@ def main() -> None:
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     _, most = resource.getrlimit(resource.RLIMIT_DATA)
-    if most == resource.RLIM_INFINITY or most > CHECK_BYTES:
-        resource.setrlimit(resource.RLIMIT_DATA, (CHECK_BYTES, most))
+    if most == resource.RLIM_INFINITY or most > limits.CHECK_BYTES:
+        resource.setrlimit(resource.RLIMIT_DATA, (limits.CHECK_BYTES, most))
     sys.setrecursionlimit(_MOST_FRAMES)
     sys.set_int_max_str_digits(0)
     for line in sys.stdin.buffer:
-        ends_at = time.process_time() + BATCH_S
+        ends_at = time.process_time() + limits.BATCH_S
         for text, schema in json.loads(line):
-            signal.setitimer(
-                signal.ITIMER_PROF, CHECK_S + CHECK_S_PER_CHAR * (len(text) + len(schema))
-            )
+            cpu_s = limits.CHECK_S + limits.CHECK_S_PER_CHAR * len(text)
+            cpu_s += limits.CHECK_S_PER_SCHEMA_CHAR * len(schema)
+            signal.setitimer(signal.ITIMER_PROF, cpu_s)
             cause = _cause(text, schema)
             signal.setitimer(signal.ITIMER_PROF, 0)
             print(json.dumps(cause), flush=True)

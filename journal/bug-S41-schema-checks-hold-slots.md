@@ -1,0 +1,20 @@
+# S41: one tenant's slow schema checks held every slot
+
+**Found by** the independent tester of the fixes to routing (a model).
+
+**How it showed.** Sixteen jobs with an exponential schema and a 2 MB description held all 16 slots, and
+another tenant's job timed out after 20 s beside an idle server.
+
+**Cause.** The first fix of S2 gave a check 20 µs for each character of the schema too, so padding bought 40
+s. A step keeps its slot until its output is judged.
+
+**Fix.** A schema's length buys 1 µs a character, which is the time to read it. A slot then comes free within
+about 4 s at the largest body, and goes to the tenant that has had least.
+
+**Test.** `test_a_check_keeps_to_its_budget_off_the_event_loop[padded]` in
+`tests/backends/test_schema_checks.py`.
+
+**Cost.** None for an honest schema of 3 MB, which the test beside it checks.
+
+Freeing the slot when the stream ends would also do, but the slot is what bounds a tenant's waiting checks and
+their memory.
