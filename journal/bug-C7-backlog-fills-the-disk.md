@@ -18,5 +18,4 @@ output against what is left, and has steps wait before the last 2% or 128 MiB go
 **What failed.** Pausing steps whenever a tick found too little room failed 3 of 3 runs on 40 MiB: each resumption let a
 burst through. Charging each output passed 3 of 3.
 
-**What remains.** If another program fills the disk, deletions wait until there is room. Only the leader's disk holds
-steps back.
+**What remains.** If another program fills the disk, deletions wait until there is room.

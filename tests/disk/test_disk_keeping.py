@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import math
 import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -9,9 +10,11 @@ from support.archive_rows import deletion_row, job_row
 from support.disk_faults import flip_bit
 from support.scripted_api import until
 
+from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Page
 from keelhaul.disk import archiver, space
 from keelhaul.disk.thread import DiskThread
+from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.storage.archive import Archive, row_files, writer
 
@@ -153,6 +156,31 @@ async def test_a_commit_that_is_under_way_gives_way_to_an_election(tmp_path, mon
     await until(lambda: replica.archived.called)
     running.cancel()
     await disk_monitor.close()
+
+
+async def test_copied_jobs_wait_for_room_but_a_gap_can_be_closed_without_any(tmp_path):
+    archive = Archive(tmp_path)
+    disk_monitor = archiver.Archiver(archive, Mock(electing=False), pump=list, ask_peers=None)
+    disk_monitor.room_bytes = lambda: 99
+    page = RowRange(0, [job_row(0, 1, size=100)], 1)
+    assert not await disk_monitor.store_copied([page]) and not archive.archived()
+    disk_monitor.room_bytes = lambda: -1
+    assert await disk_monitor.store_copied([RowRange(0, [], 5, after=1)])
+    disk_monitor.room_bytes = lambda: 100
+    assert await disk_monitor.store_copied([page])
+    await disk_monitor.close()
+
+
+def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
+    detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
+    troubles = DiskTroubles(detector)
+    troubles.hear(1, DiskTrouble("", 100), output_bytes=5000)
+    assert troubles.room_of_a_quorum(5000) == math.inf
+    troubles.hear(2, DiskTrouble("", 300), output_bytes=5000)
+    assert [troubles.room_of_a_quorum(total) for total in (5000, 5250)] == [300, 50]
+    assert not troubles.current()
+    detector.waking_s = 10.0
+    assert troubles.room_of_a_quorum(5250) == math.inf
 
 
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):

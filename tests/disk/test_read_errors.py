@@ -153,6 +153,20 @@ def test_a_lone_node_that_is_vouched_for_keeps_its_log_up_to_a_bad_sector(tmp_pa
         assert statuses(machines, "n1", jobs) == {200}
 
 
+def test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards(tmp_path):
+    with worn(tmp_path, ["n1"]) as (machines, disk):
+        jobs = machines.completed("n1", 3)
+        place_of(machines, "n1", jobs["job-2"]["id"])
+        compact_logs(machines, ["n1"])
+        machines.kill("n1")
+        disk.fail_reads(archive_of(machines, "n1") / "catalog.sqlite")
+        machines.start("n1", vouch=True, env=disk.env)
+        assert within(30, lambda: machines.log("n1").count("took over a shard") == 2)
+        assert machines.call("n1", f"/v1/jobs/{jobs['job-0']['id']}")[0] == 503
+        disk.recover()
+        assert statuses(machines, "n1", jobs) == {200}
+
+
 @pytest.mark.parametrize("writes_too", [False, True])
 def test_a_bad_sector_on_the_leader_costs_no_request(tmp_path, writes_too):
     with worn(tmp_path, THREE) as (machines, disk):
@@ -176,7 +190,9 @@ def test_commits_that_fail_again_and_again_take_no_more_room(tmp_path):
     with worn(tmp_path, THREE) as (machines, disk):
         place_of(machines, "n3", machines.completed("n1", 1)["job-0"]["id"])
         disk.fail_syncs(archive_of(machines, "n3") / "catalog.sqlite-wal")
-        machines.completed("n1", 20, "more")
+        # The sound node's file is the measure, so it must have them all.
+        for ended in machines.completed("n1", 20, "more").values():
+            place_of(machines, "n1", ended["id"])
         assert all_logged(machines, ["n3"], "the archive failed")
         rows = {node: archive_of(machines, node) / "rows" / f"{1:012}.rows" for node in THREE}
         assert not within(8, lambda: rows["n3"].stat().st_size > 2 * rows["n1"].stat().st_size)

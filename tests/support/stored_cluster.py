@@ -145,8 +145,7 @@ def _check_node(api, told, is_refilled):
         assert call(f"{api}/jobs?tag=%C3%A9&limit=1000")["jobs"] == told["tagged"] != []
         (row,) = call(f"{api}/report?by=tenant&since_s=1e9")["rows"]
         # A node that copied its archive from the others never saw the deleted jobs.
-        deleted = len(told["deleted"])
-        assert row["ended"] - len(listed) in range(0 if is_refilled else deleted, deleted + 1)
+        assert row["ended"] == len(listed) + (0 if is_refilled else len(told["deleted"]))
         assert row["correct"] == sum(job["correct"] is True for job in told["ended"])
 
 

@@ -20,7 +20,7 @@ from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import Remains, open_remains
 from keelhaul.storage.errors import Damaged, StalePage, is_damage
-from keelhaul.storage.files import copies_set_aside, set_aside, sync
+from keelhaul.storage.files import can_be_read, copies_set_aside, set_aside, sync
 
 _log = logging.getLogger(__name__)
 _ROUND_S = 1.0
@@ -101,9 +101,14 @@ class Salvage:
                     break
 
 
-def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:
-    """Closes the gap `run` for a lone node, with any rows in it that can still be read."""
+def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange) -> None:
+    """Fills a lone node's gap with the rows that can still be read, and gives up the others.
+
+    If the disk refuses to read something, those stay missing instead, since that may pass.
+    """
+    is_final = True
     for source in copies_set_aside(folder)[:1]:
+        is_final = can_be_read([*source.glob("catalog*"), *source.glob("rows/*")])
         with ExitStack() as opened:
             try:
                 remains = opened.enter_context(open_remains(source, checked=False))
@@ -112,10 +117,12 @@ def keep_what_is_left(folder: Path, archive: Archive, run: RowRange) -> None:
                     break
                 raise
             # If one cannot be stored, as for lack of room, the gap stays for the next try.
-            for part in remains.all_that_is_left(run.shard, run.after, run.through):
-                archive.store([part._replace(term=run.term)])
-    archive.store([run])
-    _log.warning("gave up the ended jobs that cannot be read", extra={"shard": run.shard})
+            parts = remains.all_that_is_left if is_final else remains.readable
+            for part in parts(gap.shard, gap.after, gap.through):
+                archive.store([part._replace(term=gap.term)])
+    archive.store([gap if is_final else gap._replace(after=gap.through)])
+    if is_final:
+        _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
 
 
 def put_back(source: Path, folder: Path) -> None:

@@ -50,7 +50,10 @@ class DiskSpace:
         return self.room_bytes - logged_since < _COPIES_TO_COME * live
 
     def room_for_outputs(self, unarchived_bytes: Callable[[], int]) -> float:
-        """How many more bytes of them leave what it takes to delete and expire jobs."""
+        return self.spare_bytes(unarchived_bytes) / (1 + _COPIES_TO_COME)
+
+    def spare_bytes(self, unarchived_bytes: Callable[[], int]) -> float:
+        """What is free beyond what it takes to delete and expire jobs, and so make room."""
         if not self.low and self.room_bytes > _RESERVE_BYTES:
             return math.inf
         try:
@@ -59,8 +62,7 @@ class DiskSpace:
             return math.inf
         # A checkpoint holds both kinds of job, and the archive will hold the second.
         needed = self._live_bytes() + _COPIES_TO_COME * unarchived_bytes()
-        spare = usage.free - needed - min(_LAST_BYTES, _LAST_SHARE * usage.total)
-        return spare / (1 + _COPIES_TO_COME)
+        return usage.free - needed - min(_LAST_BYTES, _LAST_SHARE * usage.total)
 
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""

@@ -1,5 +1,7 @@
 """What the other nodes say is wrong with their disks."""
 
+import math
+
 import msgspec
 
 from keelhaul.consensus.failure_detector import FailureDetector
@@ -8,29 +10,43 @@ _NEWS_LASTS_S = 3.0
 
 
 class DiskTrouble(msgspec.Struct, array_like=True, tag=30):
-    """Repeated every second while it lasts. An empty cause ends it."""
+    """Repeated every second while it lasts. One with neither field ends it."""
 
-    cause: str
+    cause: str = ""
+    # For outputs, if the disk is small or full enough to have a limit.
+    room_bytes: float = math.inf
 
 
 class DiskTroubles:
     def __init__(self, detector: FailureDetector) -> None:
         self._detector = detector
         self._heard: dict[int, tuple[float, str]] = {}
-        self._said = ""
+        # By node: the total of outputs at which its room will be used up.
+        self._output_limits: dict[int, float] = {}
+        self._said = DiskTrouble()
 
     @property
     def are_too_many(self) -> bool:
         membership = self._detector.membership
         return not membership.is_quorum(membership.members.keys() - self.current().keys())
 
-    def news(self, own: str) -> DiskTrouble | None:
+    def news(self, own: DiskTrouble) -> DiskTrouble | None:
         """What to tell the others now, if anything."""
         before, self._said = self._said, own
-        return DiskTrouble(own) if own or before else None
+        return None if own == before == DiskTrouble() else own
 
-    def hear(self, node: int, trouble: DiskTrouble) -> None:
+    def hear(self, node: int, trouble: DiskTrouble, output_bytes: int) -> None:
+        """`output_bytes` is the total that this node has proposed so far."""
         self._heard[node] = self._detector.waking_s, trouble.cause
+        self._output_limits[node] = output_bytes + trouble.room_bytes
+
+    def room_of_a_quorum(self, output_bytes: int) -> float:
+        """How many more bytes of outputs enough of the disks can take."""
+        membership, since = self._detector.membership, self._detector.waking_s - _NEWS_LASTS_S
+        limits = {n: self._output_limits[n] for n, (at, _) in self._heard.items() if at > since}
+        if min(limits.values(), default=math.inf) == math.inf:
+            return math.inf
+        return membership.reached_by_quorum(limits, math.inf) - output_bytes
 
     def current(self) -> dict[int, str]:
         since = self._detector.waking_s - _NEWS_LASTS_S

@@ -37,6 +37,7 @@ class Handout:
         self.offers: dict[LiveJob, float] = {}
         # The disk's room for outputs, and the size of the last one that did not fit.
         self.room_bytes, self._lacking_bytes = math.inf, 0
+        self.output_bytes = 0
         self._replica = replica
         # A heap, with the job that is due first on top. An entry is stale if its job no longer
         # needs an executor.
@@ -109,6 +110,7 @@ class Handout:
         """If there is none for an output, no job is handed out until there is."""
         fits = size <= self.room_bytes
         self.room_bytes -= size * fits
+        self.output_bytes += size * fits
         self._lacking_bytes = 0 if fits else size
         return fits
 

@@ -4,7 +4,7 @@ import fcntl
 import os
 import shutil
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count, pairwise
 from pathlib import Path
@@ -116,6 +116,19 @@ def copies_set_aside(path: Path) -> list[Path]:
     """Newest first."""
     copies = path.parent.glob(f"{path.name}.damaged-*")
     return sorted(copies, key=lambda copy: (len(copy.name), copy.name))
+
+
+def can_be_read(paths: Iterable[Path]) -> bool:
+    """Whether the disk gives every byte of these files, right or wrong."""
+    try:
+        for path in paths:
+            with path.open("rb") as file:
+                os.fsync(file.fileno())
+                while file.read(1 << 20):
+                    pass
+    except OSError:
+        return False
+    return True
 
 
 def remove(path: Path) -> None:
