@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import socket
 
 import pytest
 from support.scripted_api import JOB, until
@@ -153,3 +154,13 @@ async def test_a_bug_in_mid_stream_does_not_look_like_its_end(api):
     api.service.commit_step(job_id)
     replies = await reading
     assert statuses(replies) == [200] and not replies.endswith(b"\r\n0\r\n\r\n")
+
+
+async def test_a_body_that_comes_with_its_callers_hang_up_changes_nothing(api):
+    body = json.dumps(JOB).encode()
+    with socket.create_connection(("127.0.0.1", api.port)) as caller:
+        caller.sendall(b"POST /v1/jobs HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(body))
+        await api.submit()
+        caller.sendall(body)
+    await api.submit()
+    assert len(api.service.jobs) == 2
