@@ -173,6 +173,7 @@ async def test_copied_jobs_wait_for_room_but_a_gap_can_be_closed_without_any(tmp
 
 def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
     detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
+    detector.me, detector.in_reach = 0, lambda: {1, 2}
     troubles = DiskTroubles(detector)
     troubles.hear(1, DiskTrouble("", 100), output_bytes=5000)
     assert troubles.room_of_a_quorum(5000) == math.inf
@@ -181,6 +182,16 @@ def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
     assert not troubles.current()
     detector.waking_s = 10.0
     assert troubles.room_of_a_quorum(5250) == math.inf
+
+
+def test_a_dead_nodes_disk_does_not_stand_in_for_a_nearly_full_one():
+    detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
+    detector.me, detector.in_reach = 0, lambda: {1, 2}
+    troubles = DiskTroubles(detector)
+    troubles.hear(1, DiskTrouble("Nearly full.", 100), output_bytes=0)
+    assert (troubles.are_too_many, troubles.room_of_a_quorum(0)) == (False, math.inf)
+    detector.in_reach = lambda: {1}
+    assert (troubles.are_too_many, troubles.room_of_a_quorum(0)) == (True, 100)
 
 
 async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):

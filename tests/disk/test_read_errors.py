@@ -167,6 +167,16 @@ def test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards(tmp_pat
         assert statuses(machines, "n1", jobs) == {200}
 
 
+def test_a_failed_sync_at_a_start_is_no_reason_to_set_an_archive_aside(tmp_path):
+    with worn(tmp_path, ["n1"]) as (machines, disk):
+        place_of(machines, "n1", machines.completed("n1", 1)["job-0"]["id"])
+        machines.stop("n1")
+        disk.fail_syncs(archive_of(machines, "n1") / "catalog.sqlite-wal")
+        machines.start("n1", vouch=True, env=disk.env)
+        assert within(30, lambda: not machines.alive("n1"))
+        assert "--vouch" not in machines.log("n1") and not list(tmp_path.rglob("*.damaged-*"))
+
+
 @pytest.mark.parametrize("writes_too", [False, True])
 def test_a_bad_sector_on_the_leader_costs_no_request(tmp_path, writes_too):
     with worn(tmp_path, THREE) as (machines, disk):

@@ -73,6 +73,16 @@ def test_a_lone_node_keeps_every_row_if_the_damaged_page_holds_none(folder, tabl
         assert (all_rows(archive, 0), archive.archived()) == (ROWS, {0: Coverage(25)})
 
 
+def test_a_lone_node_looks_past_newer_copies_that_are_empty_or_half_made(folder):
+    Archive(folder).close()
+    set_aside(folder)
+    folder.mkdir()
+    set_aside(folder)
+    with closing(Archive(folder)) as archive:
+        keep_what_is_left(folder, archive, RowRange(0, [], 25))
+        assert (all_rows(archive, 0), archive.archived()) == (ROWS, {0: Coverage(25)})
+
+
 @pytest.mark.parametrize(("kept_through", "taken"), [(20, ROWS[2:]), (19, [])])
 async def test_nothing_is_taken_from_a_history_that_a_restore_gave_up(folder, kept_through, taken):
     fork = Fork(7 << 32, kept_through + 1, (5, kept_through))

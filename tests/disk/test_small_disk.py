@@ -151,3 +151,18 @@ def test_a_job_can_be_deleted_from_a_disk_that_another_program_has_filled(tmp_pa
         fill(disk / "filler")
         for job in jobs.values():
             assert machines.call("n1", f"/v1/jobs/{job['id']}", method="DELETE")[0] == 204
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="a follower stores entries to its last byte, and then can save no state")
+def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(tmp_path):
+    with small_disk(tmp_path, 30) as (machines, start, _):
+        machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
+        start()
+        machines.wait_ready("n1", "n2", "n3")
+        for _ in range(200):
+            job_id = machines.submit("n3", os.urandom(200_000).hex())
+            machines.call("n3", f"/v1/jobs/{job_id}?wait=10")
+        machines.kill("n2")
+        machines.start("n2")
+        machines.wait_ready("n2", timeout_s=30)

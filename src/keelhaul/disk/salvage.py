@@ -107,19 +107,26 @@ def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange) -> None:
     If the disk refuses to read something, those stay missing instead, since that may pass.
     """
     is_final = True
-    for source in copies_set_aside(folder)[:1]:
-        is_final = can_be_read([*source.glob("catalog*"), *source.glob("rows/*")])
+    # A start that failed may have set a newer, empty one aside.
+    for source in sorted(copies_set_aside(folder), key=_size, reverse=True):
+        is_readable = can_be_read([*source.glob("catalog*"), *source.glob("rows/*")])
+        is_final &= is_readable
         with ExitStack() as opened:
             try:
                 remains = opened.enter_context(open_remains(source, checked=False))
             except (OSError, Damaged) as error:
                 if is_damage(error):
-                    break
+                    continue
                 raise
+            held = Coverage(gap.through)
+            with suppress(Damaged):
+                held = remains.archived().get(gap.shard, Coverage())
+            own = archive.archived().get(gap.shard, Coverage()).plus(gap.through, gap.through)
+            parts = remains.all_that_is_left if is_readable else remains.readable
             # If one cannot be stored, as for lack of room, the gap stays for the next try.
-            parts = remains.all_that_is_left if is_final else remains.readable
-            for part in parts(gap.shard, gap.after, gap.through):
-                archive.store([part._replace(term=gap.term)])
+            for after, through in _overlaps(own, held):
+                for part in parts(gap.shard, after, through):
+                    archive.store([part._replace(term=gap.term)])
     archive.store([gap if is_final else gap._replace(after=gap.through)])
     if is_final:
         _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})

@@ -27,8 +27,13 @@ class DiskTroubles:
 
     @property
     def are_too_many(self) -> bool:
-        membership = self._detector.membership
-        return not membership.is_quorum(membership.members.keys() - self.current().keys())
+        """Whether a node in trouble is needed for a majority, counting only those in reach."""
+        troubled = self.current().keys()
+        return bool(troubled) and not self._detector.membership.is_quorum(self._present - troubled)
+
+    @property
+    def _present(self) -> set[int]:
+        return {self._detector.me, *self._detector.in_reach()}
 
     def news(self, own: DiskTrouble) -> DiskTrouble | None:
         """What to tell the others now, if anything."""
@@ -46,7 +51,8 @@ class DiskTroubles:
         limits = {n: self._output_limits[n] for n, (at, _) in self._heard.items() if at > since}
         if min(limits.values(), default=math.inf) == math.inf:
             return math.inf
-        return membership.reached_by_quorum(limits, math.inf) - output_bytes
+        limits = {node: limits.get(node, math.inf) for node in self._present}
+        return membership.reached_by_quorum(limits, -math.inf) - output_bytes
 
     def current(self) -> dict[int, str]:
         since = self._detector.waking_s - _NEWS_LASTS_S

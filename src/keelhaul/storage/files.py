@@ -123,7 +123,6 @@ def can_be_read(paths: Iterable[Path]) -> bool:
     try:
         for path in paths:
             with path.open("rb") as file:
-                os.fsync(file.fileno())
                 while file.read(1 << 20):
                     pass
     except OSError:
