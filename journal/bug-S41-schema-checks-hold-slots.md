@@ -18,3 +18,10 @@ about 4 s at the largest body, and goes to the tenant that has had least.
 
 Freeing the slot when the stream ends would also do, but the slot is what bounds a tenant's waiting checks and
 their memory.
+
+**The router's half.** Slots then came free, but the other tenant's job still timed out. The failures had marked
+the only server as failing, and each freed slot went at once to the same tenant's retry, as a test of the server.
+Such a slot now goes first to a waiting step whose tenant has not failed there, and may stand idle for a tick
+until that step takes it. `test_one_tenants_slow_failures_do_not_keep_a_failing_server_from_another` in
+`tests/routing/attempts/test_stranded_steps.py` shows it, and so does the last test in
+`tests/operations/test_jobs_beside_trouble.py`.

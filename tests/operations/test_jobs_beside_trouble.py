@@ -145,3 +145,22 @@ async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off
         # A submission's way to the leader is allowed half a second.
         await asyncio.sleep(cut_off_at + 10.5 - time.monotonic())
         assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == []
+
+
+def test_one_tenants_slow_schema_checks_do_not_keep_a_server_from_another(tmp_path):
+    schema = {"type": "object"}
+    for _ in range(26):
+        schema = {"allOf": [schema], "unevaluatedProperties": True}
+    schema["description"] = "Some words. " * 166_000
+    form = {"type": "json_schema", "json_schema": {"name": "slow", "schema": schema}}
+    slow = {"input": "Go.", "steps": [{"response_format": form}], "tenant": "acme"}
+
+    def answer(_):
+        return [HEAD, 0.05, framed(delta('{"answer": 0}') + finish() + DONE) + END]
+
+    models = {"only": {"slots": 16, "context_tokens": 1_000_000}}
+    with machines_in(tmp_path, 1, answer=answer, models=models) as m:
+        for _ in range(16):
+            assert within(30, lambda: m.call("n1", "/v1/jobs", slow)[0] == 202)
+        assert within(10, lambda: len(chats(m.servers["only"])) >= 16)
+        m.completed("n1", 1, tenant="birch", timeout_s=12)

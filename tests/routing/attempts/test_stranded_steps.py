@@ -180,3 +180,25 @@ def test_a_full_models_wait_follows_the_requests_that_fill_it():
     hints = [pool.submit(step=hint, deadline_s=8) for _ in range(3)]
     pool.run(8)
     assert set(hints) <= set(pool.completed)
+
+
+@pytest.mark.parametrize("bad_jobs", [4, 30])
+def test_one_tenants_slow_failures_do_not_keep_a_failing_server_from_another(bad_jobs):
+    def run(seconds):
+        for _ in range(seconds // 2):
+            pool.run(2)
+            if slow := [each for each in server.streams if each.task.request.input == "bad"]:
+                del server.streams[slow[0]]
+                pool.router.failed(pool.now, slow[0], Failure(Fault.UNUSABLE, "took too long"))
+                pool.perform()
+
+    pool = one_model(1)
+    server = pool.servers["only-0"]
+    pool.length = lambda attempt: 8000 if attempt.task.request.input == "bad" else 5
+    for _ in range(bad_jobs):
+        pool.submit(text="bad", tenant="acme")
+    run(6)
+    assert states(pool) == ["failing"] and len(server.streams) == 4
+    task = pool.submit(tenant="birch")
+    run(4)
+    assert task in pool.completed

@@ -171,6 +171,8 @@ class Dispatcher:
         if ticket is not None:
             ticket.step = None
             if ticket.choice is None:
+                if self.canaries.next_up:
+                    self.canaries.withdraw(step)
                 self._state.stranded.pop(step, None)
                 self._state.backlog.unpark(step.job)
                 self._state.shared_queue.leave(step)
@@ -258,6 +260,8 @@ class Dispatcher:
 
     def _retry_stranded(self, now: float) -> None:
         stranded, misses = self._state.stranded, 0
+        for step in dict.fromkeys(self.canaries.next_up.values()):
+            self._reroute(now, step)
         for step in list(itertools.islice(stranded, REROUTED_PER_TICK)):
             # One that is still stranded goes to the back.
             self._reroute(now, step)

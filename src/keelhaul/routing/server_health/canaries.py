@@ -14,6 +14,12 @@ class Canaries:
     def __init__(self) -> None:
         # The servers that are out of service and may be tried, as the watch last saw them.
         self.servers: dict[Server, None] = {}
+        # For a full server that is failing: a step whose tenant it has not failed, which goes next.
+        self.next_up: dict[Server, Step] = {}
+
+    def withdraw(self, step: Step) -> None:
+        for server in [server for server, waiting in self.next_up.items() if waiting is step]:
+            del self.next_up[server]
 
     def take(
         self, now: float, step: Step, allowed: Collection[ModelState], choice: Choice | None
@@ -31,13 +37,21 @@ class Canaries:
         else:
             return None
         for server in servers:
-            if server.is_resting or not server.has_free_slot or not server.may_host(now, step):
+            if server.is_resting or not server.may_host(now, step):
+                continue
+            has_failed_tenant = step.job.tenant in server.breaker.strikes
+            if not server.has_free_slot:
+                if choice is None and server.down_at is None and not has_failed_tenant:
+                    self.next_up.setdefault(server, step)
+                continue
+            if has_failed_tenant and server in self.next_up:
                 continue
             if now >= server.breaker.canary_at and not server.healthy:
                 server.breaker.canary_at = math.inf
-                return server
-            if server.down_at is None and _may_try_early(now, step, server, choice):
-                return server
+            elif server.down_at is not None or not _may_try_early(now, step, server, choice):
+                continue
+            self.withdraw(step)
+            return server
         return None
 
 
