@@ -1,0 +1,16 @@
+# What the fixes of 0.5.0 cost
+
+`keelhaul bench cluster today --warmup 35 --measure 15 --drain 20`, on a 32-core AMD EPYC virtual machine that ran nothing else. The two
+versions took turns, three runs each. Every ended job was verified, and none was refused or failed. No run had an election.
+
+| | `ecd6cc0` | `e749bb3` |
+| --- | --- | --- |
+| CPU a step, ms | 3.18, 2.67, 2.80 | 2.98, 2.96, 3.07 |
+| Acknowledgement p50, ms | 21.1, 16.2, 17.2 | 18.6, 18.6, 18.5 |
+| Acknowledgement p99, ms | 68, 34, 41 | 41, 49, 41 |
+| Free-slot gap p99, ms | 75, 37, 45 | 47, 53, 46 |
+| Largest node, MiB | 220, 217, 218 | 229, 235, 225 |
+
+The first run of `ecd6cc0` waited 33 s in all for the host's cores, and the others under 2 s. At the medians a step takes 6% more CPU,
+which is inside the old version's range; against its two undisturbed runs it is about 10%. The runs are too short to count misses,
+and fail-over time was not measured.
