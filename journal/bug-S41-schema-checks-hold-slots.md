@@ -25,3 +25,6 @@ Such a slot now goes first to a waiting step whose tenant has not failed there, 
 until that step takes it. `test_one_tenants_slow_failures_do_not_keep_a_failing_server_from_another` in
 `tests/routing/attempts/test_stranded_steps.py` shows it, and so does the last test in
 `tests/operations/test_jobs_beside_trouble.py`.
+
+An output of 900 KB still buys its check 18 s, and the finder's test of that still fails. That allowance is the documented one,
+and a real model holds the slot far longer to write such an output, so it was left.
