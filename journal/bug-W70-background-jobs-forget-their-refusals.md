@@ -12,5 +12,4 @@ the rest there.
 **Test.** `test_a_job_that_only_a_busy_model_can_do_keeps_its_attempts_for_it` in
 `tests/leader/test_background_queue.py`.
 
-**Cost.** Such jobs stay with their executor, and enough of them keep other background jobs out until their model
-has room.
+**Cost.** Such jobs stay with their executor (see J23).

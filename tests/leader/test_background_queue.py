@@ -170,3 +170,20 @@ def test_a_job_that_only_a_busy_model_can_do_keeps_its_attempts_for_it(partition
         for attempt in executor.attempts:
             attempt.last_heard_at = partition.now
     assert statuses(partition, jobs) == {"accepted"}
+
+
+def test_jobs_that_wait_after_a_refusal_do_not_keep_others_from_the_server(partition):
+    def run(seconds):
+        for _ in range(10 * seconds):
+            partition.run(0.1)
+            for attempt in [each for each in executor.attempts if each.task.tenant == "batch"]:
+                executor.failed(partition.now, attempt, said[attempt.model])
+
+    too_long = Failure(Fault.CONTEXT, "long", 400, context_tokens=100, prompt_tokens=5000)
+    said = {"m0": too_long, "m1": Failure(Fault.OVERLOADED, "HTTP 503", 503)}
+    executor = partition.add_executor()
+    submit(partition, 200)
+    run(10)
+    submit(partition, tenant="other")
+    run(15)
+    assert "other" in [attempt.task.tenant for attempt in executor.attempts]

@@ -1,6 +1,7 @@
 """Jobs that can run do so, whatever has happened to other jobs, models and machines."""
 
 import asyncio
+import json
 import threading
 import time
 
@@ -147,16 +148,31 @@ async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off
         assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == []
 
 
-def test_one_tenants_slow_schema_checks_do_not_keep_a_server_from_another(tmp_path):
+@pytest.mark.parametrize(
+    ("padding", "words"),
+    [
+        (166_000, 1),
+        pytest.param(
+            0,
+            145_000,
+            marks=pytest.mark.xfail(reason="A step keeps its slot while its output is checked."),
+        ),
+    ],
+)
+def test_one_tenants_slow_schema_checks_do_not_keep_a_server_from_another(tmp_path, padding, words):
     schema = {"type": "object"}
     for _ in range(26):
         schema = {"allOf": [schema], "unevaluatedProperties": True}
-    schema["description"] = "Some words. " * 166_000
+    schema["description"] = "Some words. " * padding
     form = {"type": "json_schema", "json_schema": {"name": "slow", "schema": schema}}
-    slow = {"input": "Go.", "steps": [{"response_format": form}], "tenant": "acme"}
+    step = {"response_format": form, "max_tokens": 500_000}
+    slow = {"input": "Long.", "steps": [step], "tenant": "acme"}
 
-    def answer(_):
-        return [HEAD, 0.05, framed(delta('{"answer": 0}') + finish() + DONE) + END]
+    def answer(body):
+        count = words if "Long." in str(body["messages"]) else 1
+        text = json.dumps({"answer": " ".join(map(str, range(count)))})
+        pieces = [framed(delta(text[at : at + 8000])) for at in range(0, len(text), 8000)]
+        return [HEAD, 0.05, *pieces, framed(finish() + DONE) + END]
 
     models = {"only": {"slots": 16, "context_tokens": 1_000_000}}
     with machines_in(tmp_path, 1, answer=answer, models=models) as m:
@@ -164,3 +180,12 @@ def test_one_tenants_slow_schema_checks_do_not_keep_a_server_from_another(tmp_pa
             assert within(30, lambda: m.call("n1", "/v1/jobs", slow)[0] == 202)
         assert within(10, lambda: len(chats(m.servers["only"])) >= 16)
         m.completed("n1", 1, tenant="birch", timeout_s=12)
+
+
+def test_a_normal_job_takes_a_slot_that_another_partitions_background_job_fills(tmp_path):
+    options = {"models": {"only": {"slots": 2}}, "cluster": Cluster(workers=1, partitions=4)}
+    with machines_in(tmp_path, 1, **options) as m:
+        for _ in range(16):
+            m.submit("n1", "Take 60 s.", priority="background")
+        assert within(10, lambda: len(chats(m.servers["only"])) >= 2)
+        m.completed("n1", 6, timeout_s=15)

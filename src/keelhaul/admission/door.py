@@ -37,6 +37,7 @@ def likeness(request: JobRequest) -> Hashable:
     most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
     own_chars = (len(step.prompt or step.instruction) + len(step.system) for step in request.steps)
     chars = request.input_chars + max(own_chars, default=0)
+    chars += sum(len(step.output or "") for step in request.steps)
     sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps)
     trial = request.trial and request.trial.name
     has_deadline = request.deadline_s is not None

@@ -12,6 +12,7 @@ _JOBS_A_REQUEST = 1.5
 _SPARE_JOBS = 32
 _STUCK_S = 3.0
 _MOST_GIVEN_BACK = 1000
+_MOST_KEPT = 5000
 
 
 def window(room: BackgroundRoom) -> int:
@@ -27,20 +28,24 @@ class SurplusJobs:
 
     def __init__(self) -> None:
         self._flowing_at = -math.inf
+        # Waiting jobs that cannot be given back. They are held beside the window, not in it.
+        self.kept = 0
 
     def find(
         self, now: float, room: BackgroundRoom, runs: Collection[RunningJob], down: Collection[str]
     ) -> list[RunningJob]:
         """Call about once a second, with the servers that take no work."""
-        held = [run for run in runs if run.is_background]
-        if room.free <= room.running / 4 or len(held) < window(room) - _SPARE_JOBS / 2:
-            self._flowing_at = now
+        held, out = [run for run in runs if run.is_background], set(down)
+        movable = [run for run in held if run.may_move(now)]
         # Only this router knows which servers a step has failed on. Asking a working one again
         # would spend its attempts.
-        out = set(down)
-        waiting = [run for run in held if run.may_move(now) and run.failed_on <= out]
+        waiting = [run for run in movable if run.failed_on <= out]
+        self.kept = min(len(movable) - len(waiting), _MOST_KEPT)
+        count = len(held) - self.kept
+        if room.free <= room.running / 4 or count < window(room) - _SPARE_JOBS / 2:
+            self._flowing_at = now
         if now - self._flowing_at >= _STUCK_S:
             self._flowing_at = now
             return waiting[:_MOST_GIVEN_BACK]
-        excess = min(len(held) - 2 * window(room), _MOST_GIVEN_BACK)
+        excess = min(count - 2 * window(room), _MOST_GIVEN_BACK)
         return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))

@@ -11,22 +11,32 @@ from keelhaul.config.schema import Model
 from keelhaul.leader.slots import is_scarce
 from keelhaul.routing.interface import Attempt
 
+_Call = Callable[[], object]
+
 
 class SharedSlots:
     def __init__(self, partitions: int) -> None:
         self._partitions = partitions
-        # By server.
-        self._running = defaultdict[str, set[Attempt]](set)
-        self._waiting = defaultdict[str, dict[Attempt, Callable[[], object]]](dict)
+        # By server. A request that runs has the call that preempts it, until that has been made.
+        self._running = defaultdict[str, dict[Attempt, _Call | None]](dict)
+        self._waiting = defaultdict[str, dict[Attempt, tuple[_Call, _Call]]](dict)
 
-    def enter(self, attempt: Attempt, model: Model, start: Callable[[], object]) -> bool:
-        """True if the request may start now. Otherwise `start` is called when it may."""
+    def enter(self, attempt: Attempt, model: Model, start: _Call, preempt: _Call) -> bool:
+        """True if the request may start now. Otherwise `start` is called when it may.
+
+        `preempt` is called if it is a background job's, and a normal one needs its slot.
+        """
         if self._partitions == 1 or not is_scarce(model, self._partitions):
             return True
-        if len(self._running[attempt.server]) < model.slots:
-            self._running[attempt.server].add(attempt)
+        if len(running := self._running[attempt.server]) < model.slots:
+            running[attempt] = preempt
             return True
-        self._waiting[attempt.server][attempt] = start
+        self._waiting[attempt.server][attempt] = start, preempt
+        for other in () if attempt.task.is_background else reversed(running):
+            if other.task.is_background and (give_way := running[other]) is not None:
+                running[other] = None
+                give_way()
+                break
         return False
 
     def leave(self, attempt: Attempt) -> None:
@@ -36,9 +46,10 @@ class SharedSlots:
         waiting = self._waiting[attempt.server]
         waiting.pop(attempt, None)
         if attempt in running:
-            running.remove(attempt)
+            del running[attempt]
             if waiting:
-                running.add(first := next(iter(waiting)))
-                waiting.pop(first)()
+                first = min(waiting, key=lambda each: each.task.is_background)
+                start, running[first] = waiting.pop(first)
+                start()
             elif not running:
                 del self._running[attempt.server], self._waiting[attempt.server]

@@ -249,6 +249,9 @@ class Router(Protocol):
     def vacate(self, now: float) -> None:
         """Preempt the background requests on slots that have gone to another router."""
 
+    def preempt(self, now: float, attempt: Attempt) -> None:
+        """Close this request if it is a background job's, whose step then starts again later."""
+
     def weigh(self, weights: Mapping[str, float]) -> None:
         """Set the tenants' shares of slot time. One that is not named has a weight of 1."""
 

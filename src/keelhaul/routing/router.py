@@ -78,6 +78,9 @@ class PolicyRouter:
     def vacate(self, now: float) -> None:
         pass
 
+    def preempt(self, now: float, attempt: Attempt) -> None:
+        pass
+
     def weigh(self, weights: Mapping[str, float]) -> None:
         self.state.backlog.tenants.weigh(weights)
 

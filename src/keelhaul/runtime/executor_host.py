@@ -150,7 +150,8 @@ class ExecutorHost:
         if isinstance(request, Send):
             attempt = request.attempt
             start = partial(self._loop.call_later, _TURN_S, self._start_held_back, attempt)
-            if self._shared_slots.enter(attempt, self._models[attempt.model], start):
+            preempt = partial(self._loop.call_soon, self._preempt, attempt)
+            if self._shared_slots.enter(attempt, self._models[attempt.model], start, preempt):
                 self._start(now, attempt)
             else:
                 self._held_back[attempt] = False
@@ -176,6 +177,10 @@ class ExecutorHost:
         except Exception as error:
             self._shared_slots.leave(attempt)
             self.core.raised(now, attempt, error)
+
+    def _preempt(self, attempt: Attempt) -> None:
+        self.core.router.preempt(self._now(), attempt)
+        self._pump()
 
     def _start_held_back(self, attempt: Attempt) -> None:
         if self._is_running and (is_followed := self._held_back.pop(attempt, None)) is not None:

@@ -245,3 +245,18 @@ def test_jobs_that_would_time_out_in_the_queue_are_refused(timeout_s):
     pool.run(60)
     late = [task for task in pool.completed if pool.ended_at[task] - task.accepted_at > timeout_s]
     assert len(late) < 0.1 * len(pool.refusals)
+
+
+def test_a_clients_long_output_confines_the_steps_after_it():
+    pool = ScriptedPool(models(1, 4, contexts=(4096, 32_768)))
+    large = StepRequest(min_model="large")
+    pool.run(8, 2, step=large)
+    for number in range(100):
+        queued = Task(f"queued_{number}", JobRequest("Go.", (large,), deadline_s=3), pool.now)
+        pool.router.advance(pool.now, queued)
+
+    def refusal(output):
+        request = JobRequest("Go.", (StepRequest(output=output), StepRequest()), deadline_s=4)
+        return pool.router.admit(pool.now, Task("job", request, pool.now))
+
+    assert refusal("short") is None and refusal("line of code; " * 4000) is not None

@@ -107,8 +107,10 @@ class BackgroundRouter(PolicyRouter):
         closing = sum([server.closing for server in model.servers])
         return closing + self._preempt_some(now, model, steps - closing)
 
-    def preempt(self, now: float, run: Run) -> None:
+    def preempt(self, now: float, attempt: Attempt) -> None:
         """The step starts again later, as if this attempt had never been made."""
+        if not isinstance(run := attempt, Run) or not run.live:
+            return
         if (step := run.step).original is not None:
             self._dispatcher.sides.close(now, run)
             return
@@ -198,6 +200,10 @@ class PriorityRouter(PolicyRouter):
     def vacate(self, now: float) -> None:
         if self._background is not None:
             self._background.vacate(now)
+
+    def preempt(self, now: float, attempt: Attempt) -> None:
+        if self._background is not None and attempt.task.is_background:
+            self._background.preempt(now, attempt)
 
     def admit(self, now: float, task: Task) -> Refusal | None:
         return None if task.is_background else super().admit(now, task)

@@ -70,7 +70,7 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
             confined = list(eligible.wanted(now, step, models))
             if asked.is_restricted or len(confined) < len(models):
                 wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
-        written += int(CHARS_PER_TOKEN * tokens)
+        written += int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
     return wait_s
 
 
