@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import mmap
 import weakref
 
 import pytest
@@ -10,6 +11,14 @@ from keelhaul.eventloop import garbage
 class Cycle:
     def __init__(self):
         self.itself = self
+
+
+def new_pages(mib):
+    """Bytes could take memory that earlier tests freed, and the process would then not grow."""
+    pages = mmap.mmap(-1, mib << 20, mmap.MAP_PRIVATE)
+    for offset in range(0, len(pages), mmap.PAGESIZE):
+        pages[offset] = 1
+    return pages
 
 
 @pytest.fixture
@@ -52,13 +61,13 @@ async def test_a_full_scan_follows_growth_that_waiters_do_not_explain(collecting
 async def test_an_earlier_peak_does_not_put_off_the_next_full_scan(collecting, monkeypatch):
     monkeypatch.setattr(garbage, "_GROWTH_KIB", 32 << 10)
     # Each round stays below this peak.
-    assert b"x" * (128 << 20)
+    new_pages(128).close()
     await asyncio.sleep(0.2)
     for _ in range(3):
         cycle = Cycle()
         gone = weakref.ref(cycle)
         await asyncio.sleep(0.2)
-        cycle.text = b"x" * (64 << 20)
+        cycle.text = new_pages(64)
         del cycle
         async with asyncio.timeout(20):
             while gone() is not None:
