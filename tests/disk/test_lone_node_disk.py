@@ -12,6 +12,7 @@ from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.membership.identity import DISK_FORMAT, CannotStart, Identity
+from keelhaul.storage.files import set_aside
 
 ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
 LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}
@@ -40,6 +41,11 @@ def folder(tmp_path):
     disk.log.close()
     assert live_jobs(tmp_path) == LIVE
     return tmp_path
+
+
+def test_it_needs_no_vouch_if_a_sound_copy_that_was_set_aside_has_what_is_missing(folder):
+    set_aside(folder / "archive")
+    assert live_jobs(folder) == LIVE
 
 
 @pytest.mark.parametrize("loss", ["missing", "damaged"])

@@ -105,18 +105,19 @@ def test_outputs_leave_room_to_delete_expire_and_restart(tmp_path):
 
 
 def test_a_vouched_node_with_no_room_to_copy_its_damaged_archive_gives_up_no_job(tmp_path):
-    with small_disk(tmp_path, 60) as (machines, start, disk):
+    with small_disk(tmp_path, 120) as (machines, start, disk):
         start()
         machines.wait_ready("n1")
         ids = [machines.submit("n1", os.urandom(200_000).hex()) for _ in range(40)]
-        assert within(30, lambda: not unfinished(machines))
-        first_segment = disk / "data" / "worker-0" / "log" / f"{1:012}.segment"
-        # With the disk nearly full, the log lets go of the jobs that are archived.
-        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (8 << 20)))
-        assert within(60, lambda: files_holding(disk, ids[-1]) and not first_segment.exists())
+        assert within(60, lambda: all(files_holding(disk, job_id) for job_id in ids))
+        # A later checkpoint leaves those jobs to the archive.
+        segments = list(disk.glob("data/worker-0/log/*.segment"))
+        while any(path.exists() for path in segments):
+            ids.append(machines.submit("n1", os.urandom(200_000).hex()))
+            machines.call("n1", f"/v1/jobs/{ids[-1]}?wait=10")
+            within(0.1, lambda: not any(path.exists() for path in segments))
         machines.kill("n1")
-        fill(disk / "more")
-        os.truncate(disk / "more", (disk / "more").stat().st_size - (1 << 20))
+        (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free - (1 << 20)))
         flip_bit(disk / "data" / "worker-0" / "archive" / "progress", 13)
         start(vouch=True)
         assert within(30, lambda: "waiting for room" in machines.log("n1"))

@@ -144,8 +144,11 @@ def _check_node(api, told, is_refilled):
     if "tagged" in told:
         assert call(f"{api}/jobs?tag=%C3%A9&limit=1000")["jobs"] == told["tagged"] != []
         (row,) = call(f"{api}/report?by=tenant&since_s=1e9")["rows"]
-        # A node that copied its archive from the others never saw the deleted jobs.
-        assert row["ended"] == len(listed) + (0 if is_refilled else len(told["deleted"]))
+        # A refilled node counts a deleted job only if it got that with the log and not with a
+        # page of an archive, which depends on when the others first trim their logs.
+        counted, deleted = row["ended"] - len(listed), len(told["deleted"])
+        least = 0 if is_refilled else deleted
+        assert least <= counted <= deleted, (api, counted, least, deleted)
         assert row["correct"] == sum(job["correct"] is True for job in told["ended"])
 
 

@@ -132,6 +132,19 @@ def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange) -> None:
         _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
 
 
+def can_be_salvaged(folder: Path, shards: list[Shard]) -> bool:
+    """Whether a sound copy has the rows that the archive is behind by, as after `put_back`."""
+    for source in copies_set_aside(folder):
+        with suppress(OSError, Damaged), open_remains(source, checked=True) as remains:
+            held = remains.archived()
+            if all(
+                held.get(shard.number, Coverage()).end_of_run(shard.archived.through) >= shard.head
+                for shard in shards
+            ):
+                return True
+    return False
+
+
 def put_back(source: Path, folder: Path) -> None:
     """The archive in `folder` is set aside in turn, so its newer rows are salvaged from there."""
     before = source.stat()
