@@ -16,3 +16,7 @@ the forks under which it joined.
 
 **What went wrong on the way.** The second half alone passed the simulator, which stands in for joining, and failed on
 real nodes.
+
+Both halves still failed in 3 of 4 runs with eight partitions, as the tester had guessed, since only the first is told of
+the forks. An empty log now also ignores a recovering peer that is apart from one that is up
+(`test_no_partition_of_an_empty_node_copies_an_earlier_restore`). One that hears only the stray for a second can still copy it.

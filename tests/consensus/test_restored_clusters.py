@@ -347,3 +347,23 @@ def test_a_change_that_a_crash_interrupts_ends_in_a_cluster_that_was_once_vouche
         m.start("n1")
         m.wait_ready("n1", "n2")
         change_to(m, ALL, "n1")
+
+
+@pytest.mark.heavy
+def test_no_partition_of_an_empty_node_copies_an_earlier_restore(tmp_path):
+    """Each partition draws its own epochs, so in some the earlier restore has the higher one."""
+    with machines_in(tmp_path, 5, cluster=Cluster(workers=1, partitions=8)) as m:
+        back_up(m, *ALL)
+        restore_a_majority(m)
+        for machine in "n4", "n5":
+            shutil.rmtree(m.folder(machine))
+        m.start("n5")
+        m.wait_ready("n5")
+        m.completed("n5", 20, "given-up")
+        restore_a_majority(m)
+        jobs = m.completed("n1", 20)
+        m.start("n5")
+        assert stays_apart(m, "n5")
+        m.start("n4")
+        m.wait_ready("n4")
+        assert statuses(m, "n4", jobs) == {200}

@@ -93,8 +93,10 @@ def _return_afterwards(cluster, chosen, survivors, added):
         if not node.up or node.process.replica.history.forks == ():
             cluster.note("a node stays apart", node.number)
             cluster.empty_disk(node)
-            # It joins on the word of the members that the operator has restored.
-            node.disk.membership_forks = chosen[0].process.replica.membership_forks
+            # It joins on the word of the members that the operator has restored. Only a node's
+            # first partition is told of their forks.
+            if added or cluster.random.random() < 0.5:
+                node.disk.membership_forks = chosen[0].process.replica.membership_forks
             cluster.start(node)
             await_progress(cluster, "an emptied node joins", lambda n=node: n.up)
     for node in added:

@@ -17,7 +17,7 @@ class Gaps:
         self._abandoned[shard.number] = shard.missing_through
 
     def review(self, shard: Shard) -> None:
-        """Only for a node that is up, which has heard from the peers that might fill a gap."""
+        """Only while a majority is in reach, or a moment's cut would hide the peers with the rows."""
         number, ledger = shard.number, shard.ledger
         if not shard.lacks_rows or shard.commit < shard.missing_through:
             return

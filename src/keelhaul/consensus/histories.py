@@ -23,11 +23,7 @@ class Histories:
 
     def admits(self, node: int, heartbeat: Heartbeat) -> bool:
         """Whether the heartbeat may be read. If not, all that its sender said is forgotten."""
-        histories = [copy.history for copy in heartbeat.copies]
-        if (self.membership_forks and self._joined().is_apart_from(histories[0])) or any(
-            (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs)
-            for shard, theirs in zip(self._shards, histories, strict=True)
-        ):
+        if self._is_apart(heartbeat) or (self._is_blank and self._is_stray(heartbeat)):
             self.apart.add(node)
             self._detector.forget(node)
             return False
@@ -42,6 +38,9 @@ class Histories:
         self.learn_from_logs()
 
     def hear_of(self, membership: Membership, forks: Forks) -> None:
+        # Forks alone are no news to an empty log, which cannot tell whether they are a stray's.
+        if self._is_blank and membership == self._detector.membership:
+            return
         if self._shards[0].history.believes(forks) and not self._joined().is_cut_by(forks):
             self.learn(membership, forks)
 
@@ -63,13 +62,33 @@ class Histories:
         decided = [shard.memberships.decided(shard.commit) for shard in self._shards]
         self.learn(max(decided, key=attrgetter("version")))
 
+    @property
+    def _is_blank(self) -> bool:
+        """Whether this node has no history of its own, and is to take the cluster's."""
+        return not (self._shards[0].commit or self.is_vouched)
+
+    def _is_apart(self, heartbeat: Heartbeat) -> bool:
+        histories = [copy.history for copy in heartbeat.copies]
+        return (bool(self.membership_forks) and self._joined().is_apart_from(histories[0])) or any(
+            (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs)
+            for shard, theirs in zip(self._shards, histories, strict=True)
+        )
+
+    def _is_stray(self, heartbeat: Heartbeat) -> bool:
+        """Whether its sender has not recovered, and is apart from a peer that has."""
+        return heartbeat.durable.recovering and any(
+            ours.history.is_apart_from(theirs.history)
+            for up in self._detector.up_peers().values()
+            for ours, theirs in zip(up.copies, heartbeat.copies, strict=True)
+        )
+
     def _joined(self) -> History:
         """What the membership's forks show of the history that this node belongs to.
 
         That is all that a node with an empty log has to tell one history from another.
         """
         forks = self.membership_forks
-        if not forks or self._shards[0].commit or self.is_vouched:
+        if not (forks and self._is_blank):
             return History(forks)
         return History(forks, (forks[-1].term, forks[-1].index))
 
