@@ -17,10 +17,13 @@ class Gaps:
         self._abandoned[shard.number] = shard.missing_through
 
     def review(self, shard: Shard) -> None:
-        """Only while a majority is in reach, or a moment's cut would hide the peers with the rows."""
+        """Only while a majority is in reach, since a cut hides the peers that have the rows."""
         number, ledger = shard.number, shard.ledger
         if not shard.lacks_rows or shard.commit < shard.missing_through:
             return
+        if self._catch_up.may_fill(shard):
+            # The operator took the rows for lost, but they are not, even if this peer goes.
+            self._abandoned.pop(number, None)
         through, ended_s = self._ended_by.get(number, (0, 0.0))
         if through < shard.missing_through:
             through, ended_s = self._ended_by[number] = shard.missing_through, ledger.last_ended_s
