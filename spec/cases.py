@@ -30,6 +30,8 @@ THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
 FORGOTTEN = "recovered_node_holds_what_it_acked"
 TWIN = "M=4 ENTRIES=4 RESTORES=2"
 BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
+# Within their bounds, two safeguards are needed only once this third one is gone too.
+UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 
 
@@ -91,7 +93,7 @@ MUST_HOLD = [
     large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
-    vast("planned stop, 3 crashes", f"{STOP} CRASHES=3"),
+    vast("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
     large(
         "planned stop in a change",
         change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2", entries=3),
@@ -128,10 +130,10 @@ MUST_HOLD = [
 MUST_FAIL = [
     Case("no recovery", f"NO_RECOVERY N=3 {HARM} {LEAN}", LOST),
     Case("one report fewer", f"FEWER_REPORTS N=3 {HARM} {LEAN}", LOST),
-    large("empty disks report", f"TRUST_EMPTY_DISKS N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
+    large("empty disks report", f"TRUST_EMPTY_DISKS {UNWARY} N=4 TERMS=1 CRASHES=2 {LEAN}", THIN),
     Case("recovery forgets the term", f"FORGET_TERM N=3 {LEAN}", TWO_LEADERS),
     Case("no crash vector", f"NO_CRASH_VECTOR N=4 TERMS=1 {LEAN}", THIN),
-    large("no second round", f"NO_SECOND_ROUND {THREE_CRASHES} VICTIMS=6", THIN),
+    large("no second round", f"NO_SECOND_ROUND {UNWARY} {THREE_CRASHES} VICTIMS=6", THIN),
     Case("ack before fsync", "ACK_BEFORE_FSYNC N=3 READS=0", THIN),
     Case("votes ignore positions", f"NO_POSITION_CHECK N=3 CRASHES=0 {LEAN}", LOST),
     Case("no fencing", f"NO_FENCING N=3 CRASHES=0 {LEAN}", LOST),
