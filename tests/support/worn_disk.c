@@ -64,6 +64,11 @@ ssize_t pwritev64v2(int fd, const struct iovec *parts, int count, off_t at, int 
     return ((typeof(&pwritev64v2))dlsym(RTLD_NEXT, "pwritev64v2"))(fd, parts, count, at, flags);
 }
 
+/* A Python that was built for an older C library calls this one. */
+ssize_t pwritev64(int fd, const struct iovec *parts, int count, off_t at) {
+    return pwritev64v2(fd, parts, count, at, 0);
+}
+
 int fsync(int fd) {
     hang(fd);
     return meets("s", fd, 0, 1) ? fail() : syscall(SYS_fsync, fd);
