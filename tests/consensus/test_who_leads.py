@@ -180,3 +180,22 @@ def test_a_leader_hands_over_for_what_it_lacks_only_if_most_peers_have_it(poor, 
     cluster.wait(20)
     assert cluster.is_led()
     assert cluster.moves == moves
+
+
+@pytest.mark.xfail(strict=True, reason="only an echo over 5 s old counts against a leader")
+def test_a_leader_whose_round_trips_take_four_seconds_gives_way():
+    """A submit at a follower takes two of them, and has 6 s."""
+    cluster = Script(3, shards=1)
+    for _ in range(100):
+        for link in cluster.links_between(cluster.pick(0), cluster.nodes):
+            link.lag_s += 0.02
+        cluster.wait(0.1)
+    assert cluster.within(30, lambda: cluster.leader() in (1, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="of three nodes, both peers must have been well for minutes")
+def test_a_starved_leader_hands_over_though_one_peer_was_starved_a_while_ago():
+    cluster = Script(3, shards=1)
+    cluster.replica(0).means = Means(starved_share=0.9)
+    cluster.replica(1).means = Means(starved_share=0.5)
+    assert cluster.within(20, lambda: cluster.leader() == 2)
