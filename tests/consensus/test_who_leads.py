@@ -169,17 +169,24 @@ def test_a_leader_whose_disk_stuck_for_a_moment_stays():
     assert cluster.moves == 1
 
 
+UNSERVED, STARVED = Means(served_models=0), Means(served_models=1, starved_share=0.9)
+
+
 @pytest.mark.parametrize(
-    "poor", [Means(served_models=0), Means(served_models=1, starved_share=0.9)]
+    ("poor", "struck", "moves"),
+    [
+        *[(UNSERVED, 1, 2), (UNSERVED, 2, 1), (UNSERVED, 3, 1)],
+        *[(STARVED, 1, 2), (STARVED, 2, 2), (STARVED, 3, 1)],
+    ],
 )
-@pytest.mark.parametrize(("struck", "moves"), [(1, 2), (2, 1), (3, 1)])
-def test_a_leader_hands_over_for_what_it_lacks_only_if_most_peers_have_it(poor, struck, moves):
+def test_a_leader_hands_over_for_what_it_lacks_only_if_enough_peers_have_it(poor, struck, moves):
     cluster = Script(3)
     for number in range(3):
         cluster.replica(number).means = poor if number < struck else Means(served_models=1)
     cluster.wait(20)
     assert cluster.is_led()
     assert cluster.moves == moves
+    assert moves == 1 or cluster.leader() >= struck
 
 
 @pytest.mark.xfail(strict=True, reason="only an echo over 5 s old counts against a leader")
@@ -193,7 +200,6 @@ def test_a_leader_whose_round_trips_take_four_seconds_gives_way():
     assert cluster.within(30, lambda: cluster.leader() in (1, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="of three nodes, both peers must have been well for minutes")
 def test_a_starved_leader_hands_over_though_one_peer_was_starved_a_while_ago():
     cluster = Script(3, shards=1)
     cluster.replica(0).means = Means(starved_share=0.9)
