@@ -7,7 +7,7 @@
 **Cause.** Only disks and links counted against a leader.
 
 **Fix.** A process is starved while its timers are late and it gets under a quarter of a core, which an overloaded one
-never is. Heartbeats carry that share of its time, at its recent worst. A leader above 0.7 hands over if most peers
+never is. Heartbeats carry that share of its time, at its recent worst. A leader above 0.7 hands over if half its peers (C28)
 are below 0.2.
 
 **Test.** `test_a_sound_majority_serves_beside_a_leader_that_is_starved_of_cpu` in

@@ -48,9 +48,12 @@ Some were read before the last fixes, and may be gone. Those that could lose dat
 - On a 10 Mbit/s link to a runner, 200 large background jobs made 250 to 270 requests.
 - Labels still change for every tenant how far scores are trusted.
 - A runner asks each node only once for a wait, which may give 503 at the end of a rolling restart.
+- In one flood, a trial with a 20% share took 33% of the accepted jobs.
+- With 16 partitions on distant nodes, a reader of the feed does not catch up while the load lasts.
+- A stopping node can hold a late request for 3 s, and then close it with no reply. A node that has logged its removal still advises `--vouch`.
 - A long full collection may cause an election. A 504 was seen at a runner as a `reconfigure` ended. aiohttp logs an `InvalidStateError` when all nodes stop.
 
 ## Not yet tried by a tester
 
-The fixes of W11, S6, S10, C21, J2, J11 to J14, L17, C9, B7 and B9, and those that answered the last testers: L32, L33, W62, C34 to C36, C38, J23 to J25 and S41.
+The fixes of W11, S6, S10, C21, J2, J11 to J14, L17, C9, B7 and B9, and those that answered the last testers: L32, L33, W62, C34 to C36, C38, C39, C41, J23 to J25 and S41.
 Also the peer protocol over TLS, and a disk that hangs in a change's joint stage.

@@ -127,6 +127,21 @@ def test_a_sound_majority_serves_beside_a_leader_that_is_starved_of_cpu(tmp_path
         assert statuses[-300:].count(202) > 285
 
 
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="its waits run on a clock that nearly stops while it is starved")
+def test_a_starved_leader_under_load_gives_way_within_ten_seconds(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        leader, *sound = roles(m)
+
+        def throttle():
+            m.pause(leader)
+            time.sleep(0.3)
+            m.resume(leader)
+
+        with repeating(lambda: m.post(sound[0], steps=3), 16, 0.2), repeating(throttle, 1, 0.01):
+            assert within(10, lambda: any(m.loads(sound[0])[n].get("shards_led") for n in sound))
+
+
 def test_jobs_run_though_the_leaders_own_file_lists_no_server(tmp_path):
     with Machines(tmp_path) as m:
         m.founders = "n1", "n2", "n3"

@@ -205,3 +205,20 @@ def test_a_starved_leader_hands_over_though_one_peer_was_starved_a_while_ago():
     cluster.replica(0).means = Means(starved_share=0.9)
     cluster.replica(1).means = Means(starved_share=0.5)
     assert cluster.within(20, lambda: cluster.leader() == 2)
+
+
+def test_a_leader_without_servers_hands_over_though_its_peers_were_starved():
+    cluster = Script(3, shards=1)
+    for number, means in enumerate([UNSERVED, STARVED, STARVED]):
+        cluster.replica(number).means = means
+    assert cluster.within(20, lambda: cluster.leader() in (1, 2))
+
+
+def test_a_shard_does_not_return_to_a_home_that_is_still_starved():
+    cluster = Script(3)
+    for number, means in enumerate([STARVED, STARVED, Means(served_models=1)]):
+        cluster.replica(number).means = means
+    assert cluster.within(20, lambda: cluster.leader() == 2)
+    cluster.replica(2).means = Means(served_models=1, starved_share=0.5)
+    cluster.wait(30)
+    assert cluster.leader() == 2
