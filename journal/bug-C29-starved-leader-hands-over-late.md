@@ -15,3 +15,6 @@ clock that nearly stops on a starved node.
 `tests/consensus/test_slow_machines.py` is expected to fail.
 
 **Cost.** None.
+
+That test passed in its one run, so its load is too light to show the bug reliably. The finders saw it under a mixed load,
+in every run of a plan that starves the leader.
