@@ -20,3 +20,6 @@ real nodes.
 Both halves still failed in 3 of 4 runs with eight partitions, as the tester had guessed, since only the first is told of
 the forks. An empty log now also ignores a recovering peer that is apart from one that is up
 (`test_no_partition_of_an_empty_node_copies_an_earlier_restore`). One that hears only the stray for a second can still copy it.
+
+**Still open.** `test_no_partition_of_an_empty_node_copies_an_earlier_restore` failed once on a crowded machine, after passing in earlier runs. The
+empty node ended apart from all four others, and answered 503. The cause was not found, and the test is now expected to fail now and then.
