@@ -131,12 +131,47 @@ async def test_calls_of_one_tool_that_share_an_index_stay_apart(harness, fragmen
     ]
 
 
-async def test_a_call_that_is_sent_again_whole_is_one_call(harness):
-    events = [call("add", text, index=0, id="a") for text in ('{"x"', ": 1}", '{"x": 1}')]
+STREAMED = [call("add", "", index=0, id="a"), *(call(None, t, index=0) for t in ('{"x"', ": 1}"))]
+
+
+@pytest.mark.parametrize(
+    "events",
+    [
+        [call("add", text, index=0, id="a") for text in ('{"x"', ": 1}", '{"x": 1}')],
+        [*STREAMED, call("add", '{"x": 1}', index=0)],
+        [*STREAMED, call(None, '{"x": 1}', index=0)],
+        [*STREAMED, call(None, '{"x":1}', index=0)],
+        [*STREAMED, call("add", '{"x": 1}', index=1, id="a")],
+        [call("add", text, index=0) for text in ('{"x"', ": 1}", '{"x": 1}')],
+        [call("add", '{"x": 1}', index=0, id="a"), call("add", '{"x": 1}', index=0)],
+        [call("add", "{}", index=0, id="a"), *STREAMED[1:]],
+        [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0)],
+    ],
+)
+async def test_a_call_that_is_sent_again_or_begins_empty_is_one_call(harness, events):
     outcome = await harness.play(
         streamed(*events, finish("tool_calls"), DONE), task=task(tools=TOOLS)
     )
     assert [each.function.arguments for each in outcome.tool_calls] == ['{"x": 1}']
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [
+        [{"index": 0, "id": "a"}, {"index": 1, "id": "b"}],
+        [{"index": 0, "id": "a"}, {"index": 0, "id": "b"}],
+        [{"index": 0}, {"index": 1}],
+        [{"index": 0}, {"index": 0}],
+        [{}, {}],
+    ],
+)
+@pytest.mark.parametrize("arguments", ["{}", '{"x": 1}'])
+async def test_a_model_may_make_the_same_call_twice(harness, labels, arguments):
+    events = [call("add", arguments, **each) for each in labels]
+    outcome = await harness.play(
+        streamed(*events, finish("tool_calls"), DONE), task=task(tools=TOOLS)
+    )
+    assert [each.function.arguments for each in outcome.tool_calls] == [arguments] * 2
 
 
 async def test_a_call_that_its_own_limit_cut_is_given_no_arguments(harness):

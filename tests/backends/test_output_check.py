@@ -192,6 +192,11 @@ def test_any_passage_is_caught_once_it_has_repeated_enough():
         ("End it with ```x</think>```.", None),
         ("Fence it with ```.</think>Use `x`.", "Use `x`."),
         ('A 5" nail.</think>Say "yes".', 'Say "yes".'),
+        ('It is 5" long.</think>The rod is 5" long.', 'The rod is 5" long.'),
+        ('Split at "step 1" or "</think>".', None),
+        ('Split at "</think>1" there.', None),
+        ("Like so:\n```\nHm.</think>Yes```\nThat is all.", None),
+        ("Fence it with ```.\n</think>\nBegin with ```", "Begin with ```"),
         ("It looks for `<think>` first.\n</think>\n\nYes", "Yes"),
         ("It looks for <think> first.\n</think>\n\nYes", "Yes"),
         ("It cuts <think>this</think> out.</think>Yes", "Yes"),
@@ -243,6 +248,44 @@ async def test_reasoning_that_a_stop_string_ended_is_no_answer(
         stopped(text, **{field: matched}), task=asked, reasoning_tag="think"
     )
     assert outcome.text == answer if answer else "all reasoning" in outcome[1]
+
+
+@pytest.mark.parametrize(
+    ("without_stop", "is_answer"),
+    [
+        (said("Hm, end with Question: so.\n</think>\nYes"), False),
+        (said("Hm, end with Question: so", "length"), False),
+        (reply(500, "down"), False),
+        (said("Yes. Question: why?"), True),
+        (said("<think>Hm.</think>Yes"), True),
+    ],
+)
+async def test_a_server_that_names_no_stop_string_is_asked_whether_it_reasons(
+    harness, without_stop, is_answer
+):
+    async with ScriptedServer(said("Hm, end with "), without_stop) as server:
+        asked = task(sampling={"stop": ["Question:"], "seed": 1})
+        outcome = await harness.run(server.url, asked, reasoning_tag="think")
+    assert outcome.text == "Hm, end with " if is_answer else isinstance(outcome[0], Fault)
+    first, second = (request.body for request in server.requests)
+    assert first == second | {"stop": ["Question:"]}
+    assert "stop" not in second
+
+
+@pytest.mark.parametrize(
+    ("script", "stop", "tag"),
+    [
+        (stopped("Yes", stop_reason=None), ["Q:"], "think"),
+        (said("Hm.</think>Yes"), ["Q:"], "think"),
+        (streamed(delta(reasoning="Hm"), delta("Yes"), finish(), DONE), ["Q:"], "think"),
+        (said("Yes"), [], "think"),
+        (said("Yes"), ["Q:"], None),
+    ],
+)
+async def test_an_answer_that_is_not_in_doubt_takes_one_request(harness, script, stop, tag):
+    async with ScriptedServer(script) as server:
+        outcome = await harness.run(server.url, task(sampling={"stop": stop}), reasoning_tag=tag)
+    assert (outcome.text, len(server.requests)) == ("Yes", 1)
 
 
 @pytest.mark.parametrize(

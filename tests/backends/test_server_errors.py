@@ -179,3 +179,19 @@ async def test_retry_after_is_passed_on(harness, header, least, most):
 @pytest.mark.parametrize("header", ["", "soon", "-1", "nan", "1e999", "1 Jan 99999999999 00:00:00"])
 def test_a_retry_after_that_makes_no_sense_is_ignored(header):
     assert status_error(429, b"", header).retry_after_s is None
+
+
+@pytest.mark.parametrize(
+    ("wording", "fault"),
+    [
+        ("Failed to parse tools: Missing tool type: {}", Fault.REJECTED),
+        ("Failed to parse messages: Missing 'role' in message", Fault.REJECTED),
+        ("JSON schema conversion failed:\nUnrecognized schema: 7", Fault.REJECTED),
+        ("Failed to initialize samplers: failed to parse grammar", Fault.REJECTED),
+        ("Failed to parse input at pos 3: Failed to parse tools", Fault.BROKEN),
+        ("CUDA error", Fault.BROKEN),
+    ],
+)
+async def test_a_500_for_a_request_that_cannot_be_read_is_a_refusal(harness, wording, fault):
+    error = {"error": {"code": 500, "message": wording, "type": "server_error"}}
+    assert (await harness.play(reply(500, error)))[0] is fault

@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec import UNSET
+
 from keelhaul.backends import checks
 from keelhaul.backends.chunks import (
     CallFragment,
@@ -17,6 +19,7 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
+from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
@@ -61,6 +64,7 @@ class Answer:
         self._calls: ToolCalls | None = None
         self._announces_calls = False
         self._stop_string: str | None = None
+        self._names_stops = False
         self._refused = False
         self._usage: object = None
         self._timings: object = None
@@ -77,6 +81,19 @@ class Answer:
     @property
     def has_text(self) -> bool:
         return bool(self._pieces)
+
+    @property
+    def content(self) -> str:
+        return "".join(self._pieces)
+
+    @property
+    def may_be_stopped_reasoning(self) -> bool:
+        """Whether nothing in the stream shows that the step's `stop` did not end its reasoning."""
+        tag = self._model.reasoning_tag
+        if tag is None or self._reasoning or self._calls or self._names_stops:
+            return False
+        has_stop = (self._prompt.step.sampling or {}).get("stop")
+        return bool(has_stop) and after_reasoning(self.content, tag) is None
 
     def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
@@ -157,8 +174,10 @@ class Answer:
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
-                    if isinstance(matched := choice.stop_reason or choice.matched_stop, str):
-                        self._stop_string = matched[:_MAX_NAME_CHARS]
+                    for matched in (choice.stop_reason, choice.matched_stop):
+                        self._names_stops |= matched is not UNSET
+                        if matched and isinstance(matched, str):
+                            self._stop_string = matched[:_MAX_NAME_CHARS]
             if chunk.usage is not None:
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
             if chunk.timings is not None:
@@ -259,7 +278,7 @@ class Answer:
         return counted >= self._prompt.max_tokens or fills_context
 
     def _checked_text(self, *, is_cut: bool) -> str:
-        text = "".join(self._pieces)
+        text = self.content
         if not text.isascii():
             text = storable(text)
             self._check_size(len(text.encode()))

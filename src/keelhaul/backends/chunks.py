@@ -52,9 +52,9 @@ class Choice(msgspec.Struct, gc=False):
     delta: Delta | None = None
     finish_reason: str | None = None
     logprobs: Logprobs | None = None
-    # The stop string or token that ended the text, from vLLM and from SGLang.
-    stop_reason: Any = None
-    matched_stop: Any = None
+    # The stop string or token that ended the text, from vLLM and from SGLang. Others send neither.
+    stop_reason: Any = msgspec.UNSET
+    matched_stop: Any = msgspec.UNSET
 
 
 class Chunk(msgspec.Struct, gc=False):

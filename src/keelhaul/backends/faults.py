@@ -18,6 +18,11 @@ _SHALLOW = reprlib.Repr()
 _SHALLOW.maxstring = MAX_MESSAGE_CHARS
 # TGI gives no code to an error in the stream, so its labels stand for the usual statuses.
 _TGI_STATUSES = {"Model is overloaded": 429, "Input validation error": 422}
+# llama.cpp answers 500 to a request that it cannot read, and begins its message like this.
+_UNREADABLE_REQUEST = re.compile(
+    r"Failed to parse (tools|messages|grammar)|JSON schema conversion failed"
+    r"|Failed to initialize samplers|Unable to generate parser"
+)
 
 
 class AttemptError(Exception):
@@ -75,6 +80,8 @@ def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptErro
     if 300 <= status < 400:
         return AttemptError(fault, f"HTTP {status}: redirects are not followed", status=status)
     wording, wait_s = _wording(_parsed(body.decode(errors="replace"))), _wait_s(retry_after)
+    if status == 500 and _UNREADABLE_REQUEST.match(wording):
+        fault = Fault.REJECTED
     return AttemptError(fault, f"HTTP {status}", wording, status=status, retry_after_s=wait_s)
 
 

@@ -7,7 +7,9 @@ from collections import Counter
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
 _MARK = re.compile(r'"|`+')
-_FENCE_END = re.compile(r"\n[ \t]*`{3,}[ \t\r]*(\n|\Z)")
+_FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
+# A quotation, or else the mark of a measure such as 5".
+_QUOTATION_OR_INCHES = re.compile(r'("[^"]*")|(?<=[0-9])"')
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
@@ -57,8 +59,11 @@ def _may_be_quoted(text: str, start: int, end: int) -> bool:
 def _is_quoted(text: str, start: int, end: int) -> bool:
     # A fence that the reasoning only mentions must not pair up with one of the answer's.
     if text.count("```", 0, start) % 2 and text.count("```", end) % 2:
-        next_fence_line = text.rfind("\n", 0, text.find("```", end))
-        if next_fence_line >= end and _FENCE_END.match(text, next_fence_line):
+        fence = text.find("```", end)
+        line_start = text.rfind("\n", 0, fence)
+        is_bare = line_start >= end and not text[line_start:fence].strip()
+        follows_code = not text[fence - 1].isspace() and _opens_a_line(text, start)
+        if (is_bare or follows_code) and _FENCE_END.match(text, fence):
             return True
     limit = _quote_limit(text, start, end)
     before, after = text[:start].rpartition("\n")[2], text[end : limit if limit >= 0 else None]
@@ -67,7 +72,13 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         return True
     if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
         return True
-    return not _unpaired(before).isdisjoint(_unpaired(after))
+    opened = _unpaired(_QUOTATION_OR_INCHES.sub(r"\1", before))
+    return not opened.isdisjoint(_unpaired(after))
+
+
+def _opens_a_line(text: str, before: int) -> bool:
+    """Whether the last fence before this place begins its line, as one that opens code does."""
+    return not text[: text.rfind("```", 0, before)].rpartition("\n")[2].strip(" \t`")
 
 
 def _quote_limit(text: str, start: int, end: int) -> int:

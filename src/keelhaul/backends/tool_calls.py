@@ -14,6 +14,7 @@ from keelhaul.routing.interface import Fault
 
 MAX_CALLS = 1024
 
+_MOST_RESPACING = 8
 # What is left where a parser gives up on JSON that ends inside a literal, a number or an escape.
 _PARTIAL_TOKEN = re.compile(r"(t(ru?)?|f(a(ls?)?)?|n(ul?)?|-|\.|[eE][+-]?|u[0-9a-fA-F]{0,4})?\s*")
 
@@ -23,6 +24,7 @@ class _Call:
     id: str = ""
     name: str = ""
     arguments: list[str] = field(default_factory=list)
+    size: int = 0
     # Whether its name came again after its latest arguments.
     is_named_again: bool = False
 
@@ -32,9 +34,26 @@ class _Call:
         return bool(ends_an_object) and not _breaks_off("".join(self.arguments))
 
     def is_repeated_by(self, call_id: str, name: str, arguments: str) -> bool:
-        """A server may end a call by sending all of it again."""
-        is_same_call = (call_id, name) == (self.id, self.name) and arguments.endswith("}")
-        return is_same_call and arguments == "".join(self.arguments)
+        """A server may end a call by sending all of it again, perhaps with other spacing."""
+        # The test of size keeps a long call's small pieces from being compared with all of it.
+        if not arguments.endswith("}") or self.size > _MOST_RESPACING * len(arguments):
+            return False
+        if name and call_id:
+            is_same_call = (call_id, name) == (self.id, self.name)
+        elif name:
+            # Another call would come as this one did: with an id, or in pieces.
+            is_same_call = name == self.name and (bool(self.id) or len(self.arguments) > 1)
+        else:
+            is_same_call = not self.is_named_again
+        return is_same_call and _are_equal(arguments, "".join(self.arguments))
+
+    def is_filled_in_by(self, call_id: str, name: str, arguments: str) -> bool:
+        """A server may begin a call with `{}` in place of the arguments that are yet to come."""
+        if self.arguments != ["{}"] or not arguments.lstrip().startswith("{"):
+            return False
+        if not name:
+            return not self.is_named_again
+        return name == self.name and bool(self.id) and not call_id
 
 
 class ToolCalls:
@@ -43,6 +62,7 @@ class ToolCalls:
         self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
+        self._latest_by_id: dict[str, _Call] = {}
 
     def add(self, fragment: CallFragment) -> int:
         """Returns how many characters it held. Raises AttemptError."""
@@ -51,21 +71,27 @@ class ToolCalls:
         arguments = function.arguments if function else None
         if not isinstance(arguments, str):
             arguments = "" if arguments is None else json.dumps(arguments)
-        if call and fragment.id and call.is_repeated_by(fragment.id, name, arguments):
+        call_id = fragment.id or ""
+        earlier = call or self._latest_by_id.get(call_id)
+        if earlier and earlier.is_repeated_by(call_id, name, arguments):
             return len(arguments)
-        if call is None or self._starts_another(call, fragment, name, arguments):
+        if call and call.is_filled_in_by(call_id, name, arguments):
+            call.arguments.clear()
+        elif call is None or self._starts_another(call, fragment, name, arguments):
             if len(self._calls) >= MAX_CALLS:
                 raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_CALLS} tool calls")
             call = _Call(name=call.name if call and not name else "")
             self._latest_by_index[fragment.index] = call
             self._calls.append(call)
-        call.id = call.id or fragment.id or ""
+        if call_id and not call.id:
+            call.id, self._latest_by_id[call_id] = call_id, call
         if name != call.name:  # some servers repeat the name in every fragment
             call.name += name
         if arguments:
             call.arguments.append(arguments)
+            call.size += len(arguments)
         call.is_named_again = not arguments and (call.is_named_again or bool(name))
-        return len(fragment.id or "") + len(name) + len(arguments)
+        return len(call_id) + len(name) + len(arguments)
 
     def _starts_another(self, call: _Call, fragment: CallFragment, name: str, text: str) -> bool:
         """Some servers give every call the same index, or none, and the same id, or none."""
@@ -110,6 +136,14 @@ class ToolCalls:
         if _breaks_off(arguments) or ((needs_some or is_half_a_name) and not arguments.strip()):
             raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
         return arguments or "{}"
+
+
+def _are_equal(one: str, other: str) -> bool:
+    """Whether both are the same JSON, however they are spaced."""
+    try:
+        return json.dumps(json.loads(one)) == json.dumps(json.loads(other))
+    except (ValueError, RecursionError):
+        return False
 
 
 def _breaks_off(arguments: str) -> bool:

@@ -1,0 +1,20 @@
+# W73: an inch mark made the closing tag look quoted
+
+**Found by** the independent tester of the fixes to answers (a model), as a lead.
+
+**How it showed.** With no opening tag, `It is 5" long.</think>The rod is 5" long.` was committed whole. An
+answer that showed the tag in a code fence was cut there, if the fence ended straight after the code.
+
+**Cause.** Any two quotation marks around the tag were a quotation, and only a fence on a line of its own
+ended code.
+
+**Fix.** A mark straight after a digit opens no quotation. A fence that began a line may end straight after
+its code.
+
+**Test.** `test_only_a_leading_reasoning_block_is_cut` in `tests/backends/test_output_check.py`, whose two
+cases failed before.
+
+**Cost.** None.
+
+A line with backticks on both sides of the tag still counts as quoted, even if each only mentions a fence. It
+cannot be told from inline code, and the contract calls that text.
