@@ -16,8 +16,8 @@ about 4 s at the largest body, and goes to the tenant that has had least.
 
 **Cost.** None for an honest schema of 3 MB, which the test beside it checks.
 
-Freeing the slot when the stream ends would also do, but the slot is what bounds a tenant's waiting checks and
-their memory.
+Freeing every slot as its stream ends was not chosen. The bound on a tenant's waiting checks would then also act on quick
+ones, in every burst.
 
 **The router's half.** Slots then came free, but the other tenant's job still timed out. The failures had marked
 the only server as failing, and each freed slot went at once to the same tenant's retry, as a test of the server.
@@ -26,5 +26,8 @@ until that step takes it. `test_one_tenants_slow_failures_do_not_keep_a_failing_
 `tests/routing/attempts/test_stranded_steps.py` shows it, and so does the last test in
 `tests/operations/test_jobs_beside_trouble.py`.
 
-An output of 900 KB still buys its check 18 s, and the finder's test of that still fails. That allowance is the documented one,
-and a real model holds the slot far longer to write such an output, so it was left.
+**The rest.** An output of 900 KB still bought its check 18 s, with its slot held. An output that has waited 2 to 3 s for
+its check now gives up its slot, and the wait is not learned as the model's time. A tenant may have one such output for each slot (at least 16).
+Past that its steps with a format wait, and once as many wait, its jobs with a format get `busy`. A check that reaches no verdict is no
+longer a strike against the server. `tests/routing/attempts/test_slow_checks.py` shows each part, and failed before; so did the finder's case in
+`tests/operations/test_jobs_beside_trouble.py`. A tenant can now hold about twice as many outputs in memory as there are slots.

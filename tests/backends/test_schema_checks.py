@@ -15,7 +15,7 @@ from support.waiting import repeating, within
 from keelhaul.backends import schemas
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
-from keelhaul.config.schema import Cluster, Key
+from keelhaul.config.schema import Cluster, Key, Model
 
 DATE = {"type": "string", "format": "date"}
 TERM = {"$ref": "#/$defs/term"}
@@ -217,6 +217,15 @@ async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, sch
     assert time.process_time() - own_s < 0.2
     assert spent_s() - others_s < 0.5 + 20e-6 * len(text) + 1e-6 * len(json.dumps(schema))
     assert await cause(checker, "1", {}) is None
+
+
+@pytest.mark.parametrize(
+    ("schema", "is_unchecked"), [(forking(), True), ({"type": "array"}, False)]
+)
+async def test_the_router_is_told_if_a_check_reached_no_verdict(checker, schema, is_unchecked):
+    with pytest.raises(AttemptError) as raised:
+        await checker.require("{}", wanted(schema), "acme")
+    assert raised.value.failure(Model("only", ()), 100).is_unchecked == is_unchecked
 
 
 async def test_one_tenants_slow_checks_do_not_hold_up_anothers(checker):

@@ -148,17 +148,7 @@ async def test_the_largest_batch_times_out_within_ten_seconds_of_its_one_cut_off
         assert m.call("n1", "/v1/jobs?status=accepted&limit=1")[1]["jobs"] == []
 
 
-@pytest.mark.parametrize(
-    ("padding", "words"),
-    [
-        (166_000, 1),
-        pytest.param(
-            0,
-            145_000,
-            marks=pytest.mark.xfail(reason="A step keeps its slot while its output is checked."),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("padding", "words"), [(166_000, 1), (0, 145_000)])
 def test_one_tenants_slow_schema_checks_do_not_keep_a_server_from_another(tmp_path, padding, words):
     schema = {"type": "object"}
     for _ in range(26):

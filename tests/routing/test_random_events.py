@@ -25,10 +25,12 @@ from keelhaul.routing.interface import (
     Fail,
     Failure,
     Fault,
+    FreeSlot,
     Probe,
     Send,
     Task,
 )
+from keelhaul.routing.pool import slow_checks
 
 SEEDS = int(os.environ.get("KEELHAUL_ROUTER_SEEDS", "8"))
 
@@ -43,7 +45,7 @@ class Storm:
         self.rng, self.router, self.now = random.Random(seed), create_router(seed), 0.0
         self.all_models = models(2, 3, ("a", "b", "c"), contexts=(600, 100_000, 20_000))
         self.tasks, self.open, self.committing, self.probes = {}, {}, [], []
-        self.ever = weakref.WeakSet()
+        self.ever, self.off_slot = weakref.WeakSet(), set()
         self.hold(self.all_models)
 
     def hold(self, chosen, slots=None):
@@ -61,6 +63,10 @@ class Storm:
                     self.check_request(attempt)
                 case Close(attempt):
                     del self.open[attempt]
+                    self.off_slot.discard(attempt)
+                case FreeSlot(attempt):
+                    assert attempt.is_being_judged and attempt not in self.off_slot
+                    self.off_slot.add(attempt)
                 case Commit(task, result):
                     assert all(task is not other for other, _ in self.committing)
                     assert [d.outcome for d in result.routing].count("committed") == 1
@@ -78,7 +84,10 @@ class Storm:
         task = attempt.task
         assert task in self.tasks
         assert attempt.max_tokens >= 1
-        assert sum(o.server == attempt.server for o in self.open) <= self.slots[attempt.server]
+        running = self.open.keys() - self.off_slot
+        assert (
+            sum(other.server == attempt.server for other in running) <= self.slots[attempt.server]
+        )
         assert task.streaming is None
         step, place = task.request.steps[0], self.names.index
         assert step.min_model != "gone"
@@ -96,12 +105,13 @@ class Storm:
             timed = {t.step for *_, t in router._dispatcher._postponed}
             waiting = [step for model in state.models for step in model.waiting]
             queued = {*waiting, *state.shared_queue.places, *state.stranded, *timed}
+            queued.update(*state.slow_checks.waiting.values())
             queued.update(getattr(router, "_preempted", ()))
             watched = {run for group in router._watch._groups for s in group for run in s.runs}
             for task, job in state.backlog.jobs.items():
                 if (step := job.step) is not None:
                     assert step in queued or step.runs
-                    assert watched.issuperset(step.runs)
+                    assert all(run in watched or run in self.off_slot for run in step.runs)
                     assert all(run in self.open for run in step.runs)
                 steps[task] = step
         assert steps.keys() == self.tasks.keys()
@@ -125,6 +135,8 @@ class Storm:
         )
         if self.is_mixed:
             trial = pick([None, None, Trial("t", 1, {"a": 1, "c": 2}), Trial("t", 1, {"gone": 1})])
+            step = replace(step, response_format=pick([None, {"type": "json_object"}]))
+            request = replace(request, steps=(step,) * len(request.steps))
             request = replace(request, priority=pick(["normal", "background"]), trial=trial)
         task = TrackedTask(f"job_{self.rng.random()}", request, self.now - pick([0, 0, 500]))
         task.crashes = ((1.0, 10, True),) * pick([0, 0, 0, 1, 3])
@@ -147,6 +159,7 @@ class Storm:
 
     def end(self, attempt, calm=False):
         del self.open[attempt]
+        self.off_slot.discard(attempt)
         pick = self.rng.choice
         if not calm and self.rng.random() < 0.25:
             self.router.failed(self.now, attempt, self.failure())
@@ -164,9 +177,12 @@ class Storm:
         self.router.finished(self.now, attempt, completion)
 
     def stream(self, attempt):
+        if attempt.is_being_judged:
+            return
         attempt.streamed_chars += self.rng.choice([1, 100, 10**7])
         attempt.first_heard_at = attempt.first_heard_at or self.now
         attempt.last_heard_at = self.now
+        attempt.is_being_judged |= self.is_mixed and self.rng.random() < 0.3
         if (task := attempt.task).is_live and not attempt.is_side and task.streaming is None:
             task.streaming = attempt
 
@@ -227,7 +243,8 @@ class Storm:
         for task in [task for task in self.tasks if task.request.steps[0].min_model == "gone"]:
             # Only its time-out ends it.
             self.drop(task)
-        silent, until = set(self.open), self.now + 10_000
+        silent = {attempt for attempt in self.open if not attempt.is_being_judged}
+        until = self.now + 10_000
         while (self.tasks or self.open) and self.now < until:
             self.now += 0.5
             self.router.tick(self.now)
@@ -262,7 +279,8 @@ def no_collector():
 @pytest.mark.parametrize(
     ("seed", "is_mixed"), [*product(range(SEEDS), [False, True]), (108, False), (195, False)]
 )
-def test_every_job_ends_and_nothing_is_left(seed, is_mixed, no_collector):
+def test_every_job_ends_and_nothing_is_left(seed, is_mixed, no_collector, monkeypatch):
+    monkeypatch.setattr(slow_checks.SlowChecks, "_limit", 1)
     storm = Storm(seed, is_mixed=is_mixed)
     for number in range(3000):
         storm.event()
@@ -270,7 +288,7 @@ def test_every_job_ends_and_nothing_is_left(seed, is_mixed, no_collector):
             storm.check_every_step_has_a_future()
         if number % 20 == 0:
             loads = storm.router.server_loads(storm.now)
-            assert sum(load.running for load in loads) == len(storm.open)
+            assert sum(load.running for load in loads) == len(storm.open) - len(storm.off_slot)
             assert all(load.running or not load.reserved_tokens for load in loads)
             assert all(math.isfinite(load.price) for load in storm.router.model_loads(storm.now))
     storm.settle()

@@ -70,6 +70,8 @@ class ScriptedPool:
         self.score = lambda attempt: None
         self.text = lambda attempt: None
         self.fault = lambda attempt: None
+        # Set to a dict to keep the outputs of steps with a format until the test has checked them.
+        self.checking = None
         self.sent, self.closed, self.probes = [], [], []
         self.completed, self.failures, self.refusals = [], {}, []
         self.spent = Counter()
@@ -183,5 +185,9 @@ class ScriptedPool:
                 reason = "stop" if tokens == stream.tokens else "length"
                 text, score = self.text(attempt) or "word" * tokens, self.score(attempt)
                 completion = Completion(text, reason, tokens, stream.prompt_tokens, score)
-                self.router.finished(self.now, attempt, completion)
+                step = attempt.task.request.steps[-1]
+                if self.checking is not None and step.response_format is not None:
+                    attempt.is_being_judged, self.checking[attempt] = True, completion
+                else:
+                    self.router.finished(self.now, attempt, completion)
         self.perform()

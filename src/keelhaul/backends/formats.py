@@ -18,13 +18,26 @@ from typing import Any
 import msgspec
 
 from keelhaul.backends.faults import AttemptError
-from keelhaul.backends.schema_limits import BATCH_CHARS, IDLE_S, MOST_PROCESSES
-from keelhaul.routing.interface import Fault
+from keelhaul.backends.schema_limits import (
+    BATCH_CHARS,
+    CHECKER_FAILED,
+    IDLE_S,
+    MOST_PROCESSES,
+    TOO_SLOW,
+    UNCHECKED,
+)
+from keelhaul.config.schema import Model
+from keelhaul.routing.interface import Failure, Fault
 
 _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
 _MOST_MISHAPS = 5
 _MISHAP_PAUSE_S = 0.2
+
+
+class _NoVerdictError(AttemptError):
+    def failure(self, model: Model, max_tokens: int) -> Failure:
+        return msgspec.structs.replace(super().failure(model, max_tokens), is_unchecked=True)
 
 
 @dataclass(slots=True)
@@ -61,7 +74,7 @@ class FormatChecker:
             cause = _check_plain(text, is_object=response_format["type"] == "json_object")
         if cause is not None:
             message = f"the output is invalid for response_format, as it {cause}"
-            raise AttemptError(Fault.UNUSABLE, message)
+            raise (_NoVerdictError if cause in UNCHECKED else AttemptError)(Fault.UNUSABLE, message)
 
     async def aclose(self) -> None:
         for task in self._tasks:
@@ -96,7 +109,7 @@ class FormatChecker:
                     if batch:
                         batch[0].mishaps += 1
                         if batch[0].mishaps >= _MOST_MISHAPS:
-                            batch.popleft().settle("could not be checked, since the checker failed")
+                            batch.popleft().settle(CHECKER_FAILED)
                     await asyncio.sleep(_MISHAP_PAUSE_S)
                 waiting.extendleft(reversed(batch))
         del self._waiting[tenant]
@@ -143,7 +156,7 @@ async def _run_batch(process: asyncio.subprocess.Process, batch: deque[_Check]) 
         batch.popleft().settle(json.loads(line))
     if await process.wait() != -signal.SIGPROF:
         raise ChildProcessError
-    batch.popleft().settle("took too long to check against the schema")
+    batch.popleft().settle(TOO_SLOW)
 
 
 async def _end(process: asyncio.subprocess.Process) -> None:

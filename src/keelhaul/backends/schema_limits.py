@@ -1,12 +1,19 @@
 """What checking outputs against schemas may cost."""
 
 # A check gets several times the CPU that an ordinary schema needs for an output of that length,
-# which is far less time than a model takes to write it. A step keeps its slot meanwhile, so the
-# schema's own length buys only the time to read it.
+# which is far less time than a model takes to write it. The schema's own length buys only the
+# time to read it.
 CHECK_S = 0.25
 CHECK_S_PER_CHAR = 20e-6
 CHECK_S_PER_SCHEMA_CHAR = 1e-6
 CHECK_BYTES = 512 << 20
+
+# What is said of an output whose check reached no verdict.
+TOO_SLOW = "took too long to check against the schema"
+TOO_LARGE = "took too much memory to check against the schema"
+TOO_DEEP = "is nested too deeply to check against the schema"
+CHECKER_FAILED = "could not be checked, since the checker failed"
+UNCHECKED = (TOO_SLOW, TOO_LARGE, TOO_DEEP, CHECKER_FAILED)
 
 # A tenant's waiting checks go to a process together, so that they do not wait for a turn of the
 # event loop each. Its turn ends with the check that passes this much CPU.

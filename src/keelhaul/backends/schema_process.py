@@ -50,9 +50,9 @@ def _cause(text: str, schema: str) -> str | None:
             return "is not JSON"
         breach = schemas.first_breach(value, schemas.parse(schema))
     except RecursionError:
-        return "is nested too deeply to check against the schema"
+        return limits.TOO_DEEP
     except MemoryError:
-        return "took too much memory to check against the schema"
+        return limits.TOO_LARGE
     return breach and f"breaks the schema's {breach[:150]}"
 
 

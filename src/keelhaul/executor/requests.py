@@ -8,9 +8,9 @@ from typing import cast
 from keelhaul.executor.drafting import DraftSender, Follow
 from keelhaul.executor.run import RunningJob
 from keelhaul.leader.protocol import Drafted
-from keelhaul.routing.interface import Attempt, Close, Probe, Send
+from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
 
-Request = Send | Close | Probe | Follow
+Request = Send | Close | FreeSlot | Probe | Follow
 
 
 class Requests:
@@ -21,6 +21,8 @@ class Requests:
         # For the driver.
         self.waiting: list[Request] = []
         self._running = running
+        # The open attempts that no longer count against their server.
+        self._off_slot: set[Attempt] = set()
         self._drafting = DraftSender(random)
 
     def take(self) -> list[Request]:
@@ -30,6 +32,12 @@ class Requests:
     def abort(self, close: Close) -> None:
         self.close(close.attempt)
         self.waiting.append(close)
+
+    def free_slot(self, free: FreeSlot) -> None:
+        if free.attempt in self.attempts:
+            self._off_slot.add(free.attempt)
+            self._running[free.attempt.server] -= 1
+            self.waiting.append(free)
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> Drafted | None:
         return self._drafting.notice(cast(RunningJob, attempt.task), attempt, offset, text)
@@ -48,7 +56,8 @@ class Requests:
         if attempt not in self.attempts:
             return None
         del self.attempts[attempt]
-        self._running[attempt.server] -= 1
+        self._running[attempt.server] -= attempt not in self._off_slot
+        self._off_slot.discard(attempt)
         run = cast(RunningJob, attempt.task)
         run.requests -= 1
         self.unfollow(attempt)

@@ -135,6 +135,8 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     cache_was_full: bool = False
     # Some of the output had come by then.
     cut_text: bool = False
+    # The output could not be checked against the tenant's schema, which says nothing of the server.
+    is_unchecked: bool = False
 
 
 @dataclass(slots=True)
@@ -147,6 +149,13 @@ class Send:
 @dataclass(slots=True)
 class Close:
     """Close the connection. Nothing more is reported about this attempt."""
+
+    attempt: Attempt
+
+
+@dataclass(slots=True)
+class FreeSlot:
+    """The attempt's slot may be used again. Its output is still being checked, and is awaited."""
 
     attempt: Attempt
 
@@ -185,7 +194,7 @@ class Probe:
     server: str
 
 
-Action = Send | Close | Commit | SpendRetry | Fail | Probe
+Action = Send | Close | FreeSlot | Commit | SpendRetry | Fail | Probe
 
 
 class ServerLoad(msgspec.Struct):

@@ -106,7 +106,7 @@ class Predictor:
         step, model, forecast = run.step, run.choice.model, run.step.job.forecast
         weight = model.sampler.draw()
         model.scored = completion.quality_score is not None
-        timing.measure(now, run, completion, woke_at, weight > 0)
+        timing.measure(run.answered_at(now), run, completion, woke_at, weight > 0)
         if step.best is None:
             overrun = self.lengths.learn(forecast, step.index, model, completion)
         else:

@@ -144,7 +144,7 @@ class PolicyRouter:
             return
         if attempt.task.streaming not in (None, attempt) and attempt.step.original is None:
             # It was sent while the other was silent, and that one's text has gone out since.
-            requests.release(now, attempt)
+            requests.release(self.state, now, attempt)
             record.note_setback(now, attempt, "closed")
             self._dispatcher.route(now, attempt.step)
             self._dispatcher.refill(now, attempt.choice.model)
@@ -153,11 +153,11 @@ class PolicyRouter:
             self.failed(now, attempt, failure)
             return
         run, step, model = attempt, attempt.step, attempt.choice.model
-        requests.release(now, run)
+        requests.release(self.state, now, run)
         blame.note_answer(self.state, now, run)
         self._watch.clock.tick(now)
         draft = self.state.predictor.read(now, run, completion, self._watch.clock.woke_at)
-        self.state.backlog.note_output(now, run)
+        self.state.backlog.note_output(run.answered_at(now), run)
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)
             return
@@ -171,7 +171,7 @@ class PolicyRouter:
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
-            requests.release(now, attempt)
+            requests.release(self.state, now, attempt)
             if attempt.step.original is not None:
                 if failure.fault is not Fault.CONTEXT:
                     blame.note_failure(self.state, now, attempt, failure)

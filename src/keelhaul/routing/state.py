@@ -10,6 +10,7 @@ from keelhaul.routing.interface import Action
 from keelhaul.routing.model_ids import ModelIds, asked_for
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.slow_checks import SlowChecks
 from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Step
 from keelhaul.routing.prediction.quality import ordered_margin
@@ -33,6 +34,7 @@ class RouterState:
         self.backlog = Backlog(self.models, self.shared_queue, self.predictor)
         # Steps that no healthy server may run.
         self.stranded: dict[Step, None] = {}
+        self.slow_checks = SlowChecks(self.models)
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
 

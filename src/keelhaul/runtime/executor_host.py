@@ -22,7 +22,16 @@ from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.executor.usage import count_usage
 from keelhaul.leader.protocol import Notice, Order, Profile
 from keelhaul.routing import create_router
-from keelhaul.routing.interface import TICK_S, Attempt, Close, Completion, Failure, Probe, Send
+from keelhaul.routing.interface import (
+    TICK_S,
+    Attempt,
+    Close,
+    Completion,
+    Failure,
+    FreeSlot,
+    Probe,
+    Send,
+)
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime import tracing
 from keelhaul.runtime.bugs import log_job_bug, stop_process
@@ -161,6 +170,8 @@ class ExecutorHost:
                 count_usage(self._counters, request.attempt)
             self._client.close(request.attempt)
             self._held_back.pop(request.attempt, None)
+            self._shared_slots.leave(request.attempt)
+        elif isinstance(request, FreeSlot):
             self._shared_slots.leave(request.attempt)
         elif isinstance(request, Follow) and request.attempt in self._held_back:
             self._held_back[request.attempt] = True

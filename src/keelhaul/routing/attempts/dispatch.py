@@ -11,6 +11,7 @@ from keelhaul.routing.interface import Commit, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
 from keelhaul.routing.pool.work import CANARY, Choice, Draft, RoutedJob, Run, Step, Ticket
 from keelhaul.routing.server_choice import eligible, fitting, placement
 from keelhaul.routing.server_choice.fitting import MaxTokens
@@ -88,6 +89,9 @@ class Dispatcher:
         if step.is_given_up and step.problem is not None:
             self.give_up(now, step, *step.problem)
             return
+        if self._state.slow_checks.holds_back(step):
+            self._await_checks(step)
+            return
         allowed = eligible.wanted(now, step, self._state.models)
         if not allowed:
             self._go_without_model(now, step)
@@ -127,6 +131,12 @@ class Dispatcher:
     def _strand(self, step: Step) -> None:
         self._state.stranded[step] = None
         self._park(step)
+
+    def _await_checks(self, step: Step) -> None:
+        self.withdraw(step)
+        self._state.slow_checks.join(step)
+        self._park(step)
+        step.job.task.obstacle = SLOW_CHECKS
 
     def review(self, now: float, step: Step) -> None:
         """Commit the best of the step's outputs, unless the policy wants another."""
@@ -174,6 +184,7 @@ class Dispatcher:
                 if self.canaries.next_up:
                     self.canaries.withdraw(step)
                 self._state.stranded.pop(step, None)
+                self._state.slow_checks.leave(step)
                 self._state.backlog.unpark(step.job)
                 self._state.shared_queue.leave(step)
             else:
@@ -199,6 +210,8 @@ class Dispatcher:
         if step.job.task.streaming is not None:
             # The silent attempt that this one was to replace has begun to stream.
             self.withdraw(step)
+        elif self._state.slow_checks.holds_back(step) and not step.drafts:
+            self._await_checks(step)
         elif (server := self._policy.pick_server(now, step, choice)) is not None:
             self.withdraw(step)
             self._send(now, step, choice, server)
@@ -248,6 +261,8 @@ class Dispatcher:
                 break
             if (due := heapq.heappop(postponed)[2].step) is not None:
                 self.route(now, due)
+        for step in self._state.slow_checks.due(REROUTED_PER_TICK):
+            self._reroute(now, step)
         for model in self._state.models:
             model.rests = None
             if model.slots:

@@ -3,7 +3,7 @@
 import math
 
 from keelhaul.routing.attempts import record
-from keelhaul.routing.interface import Close, Send
+from keelhaul.routing.interface import Close, FreeSlot, Send
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import REVISION_CHARS, SILENCE_S, Choice, Run, Step
@@ -57,11 +57,26 @@ def _note_prefill(now: float, run: Run, prefix: Prefix) -> None:
     prefix.note_read(server, step.prompt_chars - len(step.request.instruction))
 
 
-def release(now: float, run: Run) -> None:
+def release(state: RouterState, now: float, run: Run) -> None:
     """Frees the request's slot and reservation, however it ended."""
-    server, model, rest = run.host, run.choice.model, run.reserved_tokens
     run.live = False
     run.step.runs.remove(run)
+    if run.is_slow_to_check:
+        state.slow_checks.end(run.step)
+    else:
+        _free_slot(now, run)
+
+
+def await_check(state: RouterState, now: float, run: Run) -> None:
+    """The server is done with the request, and must not stand idle for one tenant's schema."""
+    run.is_slow_to_check = True
+    state.slow_checks.begin(run.step)
+    _free_slot(now, run)
+    state.actions.append(FreeSlot(run))
+
+
+def _free_slot(now: float, run: Run) -> None:
+    server, model, rest = run.host, run.choice.model, run.reserved_tokens
     del server.runs[run]
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:
@@ -73,7 +88,7 @@ def release(now: float, run: Run) -> None:
 def abandon(state: RouterState, now: float, run: Run) -> None:
     run.host.closing += 1
     state.closing.append((now + CLOSING_S, run.host))
-    release(now, run)
+    release(state, now, run)
     state.actions.append(Close(run))
 
 

@@ -251,6 +251,12 @@ class Run(Attempt):
     # Whether its server has gone down under it.
     has_crashed: bool = False
     live: bool = True
+    # Whether it has given up its slot, and only waits for the check of its output.
+    is_slow_to_check: bool = False
+
+    def answered_at(self, now: float) -> float:
+        """When its server was done, if its output is judged now."""
+        return (self.last_heard_at or now) if self.is_slow_to_check else now
 
     def is_suspect(self, now: float) -> bool:
         """Whether its step may have crashed servers, and it has yet to get past that point."""

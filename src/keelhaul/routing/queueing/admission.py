@@ -5,6 +5,7 @@ from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
+from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
 from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, RoutedJob, Step
 from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.state import RouterState
@@ -28,6 +29,8 @@ def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> R
         return Refusal("No model server is working.", 2.0) if is_refused else None
     if backlog.tenants.parked[job.tenant] >= MAX_STRANDED_JOBS and _needs_absent_model(job, state):
         return Refusal("No server of a model that the job needs is working.", 2.0, over_share)
+    if state.slow_checks.is_backed_up(job.tenant) and _has_format(job):
+        return Refusal(SLOW_CHECKS, 5.0, over_share=True)
     if verdict := policy.refusal(now, job, _restricted_wait_s(now, job, state)):
         verdict.over_share = over_share
     return verdict
@@ -48,6 +51,10 @@ def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
     # The waiting jobs may themselves cause the failures, and only a new job can show that.
     is_many = backlog.tenants.parked[tenant] >= OUTAGE_JOBS
     return is_many and now - next(reversed(backlog.jobs)).accepted_at < OUTAGE_DOUBT_S
+
+
+def _has_format(job: RoutedJob) -> bool:
+    return any(step.response_format is not None for step in job.task.request.steps)
 
 
 def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:

@@ -25,6 +25,8 @@ def probe(state: RouterState, now: float, server: Server) -> None:
 
 def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> None:
     """Weigh a failure against its server."""
+    if failure.is_unchecked:
+        return
     step, server, fault = run.step, run.host, failure.fault
     if fault in _LOSSES and server.down_at is None:
         _note_loss(state, now, run)
@@ -55,7 +57,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
 def note_answer(state: RouterState, now: float, run: Run) -> None:
     """The step got an answer, so servers that rejected it or fell silent were at fault."""
     step = run.step
-    run.host.succeed(now, run)
+    run.host.succeed(run.answered_at(now), run)
     for server, (rejected_at, failure) in step.rejections.items():
         if server.breaker.worked_at < rejected_at:
             server.strike(now, run, failure, state.rng)
