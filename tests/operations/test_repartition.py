@@ -16,6 +16,8 @@ from keelhaul.consensus.membership import Member
 from keelhaul.local.processes import KEELHAUL
 from keelhaul.membership.identity import read_identity
 from keelhaul.runtime import repartition
+from keelhaul.storage.errors import WrongFolder
+from keelhaul.storage.segment import BLOCK_BYTES
 
 STORED = Path(__file__).parents[1] / "storage"
 
@@ -78,6 +80,40 @@ def test_a_folder_whose_log_is_waiting_to_be_put_back_is_not_split(tmp_path):
         log.mkdir()
         assert "set aside" in split(m.folder("n1"), 2).stderr
         assert (unread / "manifest").exists()
+
+
+def test_a_split_removes_no_file_that_may_be_the_only_copy(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        jobs, data = m.completed("n1", 3), m.folder("n1")
+        assert m.stop("n1") == [0]
+        for name in (
+            "worker-0/archive.damaged-1",
+            "worker-0/log.unread.damaged-1",
+            "worker-0/log/segments.damaged-1",
+            # A deletion in another partition would leave its text here.
+            "worker-0.damaged-1",
+            "worker-1",
+        ):
+            (data / name).mkdir()
+            with pytest.raises(WrongFolder, match=name):
+                repartition.repartition(data, 2)
+            (data / name).rmdir()
+        repartition.repartition(data, 2)
+        m.start("n1")
+        m.wait_ready("n1")
+        assert m.completed("n1", 3) == jobs
+
+
+def test_the_records_behind_damage_that_a_split_finds_in_a_log_are_kept(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.completed("n1", 3)
+        m.kill("n1")
+        segment = min((m.folder("n1") / "worker-0" / "log").glob("*.segment"))
+        content = bytearray(segment.read_bytes())
+        content[BLOCK_BYTES + 30] ^= 1
+        segment.write_bytes(content)
+        assert "set aside" in split(m.folder("n1"), 2).stderr
+        assert content in [path.read_bytes() for path in m.folder("n1").rglob("*.segment")]
 
 
 def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
