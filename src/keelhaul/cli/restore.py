@@ -1,5 +1,6 @@
 """`keelhaul restore`: make a node's folder from a backup."""
 
+import os
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -28,6 +29,7 @@ def command(backup: Path, data: Path) -> None:
     """Make a node's folder from that node's backup, checking every file."""
     with all_or_nothing("Nothing was restored."):
         contents = restore(backup, data, check_restored)
+        _give_to_owner(data)
     made_at = datetime.fromtimestamp(contents.made_at, UTC)
     click.echo(
         f"Restored the backup of {made_at:%F %T} UTC to {data}.\n"
@@ -35,3 +37,11 @@ def command(backup: Path, data: Path) -> None:
         "If all disks were lost, restore just a majority of the nodes, from the newest backups.\n"
         "Start those once with --vouch, and the others on empty folders. Later jobs are lost."
     )
+
+
+def _give_to_owner(data: Path) -> None:
+    """The node could not read the private files that root would leave in its folder."""
+    if os.geteuid() == 0 and (top := data.stat()).st_uid != 0:
+        for _, folders, files, parent in os.fwalk(data):
+            for name in {*folders, *files} - {"lost+found"}:
+                os.chown(name, top.st_uid, top.st_gid, dir_fd=parent, follow_symlinks=False)

@@ -1,6 +1,7 @@
 """What a node's folder holds at its top, and whether a node may start on it."""
 
 import logging
+import os
 import re
 from contextlib import suppress
 from pathlib import Path
@@ -42,6 +43,7 @@ def require_own_or_empty(data: Path) -> None:
     The node's data may lie one level further down, and a new cluster would form beside it.
     """
     names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
+    _require_same_user(data)
     if any(map(_WORKER.fullmatch, names)):
         return
     identity = readable_identity(data)
@@ -53,6 +55,27 @@ def require_own_or_empty(data: Path) -> None:
             f"{data} is neither empty nor a node's folder: it holds {shown}. "
             "Give --data this node's own folder, or an empty one"
         )
+
+
+def _require_same_user(data: Path) -> None:
+    """Files that this user may not read would pass for damaged, and root would leave such files."""
+    user, paths = os.geteuid(), [data / "identity", *data.glob("worker-*")]
+    for worker in paths[1:]:
+        paths += [Path(at, n) for at, folders, names in os.walk(worker) for n in folders + names]
+    for path in paths:
+        # One that is gone or cannot be looked at is dealt with where it is opened.
+        with suppress(OSError):
+            if (owner := path.stat().st_uid) == user:
+                continue
+            if user == 0 and path == data / "identity":
+                raise CannotStart(
+                    f"{path} is not root's, and its owner could not read what root writes. "
+                    f"Run the node as user {owner}"
+                )
+            if not os.access(path, os.R_OK | os.W_OK, effective_ids=True):
+                raise CannotStart(
+                    f"{path} belongs to user {owner}. Run `chown -R {user} {data}` as root"
+                )
 
 
 def open_identity(data: Path, name: str, config: Config) -> Identity:
