@@ -1,6 +1,6 @@
 """Where a machine reaches each member of the cluster."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Self
 
 import msgspec
@@ -28,6 +28,10 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
         }
         return cls(identity.age, peers, returned)
 
+    @property
+    def epoch(self) -> int:
+        return self.age[0]
+
     def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
         """For each member that has any, the peer addresses to try, best first.
 
@@ -44,3 +48,20 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
 
 def at_partition(addresses: Sequence[str], partition: int) -> tuple[tuple[str, int], ...]:
     return tuple((host, port + partition) for host, port in map(split_address, addresses))
+
+
+def prevailing_epoch(books: Mapping[str, AddressBook]) -> int | None:
+    """Given each node's book, the latest epoch in which a majority of the members are.
+
+    After a restore, the machines that it gave up may have a majority of their own. Without one, a
+    later epoch may be that of a stray machine from an earlier restore.
+    """
+    epochs = {name: book.epoch for name, book in books.items()}
+    return max(
+        (
+            book.epoch
+            for book in books.values()
+            if 2 * sum(epochs.get(name) == book.epoch for name in book.peers) > len(book.peers)
+        ),
+        default=None,
+    )

@@ -1,6 +1,7 @@
 """A process's connections to the nodes' copies of one partition, as their guest."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -12,7 +13,7 @@ from keelhaul.config.schema import Config
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Orders
-from keelhaul.membership.address_book import AddressBook, at_partition
+from keelhaul.membership.address_book import AddressBook, at_partition, prevailing_epoch
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
@@ -22,6 +23,7 @@ from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest, Members
 from keelhaul.telemetry.alerts import Alert
 
+_log = logging.getLogger(__name__)
 _HEALTH_S = 5.0
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(CallMessage | Orders | Members).decode
@@ -50,6 +52,9 @@ class Uplink:
         # What each node in reach last said, this process's own included, and the newest ever heard.
         self._told: dict[str, Members] = {}
         self._newest = AddressBook()
+        # A runner has no history of its own, so it goes by every node's last word, in reach or not.
+        self._books: dict[str, AddressBook] = {}
+        self._strays: set[str] = set()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
         self.to_others = Relay(self._calls, partial(self._links, is_own=False), "No node answers.")
@@ -112,6 +117,9 @@ class Uplink:
             wins_ties and members.book.age == self._newest.age
         ):
             self._newest = members.book
+        if self._guest.profile.is_runner:
+            self._books[node] = members.book
+            self._keep_to_one_history()
 
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
@@ -140,7 +148,7 @@ class Uplink:
             self.hear(self._names[link.peer], decoded)
         elif not isinstance(decoded, Orders):
             self._calls.received(link, decoded)
-        elif self._executor is not None:
+        elif self._executor is not None and self._names[link.peer] not in self._strays:
             self._executor.receive(self._names[link.peer], decoded.orders)
 
     def disconnected(self, link: Link) -> None:
@@ -151,9 +159,25 @@ class Uplink:
         if self._executor is not None:
             self._executor.disconnected(name)
 
+    def _keep_to_one_history(self) -> None:
+        before, epoch = self._strays, prevailing_epoch(self._books)
+        self._strays = {n for n, book in self._books.items() if epoch not in (None, book.epoch)}
+        for name in self._strays - before:
+            facts = {"peer": name, "partition": self._guest.partition}
+            _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
+            if self._executor is not None:
+                self._executor.disconnected(name)
+        for name in before - self._strays:
+            # If it leads, it sends its invitation again on the next connection.
+            if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
+                link.close()
+
     def _links(self, *, is_own: bool) -> dict[int, Link]:
-        links = self.mesh.outgoing.items()
-        return {n: link for n, link in links if (self._names[n] == self._machine) == is_own}
+        links, names = self.mesh.outgoing.items(), self._names
+        if self._guest.profile.is_runner and not is_own:
+            usable = self._told.keys() - self._strays
+            return {n: link for n, link in links if names[n] in usable}
+        return {n: link for n, link in links if (names[n] == self._machine) == is_own}
 
     def _addresses(self) -> dict[int, Addresses]:
         addresses = {}

@@ -1,0 +1,19 @@
+# W79: a runner answered from both sides of a restore
+
+**Found by** the tester of the fixes to consensus and membership (a model), by reading.
+
+**How it showed.** Three nodes were backed up and shrunk to one. While that one was paused, the other two were restored and vouched for. Once
+it woke, a runner said 404 for jobs that the restored cluster had acknowledged.
+
+**Cause.** A runner asked any node with the cluster's id. Machines that a restore gave up serve on if they are a majority of their own membership.
+
+**Fix.** Each node already tells its guests its epoch and its members. A runner keeps each node's last word, and uses only the nodes of the
+latest epoch that has a majority of its members. It takes no orders from the others either. While that side is down, it answers 503.
+
+**Test.** `test_a_runner_answers_only_from_the_restored_side` in `tests/membership/test_runner_between_histories.py`, which failed without the fix.
+
+**Cost.** An operator who keeps the earlier side, and does not add the restored nodes to it, restarts the runners. A runner that has never reached a
+majority of the restored side cannot know of it.
+
+**Options.** The highest epoch alone would let one stray machine of an earlier restore take the runner, since epochs are drawn at random.
+Going by the nodes in reach would send it back to the other side at each outage.
