@@ -77,8 +77,9 @@ class Predictor:
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
         self._ticks = 0
-        # The mean chance, as judged at its end, that a job was wrong.
-        self._risk = FIRST_RISK
+        # The mean chance, as judged at its end, that a job was wrong: for each tenant that gives
+        # labels, and under None for all the others.
+        self._risks: dict[int | None, float] = {}
         # The bulks and consequences of each list of steps that was seen in the last few ticks.
         self._shapes: dict[object, tuple[list[float], list[tuple[float, float]]]] = {}
         self._table.on_eviction.append(self._shapes.clear)
@@ -96,10 +97,17 @@ class Predictor:
             consequences = self._stakes.predict(features, bulks, has_labels=has_labels)
             shape = self._shapes[key] = bulks, consequences
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
-        risk = min(max(self._risk, LEAST_RISK), MOST_RISK)
-        own_topics = self.quality.own_topics(features, self._models) if has_labels else None
+        risk = min(max(self._risks.get(key[1], FIRST_RISK), LEAST_RISK), MOST_RISK)
         noise = self.quality.split_noise(ease)
-        return Forecast(features, size, ease, noise, *shape, topics, risk, own_topics)
+        forecast = Forecast(features, size, ease, noise, *shape, topics, risk)
+        if has_labels:
+            forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
+            forecast.own_topics = self.quality.own_topics(features, self._models)
+            forecast.readings = {
+                model.position: self._calibration.own_reading(model, features.owner)
+                for model in self._models
+            }
+        return forecast
 
     def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
@@ -118,8 +126,10 @@ class Predictor:
         return draft
 
     def note_end(self, forecast: Forecast) -> None:
-        self._ended.append(forecast)
-        self._risk += RISK_RATE * (1 - forecast.sound - self._risk)
+        self._ended.append(forecast.unlabelled or forecast)
+        owner = None if forecast.unlabelled is None else forecast.features.owner
+        risk = self._risks.get(owner, FIRST_RISK)
+        self._risks[owner] = risk + RISK_RATE * (1 - forecast.sound - risk)
 
     def feedback(self, task: Task, correct: bool) -> None:
         if not self._labels.is_telling(task.request.tenant, correct):

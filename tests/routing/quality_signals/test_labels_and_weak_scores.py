@@ -50,7 +50,8 @@ def scored_pool(separation, seed=1):
 
 
 def separations(pool):
-    return [model.scale.separation for model in pool.router.state.models]
+    forecast = pool.router.state.predictor.forecast(job())
+    return [model.reading(forecast).separation for model in pool.router.state.models]
 
 
 @pytest.mark.parametrize("separation,is_read", [(0.0, False), (1.5, True)])

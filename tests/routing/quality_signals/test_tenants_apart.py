@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.statistics.probability import chance
 
 REVIEW = StepRequest("Review the code.", "review")
 
@@ -39,6 +40,40 @@ def test_labels_reroute_only_their_own_tenant(labels):
             pool.router.feedback(pool.now, task, task.results[0].model == "small")
     for each in pool, restarted(pool):
         assert (share_on_large(each), share_on_large(each, "zenith")) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    "label",
+    [lambda result: result.quality_score < 0.7, lambda result: result.quality_score > 0.85],
+    ids=["against the scores", "harsher than the scores"],
+)
+def test_labels_do_not_change_how_another_tenants_scores_are_read(label):
+    pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
+
+    def score(attempt):
+        right = rng.random() < {"small": 0.7, "large": 0.85}[attempt.model]
+        is_right[value := chance((2.5 * (right - 0.5) + rng.gauss(0, 1)) / 2)] = right
+        return value
+
+    pool.score, pool.length = score, lambda attempt: 20
+    for _ in range(40):
+        seen = len(pool.completed)
+        for _ in range(10):
+            for tenant in ("acme", "zenith", "zenith") * 2:
+                pool.submit(tenant=tenant)
+            pool.run(0.1)
+        for task in pool.completed[seen:]:
+            if task.request.tenant == "zenith":
+                pool.router.feedback(pool.now, task, label(task.results[0]))
+    results = [task.results[0] for task in pool.completed if task.request.tenant == "acme"][-300:]
+    # With no second attempts, 85% would be right.
+    assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)
+    for each in pool, restarted(pool):
+        each.run(1)
+        large = each.router.state.models[-1]
+        assert large.scale.separation == pytest.approx(2.5, abs=0.6)
+    chances = [option.confidence for option in results[-1].routing[0].options]
+    assert chances == pytest.approx([0.7, 0.85], abs=0.15)
 
 
 def test_a_weak_score_that_favours_one_tenant_does_not_condemn_the_others():

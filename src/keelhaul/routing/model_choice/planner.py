@@ -55,8 +55,10 @@ class Planner(Pacing):
             if hope <= most:
                 break
             gain = harmless_doubt = 0.0
-            if choice.model.scale.is_telling:
-                gain, harmless_doubt = _second_chance(choice, choices, utility, if_right)
+            if (reading := choice.model.reading(step.job.forecast)).is_telling:
+                gain, harmless_doubt = _second_chance(
+                    choice, reading.separation, choices, utility, if_right
+                )
             second = None
             if opinions is not None:
                 by_opinion, second = opinions.best_beside(choice, if_right)
@@ -100,7 +102,7 @@ class Planner(Pacing):
                 draft.prospect, choice.prospect, choice.model is model
             )
             won, lost = (1 - confidence) * if_wrong, confidence * (1 - if_right)
-            separation = choice.model.scale.separation
+            separation = choice.model.reading(step.job.forecast).separation
             gain = probability.worth_of_looking(won, lost, separation)
             gain *= 1 + SECOND_OPINION * min(separation / 2, 1.0) ** 2
             if choice.model is model and step.comparison is not None and step.is_compared:
@@ -131,11 +133,16 @@ class Planner(Pacing):
 
 
 def _has_score(draft: Draft) -> bool:
-    return draft.completion.quality_score is not None and draft.run.choice.model.scale.is_telling
+    reading = draft.run.choice.model.reading(draft.run.step.job.forecast)
+    return draft.completion.quality_score is not None and reading.is_telling
 
 
 def _second_chance(
-    first: Choice, choices: Sequence[Choice], utility: ExpectedUtility, if_right: float
+    first: Choice,
+    separation: float,
+    choices: Sequence[Choice],
+    utility: ExpectedUtility,
+    if_right: float,
 ) -> tuple[float, float]:
     """The worth of being able to see this attempt's score and then make another.
 
@@ -162,4 +169,4 @@ def _second_chance(
     seconds = first.seconds + first.wait_s + second.seconds + second.wait_s
     cost += utility.right(prospect.chance) * (if_right - utility.if_right(seconds))
     won, lost = (gain - cost) * doubt, cost * (1 - doubt)
-    return probability.worth_of_looking(won, lost, first.model.scale.separation), harmless_doubt
+    return probability.worth_of_looking(won, lost, separation), harmless_doubt

@@ -12,8 +12,9 @@ from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.speed import Speed
 from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Choice, Run, Step
+from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.sampler import Sampler
-from keelhaul.routing.statistics.score_scale import Scale
+from keelhaul.routing.statistics.score_scale import Reading, Scale
 
 # Side requests start only below this load, so that few have to be closed for real steps.
 SPARE_BELOW = 0.9
@@ -36,9 +37,6 @@ class ModelState:
         self.scale = Scale()
         self.scored = False
         self.compared = False
-        # The log-odds of being right that an unscored output loses for each unit by which its log
-        # length exceeds the prediction.
-        self.length_slope = 0.0
         self.degradation = Degradation()
         self.allowance = Allowance()
         # Its side requests, oldest first.
@@ -91,6 +89,9 @@ class ModelState:
         """Whether it would take a side request."""
         is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
         return is_quiet and self.config.side_requests and bool(self.open)
+
+    def reading(self, forecast: Forecast) -> Reading:
+        return forecast.readings.get(self.position, self.scale)
 
     def recount(self, server: Server) -> None:
         """Call after any change to a server's health, slots or runs."""

@@ -165,8 +165,7 @@ class Quality:
         """Teach the model's weights and the step's what an output showed of its margin."""
         labels = forecast.features.steps[index]
         pairs = self._pairs(labels[1], forecast.features.workflow, model.position)
-        owned = () if forecast.own_topics is None else self._owned(forecast.features, index, model)
-        self.regression.learn((*labels, model.position, *pairs, *owned), 1.0, lesson)
+        self.regression.learn((*labels, model.position, *pairs), 1.0, lesson)
 
     def learn_apart(
         self, forecast: Forecast, index: int, model: ModelState, lesson: Lesson

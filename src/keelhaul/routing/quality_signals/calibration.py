@@ -5,7 +5,8 @@ traces that `validity` finds say whether the scores mean anything. Verdicts corr
 
 A verdict is evidence about an output that does not come from its own score or length: other models'
 answers to the same step, or a label on its job. Each correction is the sum of a weight for all
-models and one for the model.
+models and one for the model. A tenant that gives labels has further corrections of its own, and the
+verdicts on its jobs teach only those.
 """
 
 import math
@@ -17,8 +18,9 @@ from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Signals
 from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
+from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.score_scale import Estimate
+from keelhaul.routing.statistics.score_scale import Estimate, Reading
 from keelhaul.routing.statistics.weight_table import CORRECTIONS, MARGINS, Table
 
 # The separation is a power of the trace times a factor, which is greater the wider the histogram's
@@ -86,7 +88,7 @@ class Calibration:
 
     def correct(self, model: ModelState, trace: float) -> None:
         positions, estimate = self._positions(model.position), model.scale.estimate
-        model.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
+        model.scale.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
         if estimate is None:
             return
         separation = _unaided_separation(estimate, trace)
@@ -94,9 +96,30 @@ class Calibration:
             separation = min(separation, LOGPROBS_SEPARATION)
         separation += SEPARATION_UNIT * self._sum(positions.separation)
         self._separations[model.position] = separation
-        margin = model.scale.expected_margin + self._sum(positions.margin)
-        margin += trust(separation) * (estimate.margin - model.scale.expected_margin)
-        model.scale.read_as(margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION))
+        model.scale.read_as(*self._in_range(model, separation, 0.0))
+
+    def own_reading(self, model: ModelState, owner: int) -> Reading:
+        own = self._positions(model.position, owner)
+        separation = self._separation(model, owner)
+        return model.scale.other_reading(
+            *self._in_range(model, separation, self._sum(own.margin)),
+            min(model.scale.length_slope + LENGTH_UNIT * self._sum(own.length), 0.0),
+        )
+
+    def _separation(self, model: ModelState, owner: int | None) -> float:
+        separation = self._separations.get(model.position, TRUSTED)
+        if owner is None:
+            return separation
+        own = self._positions(model.position, owner)
+        return separation + SEPARATION_UNIT * self._sum(own.separation)
+
+    def _in_range(self, model: ModelState, separation: float, offset: float) -> tuple[float, float]:
+        """The margin, which `offset` adds to, and the separation to read its scores with."""
+        scale = model.scale
+        margin = scale.expected_margin + self._sum(self._positions(model.position).margin) + offset
+        if scale.estimate is not None:
+            margin += trust(separation) * (scale.estimate.margin - scale.expected_margin)
+        return margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION)
 
     def anchor(self, model: ModelState, learned: float, weight: int) -> None:
         """Weak scores say so little of a model's level that any bias would carry it away."""
@@ -109,40 +132,41 @@ class Calibration:
 
     def learn(
         self,
+        forecast: Forecast,
         model: ModelState,
         signals: Signals,
         lesson: Lesson,
         *,
         of_output: bool,
-        share: float = 1.0,
     ) -> None:
         """`lesson` is for the log-odds that the output is right.
 
         A verdict that is not `of_output` alone, but of its whole job, is too faint to tell how the
-        models' separations differ. It is also one tenant's word, so it may move the model's error
-        rate only by that tenant's `share` of the scores.
+        models' separations differ.
         """
-        positions, learn = self._positions(model.position), self._regression.learn
+        owner = None if forecast.own_topics is None else forecast.features.owner
+        positions, learn = self._positions(model.position, owner), self._regression.learn
         if signals.rank is not None:
             # A correction that has reached its limit stops learning in that direction.
-            separation = self._separations.get(model.position, TRUSTED)
+            separation = self._separation(model, owner)
             if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
                 learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)
             margin = self._sum(positions.margin)
-            if abs(margin) < share * MOST_MARGIN or margin * lesson[0] < 0:
+            if abs(margin) < MOST_MARGIN or margin * lesson[0] < 0:
                 learn(positions.margin, _LOG_ODDS_A_MARGIN, lesson)
-        if signals.overrun and (model.length_slope or lesson[0] * signals.overrun < 0):
+        length_slope = model.reading(forecast).length_slope
+        if signals.overrun and (length_slope or lesson[0] * signals.overrun < 0):
             learn(positions.length, LENGTH_UNIT * signals.overrun, lesson)
 
     def _sum(self, positions: tuple[int, int]) -> float:
         weights = self._regression.weights
         return float(weights[positions[0]] + weights[positions[1]])
 
-    def _locate(self, model: int) -> _Positions:
-        derived = self._table.derived
+    def _locate(self, model: int, owner: int | None = None) -> _Positions:
+        derived, whose = self._table.derived, () if owner is None else (owner,)
         return _Positions(
             *[
-                (derived(CORRECTIONS, name), derived(CORRECTIONS, name, model))
+                (derived(CORRECTIONS, name, *whose), derived(CORRECTIONS, name, *whose, model))
                 for name in _Positions._fields
             ]
         )

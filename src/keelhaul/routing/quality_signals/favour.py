@@ -4,29 +4,20 @@ Such a score follows a job's topic more than its truth. No chance of being right
 tenant's always scoring high, so the weights that it taught would grow without end.
 """
 
-from collections import deque
-
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.quality_signals.calibration import trust
 
 # A mean rank starts as if from this many ranks of 0, and follows about this many.
 DOUBT, MEMORY = 3, 100
 MOST_PAIRS = 10_000
-RECENT_SCORES = 1000
 
 
 class Favour:
     def __init__(self) -> None:
         # By a tenant's position and a model's: the mean rank of its scores, and their number.
         self._ranks: dict[tuple[int, int], tuple[float, int]] = {}
-        # The tenants of the latest scores.
-        self._owners: deque[int] = deque(maxlen=RECENT_SCORES)
-
-    def share(self, owner: int) -> float:
-        return self._owners.count(owner) / max(len(self._owners), 1)
 
     def note(self, owner: int, model: ModelState, rank: float) -> None:
-        self._owners.append(owner)
         mean, count = self._ranks.pop((owner, model.position), (0.0, DOUBT))
         count += count < MEMORY
         if len(self._ranks) >= MOST_PAIRS:

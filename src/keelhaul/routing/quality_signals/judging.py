@@ -13,7 +13,7 @@ from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, SlopeLimits
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect
-from keelhaul.routing.statistics.score_scale import Scale
+from keelhaul.routing.statistics.score_scale import Reading
 
 OVERRUN = SlopeLimits(-0.6, 0.6, 3000.0)
 EXCESS = SlopeLimits(-5.0, 5.0, 10.0)
@@ -30,13 +30,28 @@ class Judge:
         self._calibration = calibration
         self._validity = validity
         self._quality = quality
-        self.favour = Favour()
+        self._favour = Favour()
 
     def weigh(self, draft: Draft, overrun: float, weight: int) -> None:
         """Set the draft's evidence, and learn from it as from `weight` outputs.
 
         `overrun` is what `Lengths` made of the output.
         """
+        step, model = draft.run.step, draft.run.choice.model
+        forecast = step.job.forecast
+        if (unlabelled := forecast.unlabelled) is None:
+            self._weigh(draft, forecast, overrun, weight)
+            return
+        self._weigh(draft, forecast, overrun, None)
+        # Whether there is a later output depends on how the tenant's labels read the first.
+        if step.best is None:
+            prospect = self._quality.prospects(unlabelled, step.index, [model])[model]
+            plain = Draft(draft.run, draft.completion, draft.ended_at, prospect)
+            self._weigh(plain, unlabelled, overrun, weight)
+            absorb(model, prospect, plain.evidence, unlabelled.ease)
+
+    def _weigh(self, draft: Draft, forecast: Forecast, overrun: float, weight: int | None) -> None:
+        """With a `weight` of None, nothing at all is learned."""
         step, model, score = draft.run.step, draft.run.choice.model, draft.completion.quality_score
         best, prior, traits = step.best, draft.prospect.chance, self._quality.traits
         if best is not None:
@@ -52,53 +67,56 @@ class Judge:
             )
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
         rank = model.scale.rank(score) if best is None else None
-        forecast, tokens = step.job.forecast, draft.completion.output_tokens
-        if rank is not None:
-            self._note_rank(draft, rank, weight)
-        if score is None or not model.scale.separation:
+        reading, tokens = model.reading(forecast), draft.completion.output_tokens
+        if rank is not None and weight is not None:
+            self._note_rank(draft, forecast, rank, weight)
+        if score is None or not reading.separation:
             length = probability.bounded(overrun, MOST_OVERRUN) if best is None else 0.0
             draft.signals = Signals(rank, length)
-            draft.evidence = math.exp(model.length_slope * length)
+            draft.evidence = math.exp(reading.length_slope * length)
             return
         slope, most, limits = traits.overrun, MOST_OVERRUN, OVERRUN
         if best is not None:
             slope, most, limits = traits.excess, MOST_EXCESS, EXCESS
         length = probability.bounded(overrun, most)
         draft.signals, by_length = Signals(rank), math.exp(slope.value * length)
-        if best is None and not model.scale.is_telling:
-            draft.signals, by_length = Signals(rank, length), math.exp(model.length_slope * length)
+        if best is None and not reading.is_telling:
+            draft.signals, by_length = (
+                Signals(rank, length),
+                math.exp(reading.length_slope * length),
+            )
         if best is not None:
             best.evidence /= by_length
             prior = _chance_beside(best, draft)
         unscored = probability.judged(prior, by_length)
         bias = self._bias(forecast, model, tokens)
-        by_score, scored = _read_score(score, bias, model.scale, forecast, unscored)
+        by_score, scored = _read_score(score, bias, reading, forecast, unscored)
         draft.evidence = by_length * by_score
+        if weight is None:
+            return
         if best is None or model is not best.run.choice.model:
             server_decline.note_score(draft.run.host, unscored, scored)
         # Surprises are few and say the most, so none is passed over and each stands for itself.
         if abs(scored - unscored) > SURPRISE:
             weight = 1
         if weight:
-            gradient, curvature = probability.lesson(unscored, by_score, model.scale.separation)
+            gradient, curvature = probability.lesson(unscored, by_score, reading.separation)
             lesson = weight * gradient, weight * curvature
-            if model.scale.is_telling:
+            if reading.is_telling:
                 slope.learn(length, lesson, limits)
-            self._learn(step, model, in_margin(lesson, prior, draft.prospect))
+            self._learn(step, forecast, model, in_margin(lesson, prior, draft.prospect))
 
     def _bias(self, forecast: Forecast, model: ModelState, tokens: int) -> float:
-        by_tenant = self.favour.bias(forecast.features.owner, model)
+        by_tenant = self._favour.bias(forecast.features.owner, model)
         return self._validity.bias(model, tokens) + by_tenant
 
-    def _note_rank(self, draft: Draft, rank: float, weight: int) -> None:
+    def _note_rank(self, draft: Draft, forecast: Forecast, rank: float, weight: int) -> None:
         step, model = draft.run.step, draft.run.choice.model
-        forecast = step.job.forecast
         if weight or not self._validity.is_settled:
             predicted = self._quality.predicted_ease(forecast, step.index, model)
             self._validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
-        self.favour.note(forecast.features.owner, model, rank)
-        # What a tenant's labels have taught must not be taken out of the model's shared weight.
-        if weight and forecast.own_topics is None:
+        self._favour.note(forecast.features.owner, model, rank)
+        if weight:
             self._calibration.anchor(model, draft.prospect.learned, weight)
         forecast.rank_sum += rank
         forecast.ranked += 1
@@ -140,14 +158,15 @@ class Judge:
     ) -> tuple[Signals, float]:
         """The signals and the evidence of a recorded output, which teaches nothing this time."""
         rank, length = model.scale.rank(score), probability.bounded(overrun, MOST_OVERRUN)
-        if score is None or not model.scale.separation:
-            return Signals(rank, length), math.exp(model.length_slope * length)
+        reading = model.reading(forecast)
+        if score is None or not reading.separation:
+            return Signals(rank, length), math.exp(reading.length_slope * length)
         signals, slope = Signals(rank), self._quality.traits.overrun.value
-        if not model.scale.is_telling:
-            signals, slope = Signals(rank, length), model.length_slope
+        if not reading.is_telling:
+            signals, slope = Signals(rank, length), reading.length_slope
         by_length, bias = math.exp(slope * length), self._bias(forecast, model, tokens)
         unscored = probability.judged(prospect.chance, by_length)
-        return signals, by_length * _read_score(score, bias, model.scale, forecast, unscored)[0]
+        return signals, by_length * _read_score(score, bias, reading, forecast, unscored)[0]
 
     def recall_loser(
         self, forecast: Forecast, index: int, model: ModelState, score: float | None, tokens: int
@@ -163,8 +182,8 @@ class Judge:
         forecast.noise = forecast.noise or self._quality.noise(forecast)
         absorb(model, prospect, evidence, forecast.ease, forecast.noise)
 
-    def _learn(self, step: Step, model: ModelState, lesson: Lesson) -> None:
-        best, forecast = step.best, step.job.forecast
+    def _learn(self, step: Step, forecast: Forecast, model: ModelState, lesson: Lesson) -> None:
+        best = step.best
         if best is None or model is not best.run.choice.model:
             self._quality.learn(forecast, step.index, model, lesson)
         elif len(step.drafts) == 1:
@@ -184,13 +203,13 @@ def _chance_beside(best: Draft, other: Draft) -> float:
 
 
 def _read_score(
-    score: float, bias: float, scale: Scale, forecast: Forecast, prior: float
+    score: float, bias: float, reading: Reading, forecast: Forecast, prior: float
 ) -> tuple[float, float]:
     """Its evidence, less `bias` and the favour that the job's scores have, and the chance then."""
-    log_odds = math.log(scale.odds(score)) - scale.separation * (forecast.favour + bias)
+    log_odds = math.log(reading.odds(score)) - reading.separation * (forecast.favour + bias)
     evidence = math.exp(log_odds / OWN_NOISE)
     chance = probability.judged(prior, evidence)
-    noise = log_odds / scale.separation - scale.separation * (chance - 0.5)
+    noise = log_odds / reading.separation - reading.separation * (chance - 0.5)
     forecast.favour += noise * forecast.favour_variance / (1 + forecast.favour_variance)
     forecast.favour_variance /= 1 + 0.8 * forecast.favour_variance
     return evidence, chance

@@ -90,7 +90,6 @@ class Labels:
             """The lesson for a quantity that raises the job's chance by `slope` a unit."""
             return error * slope / variance, slope * slope / variance
 
-        share = self._judge.favour.share(forecast.features.owner)
         # How much of a change in the job's soundness after a step lasts to its end.
         lasting = 1.0
         for index, model, prospect, signals, confidence, sound in reversed(steps):
@@ -107,7 +106,7 @@ class Labels:
             )
             stake = lasting * forecast.stakes(index, sound)[1]
             in_log_odds = lesson(stake * confidence * (1 - confidence))
-            self._calibration.learn(model, signals, in_log_odds, of_output=False, share=share)
+            self._calibration.learn(forecast, model, signals, in_log_odds, of_output=False)
             in_margin = judging.in_margin(in_log_odds, prospect.chance, prospect)
             self._quality.learn_apart(forecast, index, model, in_margin)
             forecast.ease.learn(model.position, in_margin)

@@ -162,7 +162,8 @@ class Voting:
             for draft, ((margin, _, _), group) in zip(drafts, pattern[:fresh], strict=False):
                 model, own = draft.run.choice.model, probability.chance(margin / PARTS)
                 model.compared, verdict = True, (chances[group] - own, REVEALED * own * (1 - own))
-                self._calibration.learn(model, draft.signals, verdict, of_output=True)
+                forecast = step.job.forecast
+                self._calibration.learn(forecast, model, draft.signals, verdict, of_output=True)
             # An answer that was asked for out of doubt is no fair sample of the other's model.
             if drafts[0].run.started_at == drafts[1].run.started_at:
                 self._teach(step, comparison, drafts[:fresh], votes)
@@ -170,7 +171,8 @@ class Voting:
     def _teach(
         self, step: Step, comparison: Comparison, drafts: list[Draft], votes: list[Vote]
     ) -> None:
-        forecast, models = step.job.forecast, [draft.run.choice.model for draft in drafts]
+        own, models = step.job.forecast, [draft.run.choice.model for draft in drafts]
+        forecast = own.unlabelled or own
         # Many steps are in flight at once, and must not all correct the same outdated prediction.
         prospects = list(self._quality.prospects(forecast, step.index, models).values())
         votes = [_vote(m, prospects[n], 1.0, votes[n].answer) for n, m in enumerate(models)]
@@ -184,6 +186,8 @@ class Voting:
             lesson = (rise * PARTS / 2 - pull) / deviation, curvature / deviation**2
             self._quality.learn(forecast, step.index, model, lesson)
             forecast.ease.learn(model.position, lesson)
+            if own is not forecast:
+                own.ease.learn(model.position, lesson)
 
 
 def _vote(model: ModelState, prospect: Prospect, evidence: float, answer: int) -> Vote:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.features import Features
+from keelhaul.routing.statistics.score_scale import Reading
 
 
 class Forecast(msgspec.Struct):
@@ -25,6 +26,10 @@ class Forecast(msgspec.Struct):
     usual_risk: float
     # By model: what its tenant's labels say of jobs with these words. None if it has given none.
     own_topics: dict[int, float] | None = None
+    # By model: how those labels say that its outputs should be read.
+    readings: dict[int, Reading] = {}
+    # What would be believed without those labels. Only that teaches what tenants share.
+    unlabelled: "Forecast | None" = None
     # How much wordier than usual each model has been on this job, also as a logarithm.
     wordiness: dict[int, float] = {}
     # The bias in this job's scores, right or wrong, in standard deviations of a score's noise.
@@ -40,7 +45,9 @@ class Forecast(msgspec.Struct):
 
     def copy(self) -> "Forecast":
         size, ease, wordiness = self.size.copy(), self.ease.copy(), self.wordiness.copy()
-        return replace(self, size=size, ease=ease, wordiness=wordiness, noise=None)
+        copy = replace(self, size=size, ease=ease, wordiness=wordiness, noise=None)
+        copy.unlabelled = self.unlabelled and self.unlabelled.copy()
+        return copy
 
     def stakes(self, index: int, sound: float) -> tuple[float, float]:
         """What `sound` becomes if this step is wrong, and how much higher if it is right."""

@@ -36,6 +36,8 @@ CLEAR_SEPARATION = 1.4
 TELLING_SEPARATION = 0.45
 # A scale is read anew when its margin and separation have moved by this much.
 READING_STEP = 0.04
+# Tenants' own readings are rounded to this, so that many can share one table.
+OTHER_READING_STEP = 0.12
 # Scores miss some mistakes however high they are.
 MOST_ODDS = 40.0
 LEAST_ODDS = 0.004
@@ -117,10 +119,28 @@ class Estimate(NamedTuple):
     clarity: float
 
 
-class Scale:
-    """One model's scores."""
+class Reading:
+    """What one model's scores and lengths are taken to say of its outputs."""
+
+    def __init__(self, separation: float, odds: list[float], length_slope: float = 0.0) -> None:
+        # It is 0 while the scores are few, or all alike.
+        self.separation = separation
+        self.is_telling = separation >= TELLING_SEPARATION
+        self._odds = odds
+        # The log-odds of being right that an unscored output loses for each unit by which its log
+        # length exceeds the prediction.
+        self.length_slope = length_slope
+
+    def odds(self, score: float) -> float:
+        """How many times likelier this score is for a right output than for a wrong one."""
+        return self._odds[bisect(_INNER_EDGES, score)]
+
+
+class Scale(Reading):
+    """One model's scores, and their reading for tenants that give no labels."""
 
     def __init__(self) -> None:
+        super().__init__(0.0, [1.0] * BINS)
         self.counts = np.zeros(BINS)
         self.total = 0.0
         # Summed over those scores: the chances that the model's place in the order suggested.
@@ -128,14 +148,14 @@ class Scale:
         # The same as a margin, as of the last estimate.
         self.expected_margin = 0.0
         self.estimate: Estimate | None = None
-        # As it is now read. The separation is 0 while the scores are few, or all alike.
-        self.margin = self.separation = 0.0
-        self.is_telling = False
+        # As it is now read.
+        self.margin = 0.0
         self._reading = math.inf, math.inf
         self._ranks = [0.0] * BINS
         self._unshared: list[tuple[int, float]] = []
         self._fitted_total = 0.0
-        self._odds = [1.0] * BINS
+        # The odds of other readings, by their margin and separation in steps.
+        self._other_odds: dict[tuple[int, int], list[float]] = {}
         self._fit = np.ones((2 * len(_WIDTHS), len(_MARGINS), len(_SEPARATIONS)))
 
     def add(self, score: float, expected_chance: float) -> None:
@@ -143,10 +163,6 @@ class Scale:
         self._count(score_bin, expected_chance, SETTLED_WEIGHT if is_settled else 1.0)
         if not is_settled and len(self._unshared) < MAX_SHARED_SCORES:
             self._unshared.append((score_bin, expected_chance))
-
-    def odds(self, score: float) -> float:
-        """How many times likelier this score is for a right output than for a wrong one."""
-        return self._odds[bisect(_INNER_EDGES, score)]
 
     def rank(self, score: float | None) -> float | None:
         """Its place among the model's scores, as a standard normal. None if that is unknown."""
@@ -192,6 +208,7 @@ class Scale:
             self.total /= 2
             self.expected_right /= 2
         self._fitted_total, self._reading = self.total, (math.inf, math.inf)
+        self._other_odds = {}
         used = np.flatnonzero(self.counts)
         shares = np.cumsum(self.counts[used]) / self.total
         # `np.unique` would import `numpy.ma` here, and hold the loop for that long.
@@ -227,16 +244,32 @@ class Scale:
         self.margin = margin = bounded(margin, _MARGINS[-1])
         self.separation = separation if self.counts.max() <= 0.995 * self.total else 0.0
         self.is_telling = self.separation >= TELLING_SEPARATION
-        # A score that has never been seen is read like its neighbours.
-        shares = np.cumsum(self.counts + 0.5 / BINS) / (self.total + 0.5)
+        self._odds = self._odds_for(margin, separation)
+        middles = self._shares() - (self.counts + 0.5 / BINS) / (2 * self.total + 1)
+        self._ranks = np.interp(middles, _NORMAL_CDF, _X).tolist()
+
+    def other_reading(self, margin: float, separation: float, length_slope: float) -> Reading:
+        if not self.separation:
+            return Reading(0.0, self._odds, length_slope)
+        margin = bounded(margin, _MARGINS[-1])
+        key = round(margin / OTHER_READING_STEP), round(separation / OTHER_READING_STEP)
+        margin, separation = (steps * OTHER_READING_STEP for steps in key)
+        if key not in self._other_odds:
+            self._other_odds[key] = self._odds_for(margin, separation)
+        return Reading(separation, self._other_odds[key], length_slope)
+
+    def _shares(self) -> Floats:
+        """A score that has never been seen is read like its neighbours."""
+        return np.asarray(np.cumsum(self.counts + 0.5 / BINS) / (self.total + 0.5))
+
+    def _odds_for(self, margin: float, separation: float) -> list[float]:
         mixture = _mixture(_X, chance(margin), separation)
-        edges = np.interp(np.concatenate(([0.0], shares)), mixture, _X)
+        edges = np.interp(np.concatenate(([0.0], self._shares())), mixture, _X)
         if_right = np.diff(_cdf(edges - separation / 2)) + 1e-12
         if_wrong = np.diff(_cdf(edges + separation / 2)) + 1e-12
         least = max(math.exp(-separation * (LOWEST_NOISE + separation / 2)), LEAST_ODDS)
-        self._odds = (if_right / if_wrong).clip(least, MOST_ODDS).tolist()
-        middles = shares - (self.counts + 0.5 / BINS) / (2 * self.total + 1)
-        self._ranks = np.interp(middles, _NORMAL_CDF, _X).tolist()
+        odds: list[float] = (if_right / if_wrong).clip(least, MOST_ODDS).tolist()
+        return odds
 
 
 def calibrate(scales: Sequence[Scale]) -> None:
