@@ -111,3 +111,34 @@ def test_a_server_is_not_shown_as_up_until_its_holder_has_heard_from_it(partitio
     for executor in node, runner:
         loads = executor.router.server_loads(partition.now)
         assert all(load.state == "down" for load in loads if load.url in partition.dead)
+
+
+@pytest.mark.parametrize("trouble", ["rejected", "unusable", "too large", "cut"])
+def test_a_job_that_moves_after_each_failure_makes_the_attempts_that_it_would_have_made(trouble):
+    def failure(attempt):
+        if trouble == "too large":
+            return Failure(Fault.CONTEXT, "too long") if attempt.max_tokens > 1000 else None
+        if trouble == "cut":
+            cut = Failure(Fault.CONTEXT, "cut", cut_tokens=attempt.max_tokens)
+            return cut if attempt.max_tokens < 20_000 else None
+        fault = Fault.REJECTED if trouble == "rejected" else Fault.UNUSABLE
+        return None if attempt.model == "m0" else Failure(fault, "no")
+
+    def attempts(*, moves):
+        partition = ScriptedPartition(pool((1, 4), (2, 4)))
+        executor, job = partition.add_executor(), partition.submit(deadline_s=600)
+        for _ in range(40):
+            partition.run(1)
+            for attempt in list(executor.attempts)[:1]:
+                if (failed := failure(attempt)) is None:
+                    partition.answer(executor)
+                    return partition.state(job).results[0].attempts
+                executor.failed(partition.now, attempt, failed)
+                partition.pump()
+                if moves:
+                    partition.kill(executor)
+                    partition.elect()
+                    executor = partition.add_executor()
+        pytest.fail(f"The job is {partition.state(job).status}.")
+
+    assert 1 < attempts(moves=True) == attempts(moves=False)

@@ -202,6 +202,13 @@ class Storm:
         self.perform()
         self.check_ended(task)
 
+    def move(self, task):
+        """It comes back as it would to another executor."""
+        self.drop(task)
+        self.committing = [each for each in self.committing if each[0] is not task]
+        self.tasks[task] = None
+        self.router.advance(self.now, task)
+
     def reload(self):
         rng = self.rng
         chosen = rng.sample(self.all_models, rng.randint(1, 3))
@@ -231,6 +238,8 @@ class Storm:
             self.drop(min(self.tasks, key=lambda task: task.id))
         elif 0.79 < draw < 0.795:
             self.reload()
+        elif 0.795 < draw < 0.81 and self.is_mixed and self.tasks:
+            self.move(rng.choice(list(self.tasks)))
         else:
             self.now += rng.choices([0, 0.1, 0.9, 200], [10, 80, 10, 0.3])[0]
             self.router.tick(self.now)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState
-from keelhaul.jobs.ledger import acceptance, crashes_met
+from keelhaul.jobs.ledger import acceptance, crashes_met, latest_memo
 from keelhaul.jobs.packing import pack_result, repack_history
 from keelhaul.jobs.records import Entry, StepDone, Summary
 from keelhaul.jobs.result import StepResult
@@ -64,6 +64,7 @@ class RunningJob(Task):
             accepted_at,
             job.results,
             inherited_failures=job.retries_spent,
+            memo=latest_memo(history),
             crashes=crashes_met(history),
             key_hash=record.key_hash,
             nonce=record.nonce,
@@ -105,6 +106,7 @@ class RunningJob(Task):
         self.shown_bytes += shown_bytes(result)
         self.history.append(Entry(0, 0.0, output.record))
         self.pending, self.drafted_at, self.crashes = None, -math.inf, ()
+        self.memo = b""
         self.failed_on.clear()
         self.failures = self.inherited_failures = self.sent = 0
         return output.record

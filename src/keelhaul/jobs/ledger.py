@@ -261,6 +261,14 @@ def crashes_met(history: list[Entry]) -> tuple[Crash, ...]:
     return crashes
 
 
+def latest_memo(history: list[Entry]) -> bytes:
+    """What the failed attempts at the step that comes next have shown."""
+    for entry in reversed(history):
+        if not isinstance(entry.record, Appended):
+            return entry.record.memo if isinstance(entry.record, RetrySpent) else b""
+    return b""
+
+
 def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: History) -> bool:
     """False for a record that is repeated, late or about another job."""
     if record.nonce and record.nonce != history.nonce:

@@ -61,6 +61,8 @@ class RetrySpent(_Record, frozen=True, tag=3):
     step: int = 0
     failures: int = 0
     crashes: tuple[Crash, ...] = ()
+    # What the failures have shown. Only a router reads it.
+    memo: bytes = b""
 
 
 class Failed(_Record, frozen=True, tag=4):

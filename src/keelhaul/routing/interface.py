@@ -33,6 +33,8 @@ class Task:
     results: list[StepResult] = field(default_factory=list)
     # Failed attempts at the current step on other executors, so the budget survives a fail-over.
     inherited_failures: int = 0
+    # What its failures have shown, here or elsewhere. The router writes it.
+    memo: bytes = field(default=b"", kw_only=True)
     # The crashes of servers under the current step, here or elsewhere. The router adds to them.
     crashes: tuple[Crash, ...] = field(default=(), kw_only=True)
     # What last held the current step up, written by the router for the message of a time-out.
@@ -170,7 +172,7 @@ class Commit:
 
 @dataclass(slots=True)
 class SpendRetry:
-    """Replicate the task's `crashes`, and that an attempt failed. The router does not wait."""
+    """Replicate the task's `crashes` and `memo`, and that an attempt failed. Nothing waits."""
 
     task: Task
     # False if only `crashes` has grown.

@@ -8,7 +8,7 @@ import msgspec
 from keelhaul.config.schema import Model
 from keelhaul.jobs import steps
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
-from keelhaul.routing.attempts import record, requests, vetting
+from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.attempts.watch import Watchdog
@@ -129,7 +129,9 @@ class PolicyRouter:
         )
         job.step.attempts, task.obstacle = spent, ""
         if job.last_server:
-            task.crashes = ()
+            task.crashes, task.memo = (), b""
+        elif task.memo:
+            memo.recall(self.state, now, job.step, task.memo)
         for age_s, streamed_chars, alone in task.crashes:
             blame.suspect(now, job.step, Loss(now, age_s, streamed_chars, alone))
         self._dispatcher.start(now, job.step)

@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from keelhaul.routing.attempts import record, requests
+from keelhaul.routing.attempts import memo, record, requests
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
 from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, ISOLATING_CRASHES, MAX_CRASHES, is_poison
@@ -100,7 +100,7 @@ class Retries:
     def _spend(self, now: float, step: Step, code: str, message: str, refunded: int = 0) -> bool:
         """Counts a failed attempt. False if that was the step's last."""
         step.spent += 1
-        step.problem = code, message
+        step.problem, step.job.task.memo = (code, message), memo.write(step)
         self._state.actions.append(SpendRetry(step.job.task))
         if is_last := step.spent - refunded >= MAX_FAILURES:
             self._dispatcher.give_up(now, step, code, message)

@@ -1,0 +1,82 @@
+"""What a step's failures have shown, in a form that goes with their count to its next executor.
+
+Without it, that executor would spend the attempts that are left on finding the same things out.
+"""
+
+import math
+import zlib
+
+import msgspec
+
+from keelhaul.routing.pool.limits import Fit
+from keelhaul.routing.pool.work import Step
+from keelhaul.routing.server_choice import fitting
+from keelhaul.routing.state import RouterState
+
+
+class _Memo(msgspec.Struct, array_like=True):
+    tokens: float
+    default_tokens: int
+    has_guessed_limit: bool
+    stop_loops: bool
+    # By model's name.
+    barred: list[str]
+    tries: dict[str, int]
+    fits: dict[str, tuple[int, int, float, int, bool, int]]
+    # By a hash of the server's URL, which may hold a key: whether it is shunned for good, and
+    # whether it has judged the step.
+    failed_on: dict[int, tuple[bool, bool]]
+
+
+def write(step: Step) -> bytes:
+    memo = _Memo(
+        step.tokens,
+        step.default_tokens,
+        step.has_guessed_limit,
+        step.stop_loops,
+        sorted([model.name for model in step.barred]),
+        {model.name: tries for model, tries in step.tries.items()},
+        {
+            model.name: (
+                f.room,
+                f.cut_tokens,
+                f.refused_tokens,
+                f.refusals,
+                f.is_guessed,
+                f.restarts,
+            )
+            for model, f in step.fits.items()
+        },
+        {
+            zlib.crc32(server.url.encode()): (until == math.inf, server in step.judged_by)
+            for server, until in step.avoided.items()
+        },
+    )
+    return msgspec.msgpack.encode(memo)
+
+
+def recall(state: RouterState, now: float, step: Step, written: bytes) -> None:
+    try:
+        memo = msgspec.msgpack.decode(written, type=_Memo)
+    except msgspec.DecodeError:
+        return
+    allowed = fitting.allowed_models(step, state.models)
+    if all(model.name in memo.barred for model in allowed):
+        # It had an output, which is lost, or the models have changed.
+        return
+    step.default_tokens, step.stop_loops = memo.default_tokens, memo.stop_loops
+    step.has_guessed_limit, step.tokens = memo.has_guessed_limit, max(step.tokens, memo.tokens)
+    for model in allowed:
+        if model.name in memo.barred:
+            step.barred.add(model)
+        if model.name in memo.tries:
+            step.tries[model] = memo.tries[model.name]
+        if model.name in memo.fits:
+            room, cut, refused, refusals, is_guessed, restarts = memo.fits[model.name]
+            step.fits[model] = Fit(room, cut, refused, refusals, [], is_guessed, restarts)
+        for server in model.servers if memo.failed_on else ():
+            if (seen := memo.failed_on.get(zlib.crc32(server.url.encode()))) is not None:
+                is_shunned, has_judged = seen
+                step.avoided[server], step.first_setback_at = math.inf if is_shunned else now, now
+                if has_judged:
+                    step.judged_by.add(server)
