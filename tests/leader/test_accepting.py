@@ -161,3 +161,24 @@ async def test_a_job_is_created_after_the_last_whatever_the_wall_clock_says(alon
     alone.settle()
     shard, key_hash, _ = await alone.accept("How?")
     assert alone.jobs.live(shard, key_hash)[0].record.created_at > earlier.created_at
+
+
+async def test_a_refusal_answers_all_who_waited_with_its_key_and_no_later_caller(alone):
+    accept = Accept(0, alone.record("Why?", 1), keyed=True)
+    alone.router.admit.return_value = Refusal("Full.", 1.0)
+    alone.pause(alone.executor)
+    alone.run(1)
+    crowd = [asyncio.create_task(alone.requests.serve(accept)) for _ in range(20)]
+    await asyncio.sleep(0)
+    alone.resume(alone.executor)
+    alone.settle()
+    await asyncio.sleep(0)
+    alone.router.admit.return_value = None
+    calls = asyncio.gather(*crowd, alone.requests.serve(accept), return_exceptions=True)
+    while not calls.done():
+        await asyncio.sleep(0)
+        alone.run(0.1)
+        alone.settle()
+    *refusals, later = calls.result()
+    assert [getattr(refusal, "code", None) for refusal in refusals] == ["busy"] * 20
+    assert later[0] == accept.record.job_id

@@ -10,7 +10,6 @@ CALLERS = 200
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="callers of one key take turns, and each turn costs a round trip")
 def test_callers_with_one_key_are_all_told_busy(tmp_path):
     cluster = machines_in(tmp_path, 3, models={"only": {"slots": 1}}, relays=True)
     with cluster as m, ThreadPoolExecutor(CALLERS) as threads:
