@@ -1,10 +1,18 @@
 """A process's submissions, on their way to a leader whose pace the test sets."""
 
 import asyncio
+import random
 from collections import Counter
+from contextlib import suppress
+from functools import partial
 
+import pytest
+
+from keelhaul.admission.door import likeness
 from keelhaul.gateway import intake
 from keelhaul.jobs.problem import Problem, busy
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.trials import Trial, draw_trial
 
 
 class Leader:
@@ -88,3 +96,21 @@ async def test_a_leader_that_is_slow_under_its_load_does_not_pass_for_a_distant_
         leader.room = 300
         await leader.serve(leader.submit() for _ in range(1000))
     assert leader.most_a_turn <= 65
+
+
+async def test_a_trial_takes_only_its_share_of_a_flood():
+    random.seed(1)
+    leader, trials, offered = Leader(), [Trial("t", 0.2, {"m": 1})], []
+
+    async def offer(request):
+        offered.append(request.trial)
+        if len(offered) % 8:
+            raise busy("Full.", 1, offers_wanted=1.5)
+
+    for _ in range(60_000):
+        leader.now += 0.002
+        request = JobRequest("Why?", (StepRequest(),), trial=draw_trial(trials))
+        with suppress(Problem):
+            send, kind = partial(offer, request), likeness(request)
+            await leader.intake.submit(0, "a", send, None, keyed=False, likeness=kind)
+    assert 1 - offered.count(None) / len(offered) == pytest.approx(0.2, abs=0.04)

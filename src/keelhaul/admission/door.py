@@ -29,7 +29,10 @@ class _Lately:
 
 
 def likeness(request: JobRequest) -> Hashable:
-    """What decides the models that a job can use, and how long it can wait for them."""
+    """What decides the models that a job can use, and how long it can wait for them.
+
+    Its trial is left out. With an allowance of its own, that would take more than its share.
+    """
     timeout_s, deadline_s = request.time_limits_s
     bounds = frozenset(
         (step.min_model, step.max_model, *extra_options(step.sampling)) for step in request.steps
@@ -39,9 +42,8 @@ def likeness(request: JobRequest) -> Hashable:
     chars = request.input_chars + max(own_chars, default=0)
     chars += sum(len(step.output or "") for step in request.steps)
     sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps)
-    trial = request.trial and request.trial.name
     has_deadline = request.deadline_s is not None
-    return bounds, trial, request.live, has_deadline, *[int(size).bit_length() for size in sizes]
+    return bounds, request.live, has_deadline, *[int(size).bit_length() for size in sizes]
 
 
 class Door:
