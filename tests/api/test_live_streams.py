@@ -9,6 +9,7 @@ from pathlib import Path
 import openai
 import pytest
 from support.local_cluster import running_cluster
+from support.scripted_api import until
 from support.scripted_server import (
     DONE,
     END,
@@ -91,6 +92,14 @@ async def test_a_step_that_breaks_is_tried_again_only_if_nothing_was_sent(stage)
 
     stage.scripts.insert(0, stage.pausing("Half", b""))
     assert [text async for text in stage.texts(extra_body={"live": False})] == ["Whole"]
+
+
+async def test_a_live_repeat_of_a_chat_that_is_not_live_gets_only_committed_text(stage):
+    stage.scripts, key = [stage.pausing("Half", b""), answering("Whole")], {"Idempotency-Key": "k"}
+    first = asyncio.create_task(anext(stage.texts(extra_headers=key, extra_body={"live": False})))
+    await until(lambda: len(stage.scripts) == 1)
+    asyncio.get_running_loop().call_later(1.5, stage.go_on.set)
+    assert [text async for text in stage.texts(1, extra_headers=key)] == [await first] == ["Whole"]
 
 
 async def test_text_from_a_lost_process_is_never_spliced(stage):

@@ -191,7 +191,7 @@ class JobState:
             job.request = {
                 name: fields[name] for name in JobBody.__struct_fields__ if name in fields
             }
-        return Rendered(job.id, job.version, ended, _to_json(job))
+        return Rendered(job.id, job.version, ended, _to_json(job), request.live)
 
 
 def _shown_step(step: StepRequest, result: StepResult) -> Step:

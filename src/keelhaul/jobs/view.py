@@ -110,3 +110,5 @@ class Rendered(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     ended: bool
     json: bytes
+    # Whether its last step keeps to its first text, so that this may be streamed.
+    live: bool = False
