@@ -147,3 +147,13 @@ async def test_an_empty_or_unknown_parameter_is_refused(api, method, path):
     reply = await api.ask(method, path, json=JOB if method == "POST" else None)
     assert_problem(reply, 400, "invalid_request", path.partition("?")[2].partition("=")[0])
     assert list(api.service.jobs) == ["job_0000"]
+
+
+@pytest.mark.parametrize("name", ["a-b", "1st", "first draft"])
+async def test_a_prompt_cannot_name_a_step_that_would_not_be_put_in(api, name):
+    def submit(prompt):
+        steps = [{"name": name}, {"prompt": prompt.replace("NAME", name)}]
+        return api.ask("POST", "/v1/jobs", json={"input": "Why?", "steps": steps})
+
+    assert_problem(await submit("Check {{NAME}}."), 422, "invalid_request", "steps[1].prompt", name)
+    assert (await submit("{{{{NAME}} and {{x-y}} are text.")).status == 202

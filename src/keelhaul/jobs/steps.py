@@ -54,6 +54,10 @@ def _objection(step: StepRequest, names: set[str | None]) -> Objection | None:
         return Objection("tool_call_id", "needs `output`")
     elif step.prompt is not None and step.instruction:
         return Objection("prompt", "takes the place of `instruction`, so give only one")
+    for text in template.unexpanded_in(step.prompt or ""):
+        if text in names:
+            cause = f"names {text[:80]!r}, but only a name of letters, digits and `_` is replaced"
+            return Objection("prompt", f"{cause}. Rename that step")
     named = [("prompt", n) for n in template.names_in(step.prompt or "") if n != template.INPUT]
     if step.skip_if is not None:
         named += [("skip_if.step", step.skip_if.step), ("skip_if.use", step.skip_if.use)]

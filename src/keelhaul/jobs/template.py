@@ -9,10 +9,17 @@ MAX_MARKS = 20_000
 
 _ESCAPED_BRACES = "{{{{"
 _SPECIAL = re.compile(r"\{\{\{\{|\{\{([^\W\d]\w*)\}\}")
+_BRACED = re.compile(r"\{\{\{\{|\{\{([^{}]+)\}\}")
 
 
 def names_in(template: str) -> list[str]:
     return [name for name in _SPECIAL.findall(template) if name]
+
+
+def unexpanded_in(template: str) -> list[str]:
+    """What stands in double braces, but is no identifier and so would be sent as it is."""
+    found = _BRACED.findall(template)
+    return [text for text in found if text and not _SPECIAL.fullmatch(f"{{{{{text}}}}}")]
 
 
 def expand(template: str, texts: Mapping[str, str]) -> str:
