@@ -164,3 +164,14 @@ async def test_a_body_that_comes_with_its_callers_hang_up_changes_nothing(api):
         caller.sendall(body)
     await api.submit()
     assert len(api.service.jobs) == 2
+
+
+@pytest.mark.parametrize(
+    "target",
+    b"s/%ff s/%C3 s/%ED%A0%80 s/\xff s/a#b s/a?tenant=%ff ged?tag=%ff ged?tag= ged".split(),
+)
+async def test_a_url_that_spells_no_tag_erases_none(api, target):
+    job_id = await api.submit()
+    request = LAST.replace(b"GET /healthz", b"DELETE /v1/tag" + target)
+    assert statuses(await transcript(api, request)) == [400]
+    assert job_id in api.service.jobs

@@ -234,7 +234,7 @@ async def test_a_tag_call_that_makes_no_progress_gives_up(api, monkeypatch, meth
     assert 1 < len(calls) < 10
 
 
-@pytest.mark.parametrize("tag", [".", "..", "a/../b", "%2E", "é ?#"])
+@pytest.mark.parametrize("tag", [".", "..", "a/../b", "%2E", "é ?#", "cancel", "\0", "%ff"])
 async def test_any_tag_can_be_named(api, client, monkeypatch, tag):
     list_jobs, named = api.service.list_jobs, []
 
@@ -245,6 +245,13 @@ async def test_any_tag_can_be_named(api, client, monkeypatch, tag):
     await api.submit()
     monkeypatch.setattr(api.service, "list_jobs", listing)
     assert (await client.delete_tag(tag), named) == (1, [tag, tag])
+
+
+@pytest.mark.parametrize("name", ["ac\udcffme", b"acme"])
+async def test_a_name_that_a_url_would_change_is_refused(client, name):
+    for call in client.jobs(tag=name), client.delete_tag("a", tenant=name), client.delete_tag(name):
+        with pytest.raises(InvalidRequest, match="valid Unicode"):
+            await call
 
 
 async def test_a_repeated_url_stays_usable_when_more_are_added(api):

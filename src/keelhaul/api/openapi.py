@@ -8,7 +8,7 @@ import msgspec
 
 from keelhaul.api import limits
 from keelhaul.api.route import Route
-from keelhaul.api.shapes import ProblemDetails
+from keelhaul.api.shapes import NamedTagQuery, ProblemDetails
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 
 _Json = dict[str, Any]
@@ -74,8 +74,9 @@ def _amend(components: _Json) -> None:
 
 def _operation(route: Route, schemas: dict[Any, _Json]) -> _Json:
     module = route.handler.__module__.rpartition(".")[2]
+    variant = "_by_query" if route.query is NamedTagQuery else ""
     operation = {
-        "operationId": f"{module}_{route.handler.__name__}",
+        "operationId": f"{module}_{route.handler.__name__}{variant}",
         "summary": route.summary,
         "security": [] if route.audience == "anyone" else [{"key": []}],
         "parameters": _parameters(route),
@@ -96,7 +97,8 @@ def _parameters(route: Route) -> list[_Json]:
         found.append({"name": "id", "in": "path", "required": True, "schema": text})
     for field in msgspec.structs.fields(route.query) if route.query else ():
         schema = msgspec.json.schema(field.type)
-        found.append({"name": field.name, "in": "query", "schema": schema})
+        required = {"required": True} if field.required else {}
+        found.append({"name": field.name, "in": "query", "schema": schema, **required})
     return found
 
 

@@ -5,6 +5,7 @@ import difflib
 import re
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 import msgspec.inspect
@@ -25,6 +26,18 @@ def check_size(size: int) -> None:
     if size > limits.BODY_BYTES:
         limit = f"{limits.BODY_BYTES // 2**20} MiB ({limits.BODY_BYTES} bytes)"
         raise Problem(413, "too_large", f"The body passes the size limit of {limit}.")
+
+
+def check_target(target: str) -> None:
+    """Refuse a path or query that would be decoded as some other name than the one it holds."""
+    if "#" in target:
+        raise Problem(400, "invalid_request", "A `#` in the path or query must be sent as %23.")
+    if "%" in target or not target.isascii():
+        try:
+            unquote_to_bytes(target.encode(errors="surrogateescape")).decode()
+        except UnicodeError:
+            detail = "The path and query must be UTF-8 text, percent-encoded."
+            raise Problem(400, "invalid_request", detail) from None
 
 
 def check_steps(steps: Sequence[StepRequest]) -> None:
