@@ -29,3 +29,15 @@ def test_neither_a_congested_node_nor_the_leader_that_needs_it_is_ready():
     assert congested is not None
     cluster.replica(2).limits = cluster.setup.limits
     assert causes_over(cluster, 4, conditions) == [None, None]
+
+
+def test_a_node_that_learns_of_its_removal_while_it_recovers_asks_for_no_vouch():
+    cluster = Script(3)
+    for node in cluster.nodes:
+        cluster.kill(node)
+    cluster.start(cluster.nodes[2])
+    cluster.wait(4)
+    replica = cluster.replica(2)
+    assert "--vouch" in Condition(replica, {}).unready()
+    replica.learn(replica.membership.settled_on(frozenset({0, 1})))
+    assert Condition(replica, {}).unready() == "This node has been removed from the cluster."
