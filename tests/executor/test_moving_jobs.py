@@ -4,7 +4,7 @@ import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.ledger import crashes_met
-from keelhaul.routing.interface import Failure, Fault, Probe
+from keelhaul.routing.interface import Failure, Fault, Probe, Send
 
 
 @pytest.fixture
@@ -142,3 +142,54 @@ def test_a_job_that_moves_after_each_failure_makes_the_attempts_that_it_would_ha
         pytest.fail(f"The job is {partition.state(job).status}.")
 
     assert 1 < attempts(moves=True) == attempts(moves=False)
+
+
+@pytest.mark.parametrize("first", ["an output", "a tick"])
+def test_a_paused_executor_reads_its_orders_before_it_starts_anything(partition, first):
+    partition.add_executor(is_runner=False)
+    runner = partition.add_executor()
+    for _ in range(60):
+        partition.submit(deadline_s=3000)
+    partition.run(1)
+    partition.pause(runner)
+    partition.run(30)
+    if first == "a tick":
+        runner.tick(partition.now)
+    partition.answer(runner, pump=False)
+    assert not [each for each in runner.take_requests(partition.now) if isinstance(each, Send)]
+
+
+def test_an_executor_whose_every_tick_is_late_still_starts_steps(partition):
+    executor = partition.add_executor()
+    executor.tick(partition.now + 2)
+    job = partition.submit()
+    for late_s in range(4, 12, 2):
+        executor.tick(partition.now + late_s)
+        partition.pump()
+    partition.answer(executor)
+    assert partition.state(job).status == "completed"
+
+
+@pytest.mark.parametrize("rest", ["throttled", "degraded"])
+def test_a_server_is_still_left_alone_after_its_slots_have_moved(partition, rest):
+    partition.add_executor(is_runner=False)
+    runner = partition.add_executor()
+    partition.submit()
+    (attempt,) = partition.sent
+    if rest == "throttled":
+        runner.failed(partition.now, attempt, Failure(Fault.OVERLOADED, "429", retry_after_s=60))
+    else:
+        attempt.host.degrade(partition.now + 60)
+    partition.run(2, answering=True)
+    partition.kill(runner)
+    partition.sent.clear()
+
+    def is_used():
+        for _ in range(24):
+            partition.submit()
+        partition.run(5, answering=True)
+        return attempt.server in {each.server for each in partition.sent}
+
+    assert not is_used()
+    partition.run(60)
+    assert is_used()

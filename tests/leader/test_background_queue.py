@@ -1,5 +1,8 @@
 """Background jobs at a leader, which keeps them out of memory and out of its accounts."""
 
+from random import Random
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
@@ -12,6 +15,7 @@ from keelhaul.jobs.packing import pack_request
 from keelhaul.jobs.records import Accepted
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.leader.job import JobStage
+from keelhaul.leader.protocol import Invite
 from keelhaul.routing.interface import Failure, Fault
 
 
@@ -22,9 +26,9 @@ def partition():
     assert not scripted.bugs
 
 
-def submit(partition, count=1, tenant="batch", step=None, **options):
+def submit(partition, count=1, tenant="batch", step=None, text="Why?", **options):
     steps = (step or StepRequest(),) * 2
-    request = JobRequest("Why?", steps, tenant=tenant, priority="background", **options)
+    request = JobRequest(text, steps, tenant=tenant, priority="background", **options)
     jobs = []
     for _ in range(count):
         key_hash = partition.record().key_hash
@@ -187,3 +191,23 @@ def test_jobs_that_wait_after_a_refusal_do_not_keep_others_from_the_server(parti
     submit(partition, tenant="other")
     run(15)
     assert "other" in [attempt.task.tenant for attempt in executor.attempts]
+
+
+def test_a_batch_of_large_background_jobs_does_not_cut_off_a_runner_on_a_narrow_link():
+    partition = ScriptedPartition(pool((1, 64)))
+    runner = partition.add_executor()
+    connection, credit = partition.connection(runner), 0
+    partition.delay_orders(runner)
+    for number in range(80):
+        submit(partition, text=Random(number).randbytes(150_000).hex())
+    while len(partition.sent) < 160 and partition.now < 60:
+        partition.run(0.1, answering=True)
+        # 10 Mbit/s.
+        orders = partition.late[connection]
+        credit = credit + 125_000 if orders else 0
+        while orders and (size := len(msgspec.msgpack.encode(orders[0]))) <= credit:
+            credit -= size
+            assert not isinstance(orders[0], Invite)
+            partition.deliver_orders(runner, 1)
+            orders = partition.late[connection]
+    assert len(partition.sent) == 160

@@ -109,9 +109,10 @@ class ScriptedPartition:
         self.leader.handle(self.now, Gained(0, ""))
         self.pump()
 
-    def record(self, text="Why?", steps=1, tenant="tenant", **options):
+    def record(self, text="Why?", steps=1, tenant="tenant", step=None, **options):
         key_hash = self._random.randbytes(16)
-        body = pack_request(JobRequest(text, (StepRequest(),) * steps, tenant=tenant, **options))
+        asked = (step or StepRequest(),) * steps
+        body = pack_request(JobRequest(text, asked, tenant=tenant, **options))
         return Accepted(key_hash, new_job_id(key_hash), tenant, 0.0, body)
 
     def submit(self, *arguments, **options):

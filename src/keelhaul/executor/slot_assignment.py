@@ -13,6 +13,9 @@ from keelhaul.routing.interface import Probe, Router, ServerLoad
 # If no server shows life for this long, the fault is more likely this machine's than theirs.
 _BLIND_S = 4.0
 _SURVEY_S = 1.0
+# After a pause this long the leader may have given the slots to others, so the process takes a few
+# ticks to read its orders before it starts anything.
+_ASLEEP_S, _WAKING_TICKS = 1.5, 3
 _PROBED_WHILE_CUT_OFF = 8
 _TAKES_NO_WORK = ("down", "failing", "degraded")
 
@@ -38,6 +41,7 @@ class SlotAssignment:
         self._began_at = now
         self._surveyed_at = -math.inf
         self._is_paused = False
+        self._ticked_at, self._waking_ticks = now, 0
         self._router = router
         self._random = random
 
@@ -72,6 +76,19 @@ class SlotAssignment:
         """While paused, open requests go on, but every slot counts as taken."""
         if on != self._is_paused:
             self._is_paused = on
+            self._occupy()
+
+    def wake(self, now: float) -> None:
+        """Call before telling the router of anything that could start a request."""
+        if now - self._ticked_at > _ASLEEP_S and not self._waking_ticks:
+            self._waking_ticks = _WAKING_TICKS
+            self._occupy()
+
+    def tick(self, now: float) -> None:
+        self.wake(now)
+        self._ticked_at = now
+        if self._waking_ticks:
+            self._waking_ticks -= 1
             self._occupy()
 
     def overstays(self) -> Slots:
@@ -132,4 +149,5 @@ class SlotAssignment:
         return [Probe(m.name, url) for m in self.models for url in m.servers if url in urls]
 
     def _occupy(self) -> None:
-        self._router.occupy(self.hold.slots if self._is_paused else self.hold.occupied)
+        is_paused = self._is_paused or self._waking_ticks
+        self._router.occupy(self.hold.slots if is_paused else self.hold.occupied)

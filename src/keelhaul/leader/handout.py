@@ -17,6 +17,8 @@ from keelhaul.routing.model_ids import ModelIds
 # behind the thousands of a fail-over.
 _JOBS_A_TICK = 200
 _BYTES_A_TICK = 4 << 20
+# Pings queue behind background jobs on a link, and an executor whose pings are late is given up.
+_UNREAD_BACKGROUND_BYTES = 1 << 20
 
 
 class Handout:
@@ -134,17 +136,16 @@ class Handout:
             self._hand_out_background(now)
 
     def _hand_out_background(self, now: float) -> None:
-        wanting = [
-            executor
-            for executor in self.executors.holders
-            if len(executor.background_jobs) < executor.status.background_window
-        ]
+        wanting = [executor for executor in self.executors.holders if _wants_background(executor)]
         while wanting and self.background.tenants and self._may_hand_out():
             executor = min(wanting, key=_background_fill)
-            if _background_fill(executor) >= 1:
-                return
             if (job := self._find(self.background.pop())) is not None and _needs_executor(job):
                 self._assign(now, job, executor)
+                self.executors.note_sent(
+                    executor, sum([entry.size for entry in self._history(job)])
+                )
+                if not _wants_background(executor):
+                    wanting.remove(executor)
             else:
                 self._jobs_left -= 1
 
@@ -191,6 +192,11 @@ class Handout:
     def _last_attempt(self, job: LiveJob) -> int:
         records = (entry.record for entry in reversed(self._history(job)))
         return next(record.attempt for record in records if isinstance(record, StepDone))
+
+
+def _wants_background(executor: Attached) -> bool:
+    has_room = len(executor.background_jobs) < executor.status.background_window
+    return has_room and executor.unread.total() < _UNREAD_BACKGROUND_BYTES
 
 
 def _background_fill(executor: Attached) -> float:

@@ -20,6 +20,7 @@ from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.labels import Labels
 from keelhaul.routing.quality_signals.validity import Evidence, Traces, Validity
 from keelhaul.routing.quality_signals.voting import Voting
+from keelhaul.routing.removals import KnownRemovals
 from keelhaul.routing.statistics import score_scale
 from keelhaul.routing.statistics.features import FeatureReader
 from keelhaul.routing.statistics.forecast import Forecast
@@ -55,6 +56,7 @@ class _Saved(msgspec.Struct):
     traits: Traits
     variances: Variances
     histories: Histories
+    removals: KnownRemovals = msgspec.field(default_factory=KnownRemovals)
 
 
 class Predictor:
@@ -190,7 +192,7 @@ class Predictor:
             if model.name in shared.scales:
                 model.scale.absorb(shared.scales[model.name])
 
-    def save(self) -> bytes:
+    def save(self, removals: KnownRemovals) -> bytes:
         saved = _Saved(
             FORMAT,
             self.lengths.regression.save(),
@@ -201,10 +203,12 @@ class Predictor:
             self.quality.traits,
             self.lengths.variances,
             self._declines.save(),
+            removals,
         )
         return msgspec.msgpack.encode(saved)
 
-    def restore(self, data: bytes) -> None:
+    def restore(self, data: bytes) -> KnownRemovals:
+        """Returns what `save` was given."""
         saved = msgspec.msgpack.decode(data, type=_Saved)
         if saved.format != FORMAT:
             raise ValueError(f"What was learned is in format {saved.format}, not {FORMAT}.")
@@ -219,3 +223,4 @@ class Predictor:
                 model.scale.restore(histogram)
                 model.allowance.reserve = min(model.allowance.reserve, saved.reserves[model.name])
                 self._calibrate()
+        return saved.removals

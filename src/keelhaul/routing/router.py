@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import astuple
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs import steps
@@ -26,6 +27,7 @@ from keelhaul.routing.interface import (
 )
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.policy import Overload, Policy
+from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.prefixes import LONGEST_PROMPT_CHARS, Prefix
@@ -34,6 +36,7 @@ from keelhaul.routing.pool.work import RoutedJob, Run, Step
 from keelhaul.routing.prediction.skips import Skips
 from keelhaul.routing.queueing import admission
 from keelhaul.routing.queueing.prices import Levels
+from keelhaul.routing.removals import KnownRemovals
 from keelhaul.routing.server_choice import fitting
 from keelhaul.routing.server_health import blame
 from keelhaul.routing.state import RouterState
@@ -42,7 +45,17 @@ from keelhaul.routing.statistics.forecast import Forecast
 # Where no cache has been found, this share of steps still looks for one.
 FOLLOWED_WITHOUT_CACHES = 0.03
 
-_decode_shared = msgspec.msgpack.Decoder(tuple[bytes, Levels, dict[str, Speed], Overload]).decode
+
+class _Shared(msgspec.Struct, array_like=True):
+    learned: bytes | None
+    levels: Levels
+    speeds: dict[str, Speed]
+    overload: Overload
+    removals: KnownRemovals | None = None
+    resting: rests.RestNews = {}
+
+
+_decode_shared = msgspec.msgpack.Decoder(_Shared).decode
 
 
 class PolicyRouter:
@@ -61,6 +74,7 @@ class PolicyRouter:
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         before = [(model, model.config) for model in self.state.models]
         self.state.hold(now, models, slots)
+        self.state.removals.configure(now, models)
         self._watch.regroup(now)
         self.state.backlog.gauge()
         if [config for _, config in before] != list(models):
@@ -190,6 +204,7 @@ class PolicyRouter:
         self.state.predictor.feedback(task, correct)
 
     def tick(self, now: float) -> None:
+        self.state.removals.now = now
         self._watch.tick(now)
         self.state.predictor.tick(now)
         self.state.backlog.gauge()
@@ -245,16 +260,28 @@ class PolicyRouter:
         ]
 
     def share(self, now: float) -> bytes | None:
-        if not (learned := self.state.predictor.share()):
+        learned, resting = (
+            self.state.predictor.share(),
+            rests.news(now, self.state.servers.values()),
+        )
+        removals = self.state.removals.known() if self.state.removals else None
+        if not (learned or resting or removals):
             return None
         speeds = {model.name: model.speed for model in self.state.models if model.slots}
         levels = self.policy.price_levels() if speeds else {}
-        return msgspec.msgpack.encode((learned, levels, speeds, self.policy.overload()))
+        return msgspec.msgpack.encode(
+            _Shared(learned, levels, speeds, self.policy.overload(), removals, resting)
+        )
 
     def absorb(self, now: float, shared: bytes) -> None:
         # A message that cannot be read is ignored, since each router also learns by itself.
         with contextlib.suppress(ValueError):
-            learned, levels, speeds, overload = _decode_shared(shared)
+            learned, levels, speeds, overload, removals, resting = astuple(_decode_shared(shared))
+            self.state.rests.hear(now, resting)
+            if removals is not None:
+                self.state.removals.merge(removals, is_earlier=False)
+            if learned is None:
+                return
             self.policy.adopt_overload(overload)
             if not self.state.servers or self._is_new:
                 # It has no measures of its own, and may be handed a full pool at any time.
@@ -265,11 +292,11 @@ class PolicyRouter:
             self.state.predictor.absorb(learned)
 
     def save(self) -> bytes:
-        return self.state.predictor.save()
+        return self.state.predictor.save(self.state.removals.known())
 
-    def restore(self, saved: bytes) -> bool:
+    def restore(self, saved: bytes, is_own: bool = False) -> bool:
         try:
-            self.state.predictor.restore(saved)
+            self.state.removals.merge(self.state.predictor.restore(saved), is_earlier=is_own)
         except ValueError:
             return False
         return True
@@ -302,7 +329,8 @@ class PolicyRouter:
 
     def _new_job(self, task: Task) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
-        return RoutedJob(task, forecast, self._step_tokens(task, forecast, len(task.results)))
+        tokens = self._step_tokens(task, forecast, len(task.results))
+        return RoutedJob(task, forecast, tokens, self.state.removals)
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:
         tokens = self.state.predictor.lengths.step_tokens(forecast, task.request.steps, first)

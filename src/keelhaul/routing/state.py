@@ -7,7 +7,8 @@ from random import Random
 from keelhaul.config.schema import Model
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.interface import Action
-from keelhaul.routing.model_ids import ModelIds, asked_for
+from keelhaul.routing.model_ids import ModelIds
+from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.slow_checks import SlowChecks
@@ -15,6 +16,7 @@ from keelhaul.routing.pool.step_queue import StepQueue
 from keelhaul.routing.pool.work import Step
 from keelhaul.routing.prediction.quality import ordered_margin
 from keelhaul.routing.predictor import Predictor
+from keelhaul.routing.removals import Removals
 
 
 class RouterState:
@@ -26,8 +28,8 @@ class RouterState:
         # Servers whose slots this router no longer holds, but that still run some of its requests.
         self.leaving: dict[str, Server] = {}
         self.model_ids = ModelIds()
-        # The names of models that were configured here once, and are no longer.
-        self.removed: set[str] = set()
+        self.removals = Removals()
+        self.rests = rests.Rests()
         self.predictor = Predictor(self.models)
         # Steps that wait for any model, while every slot is taken.
         self.shared_queue = StepQueue()
@@ -60,6 +62,7 @@ class RouterState:
                 server = old_servers.pop(url, None)
                 if server is None:
                     server = Server(url, model, now)
+                    self.rests.resume(now, server)
                 elif server.model is not model:
                     # It moves with its requests, which still take up its slots.
                     server.slots = 0
@@ -70,33 +73,10 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
-        self._note_removals(list(old_models.values()))
+        self.rests.hear(now, rests.news(now, old_servers.values()))
         for server in old_servers.values():
             server.slots = 0
             server.model.recount(server)
             if not server.runs:
                 server.lost.clear()
         self.leaving = {url: server for url, server in old_servers.items() if server.runs}
-
-    def _note_removals(self, before: list[ModelState]) -> None:
-        """Steps may name a model that has gone. Only its old place says what else would do."""
-        for place, gone in enumerate(before):
-            if gone in self.models:
-                continue
-            self.removed.add(gone.name)
-            model_id = asked_for(gone.config)
-            same = [m for m in self.models if m not in before and asked_for(m.config) == model_id]
-            if len(same) > 1 or sum(asked_for(m.config) == model_id for m in before) > 1:
-                # Some engines answer to any id, so a shared one does not tell which model it is.
-                same = []
-            stronger = [m for m in before[place:] if m in self.models]
-            weaker = [m for m in reversed(before[:place]) if m in self.models]
-            for heir in (same or stronger)[:1]:
-                heir.floor_for |= {gone.name, *gone.floor_for}
-            for heir in (same or weaker)[:1]:
-                heir.ceiling_for |= {gone.name, *gone.ceiling_for}
-        for name in self.removed & {model.name for model in self.models}:
-            self.removed.remove(name)
-            for model in self.models:
-                model.floor_for.discard(name)
-                model.ceiling_for.discard(name)

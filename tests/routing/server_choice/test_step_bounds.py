@@ -146,10 +146,59 @@ def test_an_id_that_two_models_share_does_not_tell_their_new_names():
     assert pool.failures == {task: "rejected"}
 
 
-@pytest.mark.xfail(strict=True, reason="A removed model looks like one whose reload was missed.")
-def test_a_router_that_starts_after_a_rename_ends_the_steps_that_use_the_old_name():
+def started_later(configured, source):
+    """A router with these models, in a cluster that had "small" and "large"."""
+    earlier, pool = ScriptedPool(models(1, 1)), ScriptedPool(configured)
+    if source != "its own disk":
+        reload(earlier, configured)
+    if source == "another router":
+        pool.router.absorb(pool.now, earlier.router.share(earlier.now))
+    else:
+        assert pool.router.restore(earlier.router.save(), source != "its leader")
+    return pool
+
+
+@PRIORITIES
+@pytest.mark.parametrize(
+    "source", ["its own disk", "its own disk, after a reload", "its leader", "another router"]
+)
+@pytest.mark.parametrize("outcome", ["big", "rejected"])
+def test_a_router_that_starts_after_a_rename_ends_the_steps_that_use_the_old_name(
+    outcome, source, priority
+):
     small, large = models(1, 1)
-    pool = ScriptedPool([small, replace(large, name="big", model="large")])
-    task = pool.submit(step=StepRequest(min_model="large"))
-    pool.run(60)
-    assert task in pool.ended_at
+    renamed = [replace(large, name="big", model="large")] if outcome == "big" else []
+    pool = started_later([small, *renamed], source)
+    task = pool.submit(step=StepRequest(min_model="large"), priority=priority)
+    pool.run(5)
+    assert (pool.failures.get(task) or task.results[0].model) == outcome
+
+
+def test_a_model_that_only_the_leader_has_was_not_removed():
+    pool = ScriptedPool(models(1, 1)[:1])
+    assert pool.router.restore(ScriptedPool(models(1, 1)).router.save(), False)
+    pool.submit(step=StepRequest(min_model="large"))
+    pool.run(5)
+    assert not pool.ended_at
+
+
+def test_a_removal_from_before_the_start_does_not_fail_jobs_when_the_name_comes_back():
+    pool = started_later(models(1, 1)[:1], "its own disk")
+    pool.now += 7200
+    pool.submit(step=StepRequest(min_model="large"))
+    pool.run(5)
+    assert not pool.ended_at
+
+
+def test_a_runner_that_starts_after_a_rename_runs_the_jobs_that_use_the_old_name():
+    small, large = models(1, 8)
+    partition = ScriptedPartition([small, large])
+    node = partition.add_executor(is_runner=False)
+    partition.models = [small, replace(large, name="big", model="large")]
+    partition.leader.executors.configure(partition.models)
+    node.configure(partition.now, partition.models)
+    runner = partition.add_executor()
+    job = partition.submit(step=StepRequest(min_model="large"))
+    partition.run(3)
+    partition.answer(runner)
+    assert partition.state(job).results[0].model == "big"

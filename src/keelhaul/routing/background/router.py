@@ -53,6 +53,7 @@ class BackgroundRouter(PolicyRouter):
         self.has_spare_cpu = True
         self._normal = normal
         self.use_model_ids(normal.model_ids)
+        self.state.removals = normal.removals
         # These queue again at the next tick, so that the normal router's call only frees slots.
         self._preempted: list[Step] = []
         self._within_quota_at: dict[str, float] = {}
@@ -306,9 +307,6 @@ class PriorityRouter(PolicyRouter):
         """It starts from what normal jobs have taught, and what it learns stays with it."""
         self._background = background = BackgroundRouter(self.state.rng.getrandbits(32), self.state)
         background.hold(now, *self._held)
-        for own, model in zip(background.state.models, self.state.models, strict=True):
-            own.floor_for, own.ceiling_for = set(model.floor_for), set(model.ceiling_for)
-        background.state.removed = set(self.state.removed)
         background.restore(self.save())
         background.used_at = now
         self._dispatcher.sides.preempt_background = background.make_way

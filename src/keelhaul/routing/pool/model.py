@@ -31,9 +31,6 @@ class ModelState:
         # Its place in the configured order, from 0 for the weakest, and the margin that suggests.
         self.rank = 0
         self.margin = 0.0
-        # The removed models that it replaces as a step's `min_model`, and as its `max_model`.
-        self.floor_for: set[str] = set()
-        self.ceiling_for: set[str] = set()
         self.scale = Scale()
         self.scored = False
         self.compared = False

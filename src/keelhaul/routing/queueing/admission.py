@@ -59,7 +59,7 @@ def _has_format(job: RoutedJob) -> bool:
 
 def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
     return any(
-        not any(model.slots for model in fitting.permitted_models(step, state.models))
+        not any(model.slots for model in fitting.permitted_models(job, step, state.models))
         for step in job.task.request.steps
     )
 

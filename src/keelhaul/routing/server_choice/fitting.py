@@ -15,7 +15,7 @@ from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
-from keelhaul.routing.pool.work import Choice, Run, Step
+from keelhaul.routing.pool.work import Choice, RoutedJob, Run, Step
 
 TEMPLATE_TOKENS = 32
 # How much too low an estimate of a prompt's tokens often is.
@@ -80,15 +80,16 @@ def _ample_prompt_tokens(step: Step, model: ModelState) -> int:
     return int((1 + ESTIMATE_ERROR) * _estimated_prompt_tokens(step, model)) + TEMPLATE_TOKENS
 
 
-def permitted_models(request: StepRequest, models: Sequence[ModelState]) -> Sequence[ModelState]:
+def permitted_models(
+    job: RoutedJob, request: StepRequest, models: Sequence[ModelState]
+) -> Sequence[ModelState]:
     """The models that the step's own fields leave it."""
     if not request.is_restricted:
         return models
-    for model in models:
-        if request.min_model in model.floor_for:
-            request = replace(request, min_model=model.name)
-        if request.max_model in model.ceiling_for:
-            request = replace(request, max_model=model.name)
+    if (gone := job.removals.of(request.min_model, job.task.accepted_at)) and gone.floor:
+        request = replace(request, min_model=gone.floor)
+    if (gone := job.removals.of(request.max_model, job.task.accepted_at)) and gone.ceiling:
+        request = replace(request, max_model=gone.ceiling)
     return [models[rank] for rank in permitted_ranks(request, [model.config for model in models])]
 
 
@@ -98,7 +99,7 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
     least_context = _least_prompt_tokens(step) if is_long else 0
     return [
         model
-        for model in permitted_models(step.request, models)
+        for model in permitted_models(step.job, step.request, models)
         if model.config.context_tokens > least_context and model not in step.barred
     ]
 

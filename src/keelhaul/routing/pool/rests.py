@@ -1,0 +1,41 @@
+"""Which servers are being left alone, so that they still are once their slots have moved."""
+
+from collections.abc import Iterable
+
+from keelhaul.routing.interface import Failure, Fault
+from keelhaul.routing.pool.server import Server
+
+# A holder repeats its news every second, and its slots move within a few of its last word.
+_BELIEVED_S = 15.0
+_THROTTLED = Failure(Fault.OVERLOADED, "it sent Retry-After")
+
+# By URL: for how much longer it is throttled, and degraded.
+RestNews = dict[str, tuple[float, float]]
+
+
+def news(now: float, servers: Iterable[Server]) -> RestNews:
+    return {
+        server.url: ((server.throttled_until or now) - now, (server.degraded_until or now) - now)
+        for server in servers
+        if server.is_resting
+    }
+
+
+class Rests:
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[float, tuple[float, float]]] = {}
+
+    def hear(self, now: float, news: RestNews) -> None:
+        if news:
+            kept = {url: each for url, each in self._heard.items() if now - each[0] < _BELIEVED_S}
+            self._heard = kept | {url: (now, rest) for url, rest in news.items()}
+
+    def resume(self, now: float, server: Server) -> None:
+        """The router has just been given slots on the server."""
+        if (heard := self._heard.pop(server.url, None)) is None or now - heard[0] >= _BELIEVED_S:
+            return
+        at, (throttled_s, degraded_s) = heard
+        if at + throttled_s > now:
+            server.throttle(at + throttled_s, _THROTTLED)
+        if at + degraded_s > now:
+            server.degrade(at + degraded_s)
