@@ -1,6 +1,7 @@
 """Orders and notices that cross on a slow link, or outlive the log that they came from."""
 
 import copy
+from collections import Counter, deque
 
 import pytest
 from support.scripted_partition import ScriptedPartition, pool
@@ -143,3 +144,33 @@ def test_an_executor_whose_orders_are_late_loses_its_slots_until_they_are_on_tim
     partition.deliver_orders(runner)
     partition.run(1)
     assert sum(runner.assignment.hold.slots.values()) == 16
+
+
+def run_at_a_distance(partition, seconds, round_trip_s, each_tick):
+    """Every order reaches its executor this late."""
+    counts = {executor: deque() for executor in partition.executors.values()}
+    for executor in counts:
+        partition.delay_orders(executor)
+    for _ in range(round(10 * seconds)):
+        partition.run(0.1)
+        each_tick()
+        for executor, queue in counts.items():
+            queue.append(len(partition.late[partition.connection(executor)]) - sum(queue))
+            if len(queue) > 10 * round_trip_s:
+                partition.deliver_orders(executor, queue.popleft())
+
+
+@pytest.mark.parametrize("round_trip_s", [0.6, 2.0])
+@pytest.mark.parametrize("runners", [1, 2])
+def test_distant_runners_judge_every_job_of_an_overload(partition, runners, round_trip_s):
+    def submit():
+        if partition.now < until:
+            jobs.extend(partition.submit(deadline_s=5) for _ in range(3 * (partition.now > since)))
+
+    for _ in range(runners):
+        partition.add_executor()
+    jobs, since, until = [], partition.now + 4, partition.now + 24
+    run_at_a_distance(partition, 25 + round_trip_s, round_trip_s, submit)
+    stages = Counter(job.stage for job in jobs)
+    assert stages.keys() == {JobStage.ACCEPTED, JobStage.REFUSED}
+    assert stages[JobStage.ACCEPTED] < 150

@@ -53,7 +53,10 @@ class Handout:
 
         Asking costs the client a round trip, so one that has room is not asked.
         """
-        if (executor := self.executors.next_in_turn(job.affinity)) is None:
+        executor = self.executors.next_in_turn(job.affinity)
+        if executor is None and job.executor is None:
+            executor = self.executors.overloaded()
+        if executor is None:
             return False
         self.take_back(job, tell=True)
         now = self._replica.detector.waking_s

@@ -1,5 +1,7 @@
 """No step waits beside a server that could run it, or on a request that will never end."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
@@ -202,3 +204,49 @@ def test_one_tenants_slow_failures_do_not_keep_a_failing_server_from_another(bad
     task = pool.submit(tenant="birch")
     run(4)
     assert task in pool.completed
+
+
+def refuse_bad_jobs_for_20_s(pool):
+    fail_bad_jobs(pool, Failure(Fault.OVERLOADED, "too large for a minute", retry_after_s=20))
+
+
+@pytest.mark.parametrize("servers", [1, 3])
+def test_a_retry_after_that_only_one_tenant_gets_does_not_hold_up_another(servers):
+    pool, others = one_model(servers), []
+    refuse_bad_jobs_for_20_s(pool)
+    for _ in range(40):
+        pool.submit(text="bad", tenant="acme")
+        others.append(pool.submit(tenant="birch"))
+        pool.run(2)
+    assert max(pool.ended_at.get(task, pool.now + 9) - task.accepted_at for task in others) < 3
+
+
+def test_a_job_that_always_gets_a_retry_after_obeys_it_and_soon_waits_alone():
+    pool = one_model(3)
+    refuse_bad_jobs_for_20_s(pool)
+    bad = pool.submit(text="bad")
+    pool.run(70, 1)
+    pool.run(2)
+    assert len(pool.completed) == len({each.task for each in pool.sent}) - 1 > 60
+    assert max(pool.ended_at[task] - task.accepted_at for task in pool.completed) < 3
+    for url in pool.servers:
+        times = [each.started_at for each in pool.sent if each.task is bad and each.server == url]
+        assert len(times) > 1 and min(later - at for at, later in pairwise(times)) >= 20
+
+
+def test_a_retry_after_that_two_tenants_get_holds_for_all():
+    pool = one_model(1)
+    refuse_bad_jobs_for_20_s(pool)
+    for tenant in ("acme", "birch", "cedar") * 3:
+        pool.submit(text="bad", tenant=tenant)
+    pool.run(19)
+    assert len(pool.sent) == 2
+
+
+def test_a_lasting_limit_is_not_tried_by_every_step_that_it_has_refused():
+    pool = one_model(1)
+    refuse_bad_jobs_for_20_s(pool)
+    for _ in range(30):
+        pool.submit(text="bad")
+    pool.run(400)
+    assert len(pool.sent) <= 4 * 21

@@ -9,13 +9,18 @@ from keelhaul.routing.pool.server import Server
 _BELIEVED_S = 15.0
 _THROTTLED = Failure(Fault.OVERLOADED, "it sent Retry-After")
 
-# By URL: for how much longer it is throttled, and degraded.
-RestNews = dict[str, tuple[float, float]]
+# For how much longer a server is throttled, and for which tenants, and how much longer degraded.
+_Rest = tuple[float, tuple[str, ...], float]
+RestNews = dict[str, _Rest]
 
 
 def news(now: float, servers: Iterable[Server]) -> RestNews:
     return {
-        server.url: ((server.throttled_until or now) - now, (server.degraded_until or now) - now)
+        server.url: (
+            (server.throttled_until or now) - now,
+            server.throttled_for,
+            (server.degraded_until or now) - now,
+        )
         for server in servers
         if server.is_resting
     }
@@ -23,7 +28,7 @@ def news(now: float, servers: Iterable[Server]) -> RestNews:
 
 class Rests:
     def __init__(self) -> None:
-        self._heard: dict[str, tuple[float, tuple[float, float]]] = {}
+        self._heard: dict[str, tuple[float, _Rest]] = {}
 
     def hear(self, now: float, news: RestNews) -> None:
         if news:
@@ -34,8 +39,8 @@ class Rests:
         """The router has just been given slots on the server."""
         if (heard := self._heard.pop(server.url, None)) is None or now - heard[0] >= _BELIEVED_S:
             return
-        at, (throttled_s, degraded_s) = heard
+        at, (throttled_s, tenants, degraded_s) = heard
         if at + throttled_s > now:
-            server.throttle(at + throttled_s, _THROTTLED)
+            server.throttle(now, at + throttled_s, _THROTTLED, tenants)
         if at + degraded_s > now:
             server.degrade(at + degraded_s)

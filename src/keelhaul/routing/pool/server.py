@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import TYPE_CHECKING
@@ -60,6 +61,11 @@ class Server:
     breaker: Breaker = field(default_factory=Breaker)
     # Set while it is left alone because it sent a Retry-After.
     throttled_until: float | None = None
+    # Since when, and the first two tenants that were sent one.
+    throttled_at: float = math.inf
+    throttled_for: tuple[str, ...] = ()
+    # Until when it told each of the last few steps to wait.
+    waits: list[float] = field(default_factory=list)
     # The evidence that its answers are worse than its model's, and until when that keeps it out.
     decline: float = 0.0
     degraded_until: float | None = None
@@ -117,7 +123,12 @@ class Server:
         return [r.step for r in self.runs if r.is_suspect(now) and r.step is not step]
 
     def may_host(self, now: float, step: Step) -> bool:
-        """False if a crash here could not be blamed on this step, or on just one of two."""
+        """False if a crash here could not be blamed on this step, or on just one of two.
+
+        Also false while it has told this step to wait.
+        """
+        if now < step.refused_until.get(self, now):
+            return False
         if step.suspected_until <= now:
             return True
         return self.alive_at >= step.needs_life_after and all(
@@ -173,10 +184,20 @@ class Server:
         self.breaker.forgive(job.tenant, job.task.id)
         self._restore()
 
-    def throttle(self, until: float, failure: Failure) -> None:
+    def throttle(self, now: float, until: float, failure: Failure, tenants: Sequence[str]) -> None:
+        if self.throttled_until is None:
+            self.throttled_at, self.throttled_for = now, ()
+        self.throttled_for = tuple(dict.fromkeys((*self.throttled_for, *tenants)))[:2]
         self.throttled_until = max(until, self.throttled_until or until)
         self.breaker.failure = failure
         self.model.recount(self)
+
+    def is_throttled_by_another(self, tenant: str) -> bool:
+        """Whether it rests only for one other tenant's requests, which may have been too large."""
+        is_only_throttled = self.throttled_until is not None and self.degraded_until is None
+        return (
+            is_only_throttled and len(self.throttled_for) < 2 and tenant not in self.throttled_for
+        )
 
     def end_throttling(self, now: float) -> None:
         if self.throttled_until is not None and now >= self.throttled_until:
@@ -217,6 +238,10 @@ class Server:
             # A server that fails now and then gets less work. One that always fails keeps its
             # share, so that its breaker soon trips.
             self.slowness = min(self.slowness * FAILURE_SLOWNESS ** len(failed), MOST_SLOWNESS)
+        if run.started_at >= self.throttled_at and self.is_throttled_by_another(
+            run.step.job.tenant
+        ):
+            self.throttled_until = None
         self.breaker.succeed(now, run.step.job.tenant, run.started_at)
         if not self.counted_slots:
             self._restore()

@@ -137,6 +137,8 @@ class Step(msgspec.Struct, eq=False):
     judged_by: set[Server] = set()
     barred: set[ModelState] = set()
     fits: dict[ModelState, Fit] = {}
+    # The servers that sent it a Retry-After, and when that ends.
+    refused_until: dict[Server, float] = {}
     # By URL: the limits that servers gave in refusing it, which may only echo its own text.
     stated: dict[str, ServerProfile] = {}
     # The limit on its output if it has none of its own. It is raised after it has cut one.

@@ -136,6 +136,8 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
         servers = [server for server in servers if step.avoided.get(server, now) <= now]
     elif any(s.counted_slots and s not in step.judged_by for s in choice.model.servers):
         servers = [server for server in servers if server not in step.judged_by]
+    if step.refused_until:
+        servers = [server for server in servers if server.may_host(now, step)]
     if step.suspected_until > now:
         counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}
         fewest = min(counts.values(), default=0)

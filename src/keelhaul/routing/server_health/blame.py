@@ -1,6 +1,7 @@
 """What failures show about servers: does this server fail everyone, or this job everywhere?"""
 
 from keelhaul.routing.interface import Failure, Fault, Probe
+from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
     ISOLATING_CRASHES,
@@ -33,7 +34,13 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     elif fault is Fault.UNREACHABLE and server.probed_at is None:
         server.probe_at = now
     if fault is Fault.OVERLOADED and failure.retry_after_s:
-        server.throttle(now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S), failure)
+        until = now + min(failure.retry_after_s, LONGEST_RETRY_AFTER_S)
+        server.waits = [*[each for each in server.waits if each > now][1 - WITNESSES :], until]
+        # A step that is told this again may itself be the cause, so it waits alone unless others
+        # are waiting too.
+        if not step.refused_until or len(server.waits) >= WITNESSES:
+            server.throttle(now, until, failure, [step.job.tenant])
+        step.refused_until[server] = until
     has_served_since = server.breaker.worked_at > step.first_setback_at
     if fault is Fault.OVERLOADED and has_served_since:
         # A hosted model always says this to a request that is larger than its limit for a minute.

@@ -37,7 +37,11 @@ class Canaries:
         else:
             return None
         for server in servers:
-            if server.is_resting or not server.may_host(now, step):
+            if not server.may_host(now, step):
+                continue
+            if server.is_resting:
+                if _may_doubt_throttling(step, server):
+                    return server
                 continue
             has_failed_tenant = step.job.tenant in server.breaker.strikes
             if not server.has_free_slot:
@@ -53,6 +57,13 @@ class Canaries:
             self.withdraw(step)
             return server
         return None
+
+
+def _may_doubt_throttling(step: Step, server: Server) -> bool:
+    """One request at a time finds out whether a Retry-After was meant for other tenants too."""
+    is_free = server.down_at is None and server.has_free_slot and not step.runs
+    is_tested = any(run.last_heard_at is None for run in server.runs)
+    return is_free and not is_tested and server.is_throttled_by_another(step.job.tenant)
 
 
 def _may_try_early(now: float, step: Step, server: Server, choice: Choice | None) -> bool:
