@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from keelhaul.jobs import template
+from keelhaul.jobs import repeats, template
 from keelhaul.jobs.request import JobBody, SkipIf, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
@@ -36,6 +36,14 @@ def first_objection(
         if objection := _objection(step, names):
             return index, objection
         names.add(step.name)
+    return None
+
+
+def first_repeating(steps: Sequence[StepRequest], input_text: str) -> tuple[int, Objection] | None:
+    """The first of `steps` that quotes the input too often. Outputs are checked later."""
+    for index, step in enumerate(steps):
+        if step.prompt and repeats.repeats_too_much(step.prompt, {template.INPUT: input_text}):
+            return index, Objection("prompt", repeats.CAUSE)
     return None
 
 

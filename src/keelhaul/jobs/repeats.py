@@ -1,0 +1,24 @@
+"""The limit on text that a `prompt` repeats, by which a small job could become a huge request."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+import msgspec
+
+from keelhaul.jobs import template
+
+# A text counts toward its tenant's share once, so its copies need a bound of their own.
+FREE_COPIES = 2
+MAX_REPEATED_BYTES = 1 << 20
+CAUSE = f"passes the limit of {MAX_REPEATED_BYTES >> 20} MiB on text that it quotes more than twice"
+
+
+def repeats_too_much(prompt: str, texts: Mapping[str, str]) -> bool:
+    """Names that are not among `texts` count as empty."""
+    copies = Counter(template.names_in(prompt))
+    repeated = sum(
+        (count - FREE_COPIES) * len(msgspec.json.encode(texts[name]))
+        for name, count in copies.items()
+        if count > FREE_COPIES and name in texts
+    )
+    return repeated > MAX_REPEATED_BYTES
