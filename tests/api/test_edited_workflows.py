@@ -157,3 +157,18 @@ async def test_a_client_cannot_send_the_digest(api):
     reply = await api.ask("POST", "/v1/jobs", json=JOB | {"overrides_digest": "AAAA"})
     assert_problem(reply, 422, "invalid_request", "not a known field")
     assert "overrides_digest" not in str((await api.ask("GET", "/openapi.json")).data)
+
+
+def test_a_repeated_append_gets_its_job_after_what_it_names_is_removed(tmp_path):
+    def append(after):
+        body = {"after": after, "steps": [{"min_model": "large"}]}
+        return machines.call("n1", f"/v1/jobs/{job_id}/steps", body)[0]
+
+    with machines_in(tmp_path, 1, models={"small": {}, "large": {}}) as machines:
+        job_id = machines.submit("n1", open=True)
+        assert append(1) == 200
+        machines.file(["n1"], models=machines.models[:1])
+        machines.reload("n1")
+        eventually(lambda: machines.call("n1", "/v1/status")[1]["models"][-1]["name"] == "small")
+        assert [append(1), append(2), append(0)] == [200, 422, 409]
+        assert len(machines.call("n1", f"/v1/jobs/{job_id}")[1]["steps"]) == 2
