@@ -107,6 +107,8 @@ class Worker:
                 tasks.create_task(exchange_ids(self.model_ids, partial(self.ask, 0)))
             for uplink in self.uplinks.values():
                 tasks.create_task(uplink.mesh.dial())
+                if self._profile.is_runner:
+                    tasks.create_task(uplink.to_others.keep_probing())
             if self._profile.worker == 0:
                 tasks.create_task(self.uplinks[0].mesh.keep_probing())
             while True:
