@@ -1,19 +1,23 @@
-# B41: a broken connection between nginx and a live node cancels a chat
+# B41: a broken connection between nginx and a live node cancelled a chat
 
 **Found by** the independent tester of the fixes to requests (a model).
 
 **How it showed.** The caller still waited, and got 502 `cancelled`.
 
-**Cause.** The node takes the break for a hang-up, and nginx's repeat finds the cancelled job. 0.4.0 cancelled
-it too, and nginx gave its own 502.
+**Cause.** nginx passes on a hang-up by closing that very connection, so the node took the break for one. nginx's
+repeat then found the job cancelled. 0.4.0 cancelled it too.
 
-**Fix.** None. nginx passes on a hang-up by closing that very connection, so the node cannot tell the two
-apart. An `Idempotency-Key` avoids it.
+**Fix.** Only the repeat tells the two apart, and it may go to any node. So it tells the job's leader that it
+waits, by the subscription that carries drafts, which is already renewed through fail-overs. The first node waits 2
+s, and then cancels only if nobody waits. A stopping node stays for that.
 
-**Test.** `test_a_broken_connection_to_a_live_node_fails_no_chat` in `tests/operations/test_behind_nginx.py`,
-which is expected to fail.
+**Test.** `test_a_broken_connection_to_a_live_node_fails_no_chat` and
+`test_a_chat_lasts_as_long_as_a_repeat_at_another_node_waits_for_it` in `tests/operations/test_behind_nginx.py`.
+Both failed before the fix.
 
-**Cost.** None.
+**Cost.** Behind a proxy, a real hang-up cancels 2 s later, or up to 5 s after a repeat. A repeat that takes over 2
+s to reach the leader still finds the job cancelled.
 
-**Tried.** By reasoning only: the repeat could start a second job if it finds the first cancelled, but that
-would also undo a real cancel, and a chat is one job.
+**Tried.** At first this was held to have no fix. By reasoning only: the repeat could start a second job, but that
+would undo a real cancel, and a chat is one job. A claim that never lapses would keep a job running after its
+second node died.

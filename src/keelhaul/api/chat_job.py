@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from keelhaul.api.access import acting_for
-from keelhaul.api.call import Call
+from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_job
 from keelhaul.api.jobs import check_models
 from keelhaul.api.parsing import check_steps
@@ -22,6 +22,8 @@ from keelhaul.jobs.view import Rendered
 
 _SUBMIT_TRIES = 3
 _AGAIN_S = 1.0
+# How long a proxy has to repeat a request. It may first try a dead node for a second.
+_REPEAT_S = 2.0
 # How many times a job must be found absent before its last try is taken to be lost.
 _ABSENCES = 30
 
@@ -69,12 +71,35 @@ async def submit_chat(
     raise refusal
 
 
+def taking_over(call: Call, job_id: str) -> contextlib.AbstractContextManager[object]:
+    """While a proxy's repeat waits for a job, its earlier try does not cancel that."""
+    if not _is_proxys_repeat(call):
+        return contextlib.nullcontext()
+    return contextlib.closing(call.service.watch(job_id, call.tenant, awaits=True))
+
+
+def _is_proxys_repeat(call: Call) -> bool:
+    return is_proxy_in_doubt(call.http) and not call.idempotency_key() and bool(call.proxy_key())
+
+
 async def cancel_abandoned(call: Call, job_id: str) -> None:
+    if call.proxy_key() is None:
+        await _cancel(call, job_id, unless_awaited=False)
+        return
+    # A proxy's broken connection looks like a hang-up, but the proxy then repeats the request.
+    with call.delaying_a_stop():
+        await asyncio.sleep(_REPEAT_S)
+        await _cancel(call, job_id, unless_awaited=True)
+
+
+async def _cancel(call: Call, job_id: str, *, unless_awaited: bool) -> None:
     """Nobody else knows of the job, so this keeps trying through a fail-over."""
     while True:
         try:
-            await call.service.cancel(job_id, call.tenant)
-            return
+            job = await call.service.cancel(job_id, call.tenant, unless_awaited=unless_awaited)
+            # A repeat may have met only its own claim to the job, which soon lapses.
+            if job.ended or not _is_proxys_repeat(call):
+                return
         except Problem as problem:
             if problem.code not in TURNED_AWAY or call.shared.stopping:
                 return

@@ -29,10 +29,21 @@ _RETRY_S = 0.2
 class Watcher:
     """One client's view of one job's drafts. It must be closed."""
 
-    __slots__ = ("_feed", "_is_behind", "_job", "_offset", "_source", "_unread", "_woken", "number")
+    __slots__ = (
+        "_awaits",
+        "_feed",
+        "_is_behind",
+        "_job",
+        "_offset",
+        "_source",
+        "_unread",
+        "_woken",
+        "number",
+    )
 
-    def __init__(self, feed: "DraftFeed", number: int, job: Read) -> None:
+    def __init__(self, feed: "DraftFeed", number: int, job: Read, awaits: bool) -> None:
         self.number = number
+        self._awaits = awaits
         self._feed = feed
         self._job = job
         # It has received `_offset` code points of the attempt `_source`.
@@ -61,7 +72,13 @@ class Watcher:
     def wanted(self) -> WantedDrafts:
         job = self._job
         return WantedDrafts(
-            self.number, job.key_hash, job.job_id, job.tenant, self._source, self._offset
+            self.number,
+            job.key_hash,
+            job.job_id,
+            job.tenant,
+            self._source,
+            self._offset,
+            self._awaits,
         )
 
     def receive(self, step: int, attempt: int, offset: int, text: str, source: int) -> None:
@@ -98,13 +115,13 @@ class DraftFeed:
         # They run only while there are watchers.
         self._tasks: list[asyncio.Task[None]] = []
 
-    def watch(self, job: Read) -> Watcher:
+    def watch(self, job: Read, *, awaits: bool = False) -> Watcher:
         if not self._watchers:
             feed_id = random.getrandbits(63)
             self._tasks = [
                 self._loop.create_task(work(feed_id)) for work in (self._subscribe, self._poll)
             ]
-        watcher = Watcher(self, next(self._numbers), job)
+        watcher = Watcher(self, next(self._numbers), job, awaits)
         self._watchers[watcher.number] = watcher
         self.renew(watcher)
         return watcher

@@ -1,6 +1,7 @@
 """The leader's end of the feeds that carry provisional text to its watchers' processes."""
 
 import asyncio
+import math
 from collections import OrderedDict
 from collections.abc import Callable
 
@@ -13,6 +14,8 @@ from keelhaul.peers.requests import NextDrafts, Subscribe
 _POLL_S = 1.0
 # Answers are this far apart, which bounds what polls cost, unless an attempt's first text has come.
 _GATHER_S = 0.01
+# Somewhat longer than watchers take to renew their subscriptions.
+_AWAITED_S = 4.0
 
 
 class LeaderDrafts:
@@ -22,11 +25,15 @@ class LeaderDrafts:
         self._now = asyncio.get_running_loop().time
         # By term and id, the longest unused first. A term's jobs know nothing of earlier feeds.
         self._feeds = OrderedDict[tuple[int, int], Feed]()
+        # By job id, oldest first: when a chat last said that it waits for the job.
+        self._awaited_at = OrderedDict[str, float]()
         self._changed = Waiters()
         self._urgent = Waiters()
 
     def subscribe(self, request: Subscribe, term: int) -> None:
         now, feed = self._now(), self._feed(term, request.feed)
+        while self._awaited_at and not self.is_awaited(next(iter(self._awaited_at))):
+            self._awaited_at.popitem(last=False)
         for wanted in request.wanted:
             job = self._leader.jobs.get(wanted.key_hash)
             if (
@@ -35,10 +42,16 @@ class LeaderDrafts:
                 and job.record.job_id == wanted.job_id
                 and wanted.tenant in (None, job.record.tenant)
             ):
+                if wanted.awaits:
+                    self._awaited_at[wanted.job_id] = now
+                    self._awaited_at.move_to_end(wanted.job_id)
                 drafting = self._leader.watch(now, job)
                 drafting.subscribe(now, feed, wanted.number, wanted.source, wanted.offset)
         self._wake(feed)
         self._pump()
+
+    def is_awaited(self, job_id: str) -> bool:
+        return self._now() - self._awaited_at.get(job_id, -math.inf) < _AWAITED_S
 
     async def poll(self, request: NextDrafts, term: int) -> list[Piece] | None:
         feed = self._feed(term, request.feed)
