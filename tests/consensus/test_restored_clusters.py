@@ -350,8 +350,8 @@ def test_a_change_that_a_crash_interrupts_ends_in_a_cluster_that_was_once_vouche
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="now and then a partition still copies the stray machine")
-def test_no_partition_of_an_empty_node_copies_an_earlier_restore(tmp_path):
+@pytest.mark.parametrize("hears_only_the_stray_s", [0, 4])
+def test_no_partition_of_an_empty_node_copies_an_earlier_restore(tmp_path, hears_only_the_stray_s):
     """Each partition draws its own epochs, so in some the earlier restore has the higher one."""
     with machines_in(tmp_path, 5, cluster=Cluster(workers=1, partitions=8)) as m:
         back_up(m, *ALL)
@@ -366,5 +366,35 @@ def test_no_partition_of_an_empty_node_copies_an_earlier_restore(tmp_path):
         m.start("n5")
         assert stays_apart(m, "n5")
         m.start("n4")
+        if hears_only_the_stray_s:
+            # From when it has joined, which is before its partitions open.
+            assert within(30, lambda: (m.folder("n4") / "worker-0").exists())
+            m.pause(*ALL)
+            time.sleep(hears_only_the_stray_s)
+            m.resume(*ALL)
         m.wait_ready("n4")
         assert statuses(m, "n4", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_a_machine_does_not_pass_for_the_node_that_got_its_id_after_a_restore(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        back_up(m, *ALL)
+        change_to(m, [*ALL, "given-up"], "n1", title="given-up")
+        restore_a_majority(m)
+        restore(m, "n3")
+        m.start("n3")
+        m.wait_ready(*ALL)
+        change_to(m, [*ALL, "heir"], "n1")
+        jobs = m.completed("n1", 3)
+        m.kill("heir")
+        # With no data of its own, only its name shows that the id is another's.
+        shutil.rmtree(m.folder("given-up") / "worker-0")
+        moved = m.file({**{n: n for n in ALL}, "given-up": "heir"}, "moved")
+        m.start("heir", name="given-up", file=moved, data=m.folder("given-up"))
+        assert within(20, lambda: m.is_ready("heir") or "history" in why_unready(m, "heir"))
+        assert not within(3, lambda: m.is_ready("heir"))
+        m.kill("heir")
+        m.start("heir", name="heir", file=m.root / "new.toml")
+        m.wait_ready("heir", timeout_s=20)
+        assert statuses(m, "heir", jobs) == {200}

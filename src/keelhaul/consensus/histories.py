@@ -1,11 +1,12 @@
 """Keeps a replica away from the peers and memberships of another history. See `epochs.py`."""
 
+from itertools import combinations
 from operator import attrgetter
 
 from keelhaul.consensus.epochs import Forks, History, newest_epoch
 from keelhaul.consensus.failure_detector import FailureDetector
-from keelhaul.consensus.membership import Membership
-from keelhaul.consensus.messages import Heartbeat
+from keelhaul.consensus.membership import Membership, reports_needed
+from keelhaul.consensus.messages import NO_SERIAL, Heartbeat
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.shard import Shard
 
@@ -17,21 +18,34 @@ class Histories:
         self.membership_forks: Forks = ()
         # A vouched node goes on in a history of its own, whichever it once joined.
         self.is_vouched = False
+        # Whether its disk was lost, and its peers have yet to show which history is the cluster's.
+        # Until they do it takes nothing from them, since a stray's entries would keep it apart for
+        # good, and a stray's terms and crash vector would reach the cluster through it.
+        self.is_undecided = False
+        # While it recovers: the last word of the peers whose history it is to take.
+        self._guides: list[Heartbeat] = []
         self._shards = shards
         self._detector = detector
         self._outbox = outbox
 
     def admits(self, node: int, heartbeat: Heartbeat) -> bool:
         """Whether the heartbeat may be read. If not, all that its sender said is forgotten."""
-        if self._is_apart(heartbeat) or (self._is_blank and self._is_stray(heartbeat)):
+        if self._is_apart(heartbeat) or any(_differ(heartbeat, g) for g in self._guides):
             self.apart.add(node)
             self._detector.forget(node)
             return False
         self.apart.discard(node)
         return True
 
-    def review(self) -> None:
+    def review(self, *, is_recovering: bool) -> None:
         """Judge the peers again, since this node's history may have grown, and read its logs."""
+        is_guided = is_recovering and not self.is_vouched
+        self._guides = (self._find_guides() or self._guides) if is_guided else []
+        if self.is_undecided and self._guides:
+            self.is_undecided = False
+            # Their heartbeats were read only in part, so none of those may count as a report.
+            for node in self._detector.others:
+                self._detector.forget(node)
         for node, heartbeat in self._detector.last_heartbeats().items():
             self.admits(node, heartbeat)
         self.apart &= self._detector.peers.keys()
@@ -74,13 +88,34 @@ class Histories:
             for shard, theirs in zip(self._shards, histories, strict=True)
         )
 
-    def _is_stray(self, heartbeat: Heartbeat) -> bool:
-        """Whether its sender has not recovered, and is apart from a peer that has."""
-        return heartbeat.durable.recovering and any(
-            ours.history.is_apart_from(theirs.history)
-            for up in self._detector.up_peers().values()
-            for ours, theirs in zip(up.copies, heartbeat.copies, strict=True)
-        )
+    def _find_guides(self) -> list[Heartbeat]:
+        """The peers that share a history and are enough to recover from, if just one such set is.
+
+        A restore takes a majority, so the machines that it left out are never enough.
+        """
+        heartbeats = {
+            node: heartbeat
+            for node, heartbeat in self._detector.last_heartbeats().items()
+            if heartbeat.durable.serial != NO_SERIAL or heartbeat.durable.vouched
+        }
+        pairs = map(set, combinations(heartbeats, 2))
+        feuds = [pair for pair in pairs if _differ(*map(heartbeats.__getitem__, pair))]
+        sides = {
+            frozenset(other for other in heartbeats if {node, other} not in feuds)
+            for node in heartbeats
+        }
+        found = [
+            [heartbeats[node] for node in side]
+            for side in sides
+            if not any(pair <= side for pair in feuds)
+            and self._are_enough(side.union(*(heartbeats[node].stops for node in side)))
+        ]
+        return found[0] if len(found) == 1 else []
+
+    def _are_enough(self, nodes: frozenset[int]) -> bool:
+        """In a change either set of voters will do, since the log may be at another stage."""
+        me, known = self._detector.me, self._detector.membership
+        return any(len(v & nodes) >= reports_needed(v, me) for v in (known.before, known.after))
 
     def _joined(self) -> History:
         """What the membership's forks show of the history that this node belongs to.
@@ -95,3 +130,10 @@ class Histories:
     def _committed_forks(self) -> Forks:
         first = self._shards[0]
         return tuple(fork for fork in first.forks if fork.index <= first.commit)
+
+
+def _differ(one: Heartbeat, other: Heartbeat) -> bool:
+    return any(
+        ours.history.is_apart_from(theirs.history)
+        for ours, theirs in zip(one.copies, other.copies, strict=True)
+    )

@@ -1,0 +1,90 @@
+"""A node that has lost its disk comes back beside a machine whose history a restore gave up."""
+
+from copy import copy
+
+import pytest
+from simulation.script import Script
+
+from keelhaul.consensus.epochs import newest_epoch
+
+
+class Unchecked:
+    """A restore gives commits up, which the usual checks forbid."""
+
+    def __getattr__(self, _):
+        return lambda *_: None
+
+
+def write(cluster, count=5):
+    assert cluster.within(10, cluster.is_led)
+    for _ in range(count):
+        cluster.workload.write(cluster.leaders(0)[0], 0)
+        cluster.wait(0.1)
+
+
+def restore_a_majority(cluster, backups):
+    for node in cluster.nodes[: cluster.quorum]:
+        cluster.restore_disk(node, backups[node.number])
+    for node in cluster.nodes[: cluster.quorum]:
+        cluster.start(node, vouched=True)
+    write(cluster)
+
+
+def beside_a_stray(size, seed, *, restores, stray_is_up):
+    """The last node has the history that the last restore gave up. Returns the backups too."""
+    cluster = Script(size, shards=1, seed=seed)
+    cluster.checks, stray = Unchecked(), cluster.nodes[-1]
+    backups = [copy(node.disk) for node in cluster.nodes]
+    for backup in backups:
+        backup.damaged = True
+    for node in cluster.nodes[cluster.quorum :]:
+        cluster.empty_disk(node)
+    if restores == 2:
+        restore_a_majority(cluster, backups)
+    for node in cluster.nodes[cluster.quorum :]:
+        cluster.start(node)
+    assert cluster.within(5, lambda: all(node.up for node in cluster.nodes))
+    write(cluster, 20)
+    for node in cluster.nodes[cluster.quorum : -1]:
+        cluster.kill(node)
+    mend = cluster.cut([stray.number], range(size))
+    restore_a_majority(cluster, backups)
+    if not stray_is_up:
+        cluster.restart(stray.number)
+    mend()
+    cluster.wait(1)
+    assert cluster.replica(0).apart == {stray.number}
+    return cluster, backups
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("disk", ["empty", "restored"])
+@pytest.mark.parametrize("stray_is_up", [False, True])
+@pytest.mark.parametrize("restores", [1, 2])
+@pytest.mark.parametrize("alone_s", [0, 0.3, 3])
+def test_a_lost_disk_takes_nothing_from_a_stray(alone_s, restores, stray_is_up, disk, seed):
+    """It hears only the stray for a while. Either history may have drawn the higher epoch."""
+    cluster, backups = beside_a_stray(5, seed, restores=restores, stray_is_up=stray_is_up)
+    node, live = cluster.nodes[3], cluster.replica(0)
+    epoch = newest_epoch(live.history.forks)
+    cluster.empty_disk(node) if disk == "empty" else cluster.restore_disk(node, backups[3])
+    mend = cluster.cut([3], [0, 1, 2])
+    cluster.start(node)
+    cluster.wait(alone_s)
+    mend()
+    assert cluster.within(5, lambda: node.up)
+    write(cluster)
+    assert cluster.replica(3).history.commit == live.history.commit
+    assert cluster.replica(3).apart == {4}
+    assert newest_epoch(live.history.forks) == epoch
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("stray_is_up", [False, True])
+def test_an_empty_disk_between_two_histories_waits_until_one_has_enough_nodes(stray_is_up, seed):
+    cluster, _ = beside_a_stray(3, seed, restores=2, stray_is_up=stray_is_up)
+    cluster.wipe(1)
+    cluster.wait(5)
+    waiting = cluster.replica(1)
+    assert "differ since a restore" in waiting.recovery.waiting_for
+    assert waiting.shards[0].log.last_index == 0
