@@ -12,7 +12,8 @@ second jobs for their keys, and handed the hole to peers.
 
 - A start, a backup and a restore read every page and compare.
 - A running node rereads two chunks of 1 MiB a second from the disk: one that was written lately, and the next in turn.
-- A commit checks the pages that it replaces, for up to 0.1 s, so that a stale page is not hidden by being rewritten.
+- Every page that a read or a commit takes from the file is compared with its hash first, in a VFS
+  (`storage/archive/checked_vfs.py`). This came second: see below.
 - After a mismatch no read is answered. A folder of an earlier format gets `PRAGMA integrity_check` once.
 
 **Test.** `tests/storage/test_lost_writes.py`, which puts back each changed page in turn, and the two tests of a lost
@@ -27,13 +28,30 @@ alternating three times. The hashes take 4 bytes a page.
 | a commit of 2,000 jobs | 48, 50, 54 ms | 54, 59, 57 ms |
 | the first opening of format 2 | | 1.8 s |
 
-**Options.** These were only reasoned, but for the last.
+**The second fix.** At first only the scrub and a commit's last 0.1 s checked pages, so a running node believed a stale
+one for up to an hour for each 3.5 GiB. A VFS in Python had been ruled out unmeasured, since it takes the GIL for each
+page. With the workers' switch interval of 0.2 ms that is bearable.
+
+- apsw holds the GIL in a VFS's inherited methods: a sync of 221 ms let another thread run once. So reads, writes, syncs
+  and sleeps are replaced by calls of `os`, and checkpoints go through a second connection with no such layer.
+- The writer goes through it too. Checking only readers would have let a deletion miss its job through a stale index.
+- A reader may rightly see an earlier version until a checkpoint is whole, so those hashes are kept until then.
+
+`test_a_read_that_comes_before_the_scrub_denies_no_job` was an expected failure before it. With 500,000 jobs, three
+alternating runs on one archive, alone and beside a loop that never rests:
+
+| ms | before, alone | after | before, beside the loop | after |
+| --- | --- | --- | --- | --- |
+| a commit of 2,000 jobs | 45, 44, 41 | 50, 48, 49 | 161, 145, 150 | 291, 204, 260 |
+| one look-up | 0.29, 0.33, 0.38 | 0.59, 0.43, 0.33 | 4.9, 3.2, 3.5 | 5.5, 4.8, 4.7 |
+| a list that passes over 32,768 jobs | 18, 17, 22 | 26, 31, 27 | 25, 24, 27 | 471, 694, 818 |
+
+**Options.** These were only reasoned.
 
 - Counts and hashes of ranges of rows cover one table, and a stale index page gives 404 as well.
-- A VFS in Python could check every read, but takes the GIL for each page.
 - Sums for each chunk need the old version of every page at each commit. `sqlite_dbpage` could give those in one call,
   but apsw's build lacks it.
+- A VFS in C would not need the GIL, but the package would then need a compiler.
 
-**What remains.** A page that goes back under a running node is believed until it is checked: within a second or two for
-a small catalog, and an hour for each 3.5 GiB. If a busy node rewrites it first, past the 0.1 s, it is never found. A
-catalog that also has a page with a wrong checksum cannot be checked, though in a cluster it is then replaced.
+**What remains.** A catalog that already has a page with a wrong checksum when its node starts cannot be checked for
+lost writes, though in a cluster it is then replaced.

@@ -148,7 +148,7 @@ def test_archives_that_open_at_once_load_the_checksum_extension_once(tmp_path, m
         load(*arguments)
 
     monkeypatch.setattr(apsw.sqlite_extra, "load", load_slowly)
-    database._checksum_vfs.cache_clear()
+    database._load_checksum_vfs.cache_clear()
     with ThreadPoolExecutor(4) as threads:
         list(threads.map(lambda name: Archive(tmp_path / name).close(), "abcd"))
     assert len(loads) == 1

@@ -1,10 +1,11 @@
 """A page of the catalog that is valid but out of date never changes an answer."""
 
 import shutil
-from contextlib import closing, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
 import pytest
-from support.archive_rows import all_rows, job_row
+from support.archive_rows import all_rows, all_summaries, deletion_row, job_row
 from support.disk_faults import PAGE, flip_bit, overwrite
 
 from keelhaul.jobs.coverage import RowRange
@@ -114,10 +115,73 @@ def test_a_page_that_fails_its_checksum_costs_only_the_rows_in_it(tmp_path, stal
     assert len([row for row in missing if f"{row.job_id}tenant".encode() not in page]) <= 3
 
 
-@pytest.mark.xfail(strict=True, reason="pages are checked by a scrub, and not as they are read")
 def test_a_read_that_comes_before_the_scrub_denies_no_job(tmp_path, stale_pages):
     for folder, lose_the_write in copies(tmp_path, stale_pages):
         with closing(Archive(folder)) as archive, suppress(Damaged):
             archive.store([RowRange(0, [], 402, after=401)])
             lose_the_write()
             assert [archive.find(row.key_hash) for row in ROWS] == ROWS
+
+
+@pytest.mark.parametrize(
+    "read",
+    [
+        lambda archive: all_rows(archive, 0),
+        lambda archive: all_summaries(archive, None, None, None, 1000, {}),
+        lambda archive: all_summaries(archive, "tenant-1", False, None, 1000, {}),
+        lambda archive: archive.newest_indexes([row.key_hash for row in ROWS]),
+    ],
+)
+def test_no_kind_of_read_believes_such_a_page(tmp_path, stale_pages, read):
+    with closing(Archive(tmp_path / "archive")) as archive:
+        right = read(archive)
+    refused = 0
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        with closing(Archive(folder)) as archive:
+            archive.store([RowRange(0, [], 402, after=401)])
+            lose_the_write()
+            try:
+                assert read(archive) == right
+            except Damaged:
+                refused += 1
+                with pytest.raises(StalePage):
+                    archive.find(ROWS[0].key_hash)
+    assert refused
+
+
+def test_a_deletion_that_is_stored_over_such_a_page_leaves_no_text(tmp_path, stale_pages):
+    deletions = [deletion_row(402 + n, f"0-{201 + n}") for n in range(200)]
+    for folder, lose_the_write in copies(tmp_path, stale_pages):
+        with closing(Archive(folder)) as archive:
+            lose_the_write()
+            with suppress(Damaged):
+                archive.store([RowRange(0, deletions, 601, after=401)])
+            if archive.archived()[0].through == 601:
+                assert next(folder.glob("rows/*")).read_bytes().count(b"<text") == 200
+
+
+def test_a_page_is_not_taken_for_stale_while_a_backup_holds_up_its_later_versions(tmp_path):
+    with closing(Archive(tmp_path)) as archive, ExitStack() as backups:
+        for row in ROWS[:40]:
+            if row.index % 4 == 0:
+                backups.close()
+                reader, _ = backups.enter_context(database.read_only(tmp_path, checked=False))
+                reader.execute("BEGIN; SELECT count(*) FROM rows").fetchall()
+            archive.store([RowRange(0, [row], row.index, after=row.index - 1)])
+            assert all_rows(archive, 0) == ROWS[: row.index]
+
+
+def test_reads_beside_commits_raise_no_false_alarm(tmp_path):
+    def read_until_done():
+        while not stored.done():
+            rows = all_rows(archive, 0)
+            assert rows == ROWS[: len(rows)]
+
+    def store():
+        for row in ROWS[:150]:
+            archive.store([RowRange(0, [row], row.index, after=row.index - 1)])
+
+    with closing(Archive(tmp_path)) as archive, ThreadPoolExecutor(3) as threads:
+        stored = threads.submit(store)
+        for each in stored, threads.submit(read_until_done), threads.submit(read_until_done):
+            each.result()

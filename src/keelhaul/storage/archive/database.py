@@ -21,6 +21,7 @@ import apsw
 import apsw.sqlite_extra
 
 from keelhaul.storage import files
+from keelhaul.storage.archive.checked_vfs import CheckedVfs
 from keelhaul.storage.archive.page_hashes import CHECKSUM_BYTES, PAGE_BYTES, PageHashes
 from keelhaul.storage.errors import Damaged, StalePage
 
@@ -43,6 +44,7 @@ _WAIT_FOR_LOCK_MS = 5000
 # SQLite does not say when these are for lack of room.
 _SHARED_MEMORY_ERRORS = apsw.SQLITE_IOERR_SHMOPEN, apsw.SQLITE_IOERR_SHMMAP
 _FULL_BYTES = 1 << 20
+_CHECKSUM_VFS = "cksmvfs"
 _loading = threading.Lock()
 
 
@@ -75,10 +77,18 @@ class Database:
             if not progress.commits:
                 _create(folder, schema)
                 progress = read_progress(folder)
-            self._pages, self._writer = opened.enter_context(
+            self._pages, self._copier = opened.enter_context(
                 _opened(folder, apsw.SQLITE_OPEN_READWRITE)
             )
             self._recover(progress)
+            self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page, folder / _LOG_FILE)
+            opened.callback(self._vfs.unregister)
+            self._writer = opened.enter_context(closing(self._connect(apsw.SQLITE_OPEN_READWRITE)))
+            self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
+            self.execute(
+                "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0;"
+                "PRAGMA secure_delete = FAST; PRAGMA journal_size_limit = 16777216"
+            )
             self._opened = opened.pop_all()
 
     @property
@@ -94,7 +104,7 @@ class Database:
             try:
                 reader = self._idle_readers.pop()
             except IndexError:
-                reader = connect(self._folder / MAIN_FILE, apsw.SQLITE_OPEN_READONLY)
+                reader = self._connect(apsw.SQLITE_OPEN_READONLY)
                 reader.pragma("cache_size", _READER_CACHE_PAGES)
             try:
                 return reader.execute(sql, values).fetchall()
@@ -139,11 +149,11 @@ class Database:
     def settle(self) -> None:
         """Copies SQLite's log to the main file, unless a backup is still reading an older view."""
         if not self._damage:
-            with translated_errors(self._folder), self._noting_staleness():
-                self._pages.follow(_log_frames(self._writer), self._commits)
+            with translated_errors(self._folder):
+                self._pages.follow(_log_frames(self._copier), self._commits)
         self._report(is_copying=True)
         with translated_errors(self._folder), suppress(apsw.BusyError):
-            self._writer.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
+            self._copier.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
             self._pages.copied()
             self._copy_is_unreported = True
         self._report_finished_copy()
@@ -153,8 +163,11 @@ class Database:
         self._require_current()
         if self._damage:
             raise Damaged(self._damage)
-        with self._noting_staleness():
+        try:
             self._pages.scrub()
+        except StalePage as error:
+            self._staleness = str(error)
+            raise
 
     def sizes(self) -> tuple[int, int]:
         """The bytes of all its files, and of the free pages among them."""
@@ -169,17 +182,19 @@ class Database:
             self._idle_readers.pop().close()
         self._opened.close()
 
-    def _require_current(self) -> None:
-        if self._staleness:
-            raise StalePage(self._staleness)
+    def _connect(self, flags: int) -> apsw.Connection:
+        return _open(self._folder / MAIN_FILE, flags, self._vfs.name)
 
-    @contextmanager
-    def _noting_staleness(self) -> Iterator[None]:
+    def _read_page(self, size: int, offset: int) -> bytes:
         try:
-            yield
+            return self._pages.read(size, offset, are_hashes_known=not self._damage)
         except StalePage as error:
             self._staleness = str(error)
             raise
+
+    def _require_current(self) -> None:
+        if self._staleness:
+            raise StalePage(self._staleness)
 
     def _report(self, *, is_copying: bool) -> None:
         total = _UNKNOWN if self._damage else self._pages.total
@@ -192,18 +207,17 @@ class Database:
             self._copy_is_unreported = False
 
     def _recover(self, progress: Progress) -> None:
-        folder, self._commits = self._folder, self._writer.pragma("user_version")
-        self._damage = _check(folder, self._writer, self._pages, progress)
+        folder, self._commits = self._folder, self._copier.pragma("user_version")
+        self._damage = _check(folder, self._copier, self._pages, progress)
         if files.format_of(folder / PROGRESS_FILE) < files.FORMAT_VERSION:
             # Not in place, since the file of an earlier format is shorter. From here on, the
             # release that wrote it refuses this database.
             files.write_atomically(folder / PROGRESS_FILE, progress.pack())
-        self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
-        self.execute(
-            "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = FAST;"
-            "PRAGMA journal_size_limit = 16777216"
-        )
-        if _log_frames(self._writer):
+        self._copier.set_busy_timeout(_WAIT_FOR_READERS_MS)
+        self._copier.pragma("synchronous", "FULL")
+        # SQLite's log may have been created just now.
+        files.sync(folder)
+        if _log_frames(self._copier):
             # A killed process may have left its last commit in the page cache only.
             files.sync(self._folder / _LOG_FILE)
             # A full disk must not stop us from opening for reads.
@@ -375,17 +389,16 @@ def _is_full(folder: Path) -> bool:
 
 
 @functools.cache
-def _checksum_vfs() -> str:
+def _load_checksum_vfs() -> None:
     loader = apsw.Connection(":memory:")
     apsw.sqlite_extra.load(loader, "cksumvfs")
     loader.close()
-    return "cksmvfs"
 
 
-def _open(path: Path, flags: int) -> apsw.Connection:
+def _open(path: Path, flags: int, vfs: str = _CHECKSUM_VFS) -> apsw.Connection:
     # Partitions open on several threads, and the extension must be registered only once.
     with _loading:
-        vfs = _checksum_vfs()
+        _load_checksum_vfs()
     connection = apsw.Connection(str(path.absolute()), flags=flags, vfs=vfs)
     connection.set_busy_timeout(_WAIT_FOR_LOCK_MS)
     connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)

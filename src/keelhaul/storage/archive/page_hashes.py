@@ -2,16 +2,17 @@
 
 A page's own checksum cannot: if a disk loses a write, the earlier version is still valid, and so is
 a page of zeros. So a hash of each page is taken from SQLite's log as it is committed. Their total
-is saved outside the database, and a start reads every page to arrive at the same.
+is saved outside the database, and a start reads every page to arrive at the same. From then on,
+each page is compared with its hash as it is read.
 """
 
 import os
 import struct
-import time
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from keelhaul.storage.errors import Damaged, StalePage, is_unreadable
@@ -29,12 +30,10 @@ _LOG_SALT = slice(16, 24)
 _FRAME_HEADER = struct.Struct(">II16x")
 _FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
 _ZEROS = bytes(PAGE_BYTES)
-# Each read waits for the GIL, so beside a busy loop a commit cannot afford one for every page.
-_CHECKING_A_COMMIT_S = 0.1
 
 
 class PageHashes:
-    """For one thread at a time. Pages are numbered from 0."""
+    """For one thread at a time, though any may `read` meanwhile. Pages are numbered from 0."""
 
     def __init__(self, main: Path, log: Path) -> None:
         self.total = 0
@@ -45,8 +44,9 @@ class PageHashes:
         self._main, self._log = main, log
         self._descriptor = os.open(main, os.O_RDONLY)
         self._hashes = array("I")
-        # The pages whose newest version may be only in the log.
-        self._logged: set[int] = set()
+        # The pages whose newest version may be only in the log, with the hashes of the earlier
+        # versions that the main file may hold meanwhile.
+        self._logged: dict[int, list[int]] = {}
         self._salt, self._frames_seen = b"", 0
         # The chunks that were written since they were last checked, oldest first.
         self._written: dict[int, None] = {}
@@ -55,27 +55,36 @@ class PageHashes:
     def load(self, frames: int, commit: int) -> None:
         """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
         self.total, self.is_whole, self._frames_seen = 0, True, 0
-        self._hashes, self._logged = array("I"), set()
+        self._hashes, self._logged = array("I"), {}
         for first in self._chunks():
-            self._take({n: _hash(n, page) for n, page in self._read(first, _CHUNK_PAGES)})
-        self._take_logged(self._read_log(frames, commit))
+            for number, page in self._read(first, _CHUNK_PAGES):
+                self._take(number, _hash(number, page))
+        self.follow(frames, commit)
 
     def follow(self, frames: int, commit: int) -> None:
         """Takes in the commits through `commit`, before they are copied to the main file."""
-        hashes = self._read_log(frames, commit)
-        # A page that was made from a stale one would pass every later check.
-        until = time.monotonic() + _CHECKING_A_COMMIT_S
-        try:
-            for number in sorted(hashes):
-                if number < len(self._hashes) and time.monotonic() < until:
-                    self._find_damage(number, 1)
-        finally:
-            self._take_logged(hashes)
+        for number, value in self._read_log(frames, commit):
+            self._logged.setdefault(number, []).append(self._newest(number))
+            self._take(number, value)
+
+    def read(self, size: int, offset: int, *, are_hashes_known: bool) -> bytes:
+        """A part of one page of the main file. Call it within a transaction that may see that."""
+        number, start = divmod(offset, PAGE_BYTES)
+        page = os.pread(self._descriptor, PAGE_BYTES, offset - start)
+        # SQLite peeks at the header outside any transaction, and then reads its page as usual.
+        if size == PAGE_BYTES:
+            if not _passes_checksum(page):
+                raise Damaged(f"page {number + 1} of {self._main} is damaged")
+            # In this order, since `follow` may move a hash from the first to the second.
+            versions = self._newest(number), *self._logged.get(number, ())
+            if are_hashes_known and _hash(number, page) not in versions:
+                raise self._stale()
+        return page[start : start + size]
 
     def copied(self) -> None:
         """Notes that the main file has all that the log has."""
         self._written.update(dict.fromkeys(n - n % _CHUNK_PAGES for n in self._logged))
-        self._logged = set()
+        self._logged = {}
 
     def scrub(self) -> None:
         """Checks a chunk that was written lately and the next in turn, as the disk has them."""
@@ -114,9 +123,12 @@ class PageHashes:
             is_known = number < len(self._hashes) and number not in self._logged
             if not page or (is_known and _hash(number, page) != self._hashes[number]):
                 if _passes_checksum(page):
-                    raise StalePage(f"the disk has lost a write to {self._main}")
+                    raise self._stale()
                 damaged = number
         return damaged
+
+    def _stale(self) -> StalePage:
+        return StalePage(f"the disk has lost a write to {self._main}")
 
     def _read(self, first: int, count: int) -> Iterator[tuple[int, bytes]]:
         """Yields no bytes for a page that cannot be read."""
@@ -131,9 +143,9 @@ class PageHashes:
         for at in range(len(content) // PAGE_BYTES):
             yield first + at, content[at * PAGE_BYTES : (at + 1) * PAGE_BYTES]
 
-    def _read_log(self, frames: int, commit: int) -> dict[int, int]:
-        """The hashes of the pages in the frames that are new, through `commit`."""
-        hashes: dict[int, int] = {}
+    def _read_log(self, frames: int, commit: int) -> list[tuple[int, int]]:
+        """The number and hash of the page in each frame that is new, through `commit`."""
+        hashes: list[tuple[int, int]] = []
         if frames <= 0:
             return hashes
         with self._log.open("rb", buffering=_CHUNK_PAGES * PAGE_BYTES) as log:
@@ -141,7 +153,7 @@ class PageHashes:
             # The salt changes when the log starts again.
             seen = self._frames_seen if salt == self._salt else 0
             log.seek(_LOG_HEADER_BYTES + seen * _FRAME_BYTES)
-            pending: dict[int, int] = {}
+            pending: list[tuple[int, int]] = []
             found = 0
             for count in range(seen + 1, frames + 1):
                 number, ends_commit = _FRAME_HEADER.unpack(log.read(_FRAME_HEADER.size))
@@ -149,22 +161,20 @@ class PageHashes:
                 # Every commit puts its number in the first page.
                 if number == 1 and (found := int.from_bytes(page[_USER_VERSION])) > commit:
                     break
-                pending[number - 1] = _hash(number - 1, page)
+                pending.append((number - 1, _hash(number - 1, page)))
                 if ends_commit:
-                    hashes |= pending
-                    pending, seen, self.last_commit = {}, count, found
+                    hashes += pending
+                    pending, seen, self.last_commit = [], count, found
         self._salt, self._frames_seen = salt, seen
         return hashes
 
-    def _take_logged(self, hashes: dict[int, int]) -> None:
-        self._take(hashes)
-        self._logged.update(hashes)
+    def _newest(self, number: int) -> int:
+        return self._hashes[number] if number < len(self._hashes) else 0
 
-    def _take(self, hashes: dict[int, int]) -> None:
-        self._hashes.extend([0] * (max(hashes, default=-1) + 1 - len(self._hashes)))
-        for number, value in hashes.items():
-            self.total += value - self._hashes[number]
-            self._hashes[number] = value
+    def _take(self, number: int, value: int) -> None:
+        self._hashes.extend([0] * (number + 1 - len(self._hashes)))
+        self.total += value - self._hashes[number]
+        self._hashes[number] = value
 
 
 def _hash(number: int, page: bytes) -> int:
@@ -176,11 +186,20 @@ def _hash(number: int, page: bytes) -> int:
     return xxh3_64_intdigest(content, number) >> 32
 
 
+def _checksum_weights() -> np.ndarray:
+    """`cksumvfs` adds each word, with one of two sums, to the other: Fibonacci's recurrence."""
+    series = [0, 1]
+    while len(series) <= (PAGE_BYTES - CHECKSUM_BYTES) // 4:
+        series.append((series[-1] + series[-2]) & 0xFFFFFFFF)
+    return np.array([series[-2::-1], series[:0:-1]], "<u4")
+
+
+_WEIGHTS = _checksum_weights()
+
+
 def _passes_checksum(page: bytes) -> bool:
     """The test that SQLite's `cksumvfs` makes."""
-    pairs: Iterable[tuple[int, int]] = struct.iter_unpack("<II", page[:-CHECKSUM_BYTES])
-    low = high = 0
-    for first, second in pairs:
-        low = (low + first + high) & 0xFFFFFFFF
-        high = (high + second + low) & 0xFFFFFFFF
-    return page[-CHECKSUM_BYTES:] == struct.pack("<II", low, high)
+    if len(page) != PAGE_BYTES:
+        return False
+    sums = _WEIGHTS @ np.frombuffer(page, "<u4", _WEIGHTS.shape[1])
+    return bool(page[-CHECKSUM_BYTES:] == sums.tobytes())
