@@ -73,10 +73,10 @@ async def test_a_reader_that_is_behind_when_the_job_completes_gets_it_all(api, d
 async def test_a_chat_whose_caller_hangs_up_in_an_outage_is_cancelled_after_it(api, monkeypatch):
     cancel, refusals = api.service.cancel, [unavailable("Cut off."), outcome_unknown()]
 
-    async def cancel_after_the_outage(*arguments):
+    async def cancel_after_the_outage(*arguments, **options):
         if refusals:
             raise refusals.pop()
-        return await cancel(*arguments)
+        return await cancel(*arguments, **options)
 
     monkeypatch.setattr(api.service, "cancel", cancel_after_the_outage)
     _, writer = await api.connect(HEAD + BODY)
