@@ -50,6 +50,20 @@ def test_marks_are_counted_over_all_of_a_requests_steps(machines):
     assert machines.call("n1", "/v1/jobs", job() | {"steps": steps[1:]})[0] == 202
 
 
+def test_a_prompt_cannot_multiply_the_input(machines):
+    def body(copies, text):
+        return {"input": text, "steps": [{"prompt": "{{input}}" * copies}]}
+
+    status, reply = machines.call("n1", "/v1/jobs", body(16_000, "\x01" * 1040))
+    assert status == 422 and "`steps[0].prompt` passes" in reply["detail"]
+    assert machines.call("n1", "/v1/jobs", body(1027, "x" * 1022))[0] == 422
+    assert machines.call("n1", "/v1/jobs", body(1026, "x" * 1022))[0] == 202
+    assert machines.call("n1", "/v1/jobs", body(2, "x" * 2_000_000))[0] == 202
+    opened = machines.call("n1", "/v1/jobs", body(1, "x" * 1040) | {"open": True})[1]
+    append = {"after": 1, "steps": body(16_000, "")["steps"]}
+    assert machines.call("n1", f"/v1/jobs/{opened['id']}/steps", append)[0] == 422
+
+
 def test_skipped_steps_take_no_room_and_end_at_the_limit_on_outputs(tmp_path):
     text = os.urandom(500_000).hex()
     with machines_in(tmp_path, 1) as machines:

@@ -114,7 +114,7 @@ def _allowed_job(call: Call, fields: _Fields) -> tuple[ChatRequest, JobRequest]:
     if (workflow := chat_workflows(config).get(chat.model)) is None:
         raise no_such_model(config)
     request = replace(to_job(chat, sampling, workflow, tenant), traceparent=call.traceparent())
-    check_steps(request.steps)
+    check_steps(request)
     check_models(request.steps, config)
     return chat, request
 

@@ -3,7 +3,7 @@
 import codecs
 import difflib
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
 
@@ -12,8 +12,8 @@ import msgspec.inspect
 
 from keelhaul.api import limits
 from keelhaul.jobs.problem import Problem, invalid
-from keelhaul.jobs.request import StepRequest
-from keelhaul.jobs.steps import Objection, first_objection
+from keelhaul.jobs.request import JobBody
+from keelhaul.jobs.steps import Objection, first_objection, first_repeating
 
 T = TypeVar("T")
 
@@ -40,9 +40,11 @@ def check_target(target: str) -> None:
             raise Problem(400, "invalid_request", detail) from None
 
 
-def check_steps(steps: Sequence[StepRequest]) -> None:
+def check_steps(request: JobBody) -> None:
     """The checks that need no settings."""
-    if found := first_objection(steps):
+    if found := first_objection(request.steps) or first_repeating(
+        request.steps, request.input_text
+    ):
         raise step_refusal(*found)
 
 

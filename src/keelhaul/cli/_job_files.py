@@ -70,7 +70,7 @@ def _checked(job: Any, place: str) -> dict[str, Any]:
     try:
         body = encode_body(job)
         check_size(len(body))
-        check_steps(decode_body(body, JobBody).steps)
+        check_steps(decode_body(body, JobBody))
     except (Problem, InvalidRequest) as error:
         raise ValueError(f"{place}: {error.detail}") from None
     except UnicodeEncodeError:
