@@ -2,12 +2,12 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.executor.reach import Reach
-from keelhaul.leader.protocol import Hold, Slots
+from keelhaul.leader.protocol import Hold, Pool, Slots
 from keelhaul.routing.interface import Probe, Router, ServerLoad
 
 # If no server shows life for this long, the fault is more likely this machine's than theirs.
@@ -28,7 +28,7 @@ class SlotAssignment:
         self.running = Counter[str]()
         self.down: list[str] = []
         self.lacks_models = 0
-        self._reach = Reach()
+        self.reach = Reach()
         # The servers that the leader last asked about, and those of them that have answered since.
         self._asked: Collection[str] = ()
         self.answered: list[str] = []
@@ -47,15 +47,15 @@ class SlotAssignment:
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         self.models = models
-        self._reach.compare(now, models)
-        self.lacks_models = self._reach.lacked_models(now)
+        self.reach.compare(now, models)
+        self.lacks_models = self.reach.lacked_models(now)
         self._usable = self._usable_slots()
         self._router.hold(now, models, self._usable)
         self._occupy()
 
-    def compare(self, now: float, pool: Mapping[str, Sequence[str]]) -> None:
-        self._reach.compare(now, self.models, pool)
-        self.lacks_models = self._reach.lacked_models(now)
+    def compare(self, now: float, pool: Pool) -> None:
+        self.reach.compare(now, self.models, pool)
+        self.lacks_models = self.reach.lacked_models(now)
         self.take(now, self.hold)
 
     def check(self, urls: Collection[str]) -> list[Probe]:
@@ -63,7 +63,7 @@ class SlotAssignment:
         return self._probes(self._asked)
 
     def note_reachable(self, now: float, urls: Collection[str]) -> None:
-        self._reach.note_cut_off(now, [url for url in urls if self._states.get(url) == "down"])
+        self.reach.note_cut_off(now, [url for url in urls if self._states.get(url) == "down"])
 
     def take(self, now: float, hold: Hold) -> None:
         self.hold = hold
@@ -105,7 +105,7 @@ class SlotAssignment:
 
     def probed(self, now: float, probe: Probe) -> None:
         self.reached_at, self._reached = now, probe
-        self._reach.cut_off.pop(probe.server, None)
+        self.reach.cut_off.pop(probe.server, None)
         if probe.server in self._asked:
             self.answered.append(probe.server)
 
@@ -116,16 +116,16 @@ class SlotAssignment:
         self._surveyed_at, slots = now, self.hold.slots
         loads = self._router.server_loads(now)
         self.down = [s.url for s in loads if s.state in _TAKES_NO_WORK and s.url in slots]
-        for server in loads if self._reach.cut_off else ():
+        for server in loads if self.reach.cut_off else ():
             # One that is streaming is not probed.
             if server.state not in ("down", "unknown"):
-                self._reach.cut_off.pop(server.url, None)
-        self.down += sorted(self._reach.lasting(now) & slots.keys() - set(self.down))
-        self.lacks_models = self._reach.lacked_models(now)
+                self.reach.cut_off.pop(server.url, None)
+        self.down += sorted(self.reach.lasting(now) & slots.keys() - set(self.down))
+        self.lacks_models = self.reach.lacked_models(now)
         loads = [server for server in loads if server.state != "unknown"]
         self.changes += [s for s in loads if s.state != self._states.get(s.url, "up")]
         self._states = {server.url: server.state for server in loads}
-        lost = [url for url in self._reach.cut_off if url not in slots]
+        lost = [url for url in self.reach.cut_off if url not in slots]
         lost = self._random.sample(lost, min(_PROBED_WHILE_CUT_OFF, len(lost)))
         return (self._probes(lost) if lost else []) + self._probes_for_life(now)
 
@@ -142,7 +142,7 @@ class SlotAssignment:
     def _usable_slots(self) -> Slots:
         """A server that the two files give to different models gets no step from here."""
         return {
-            url: count for url, count in self.hold.slots.items() if url not in self._reach.unlisted
+            url: count for url, count in self.hold.slots.items() if url not in self.reach.unlisted
         }
 
     def _probes(self, urls: Collection[str]) -> list[Probe]:
