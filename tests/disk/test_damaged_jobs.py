@@ -62,8 +62,19 @@ def test_a_lone_node_with_a_damaged_job_can_grow(tmp_path, fault):
         status, reply = machines.call("n2", f"/v1/jobs/{damaged['id']}")
         assert status == 503 and damaged["id"] in reply["detail"]
         assert len(machines.call("n2", "/v1/jobs?tag=all")[1]["jobs"]) == 10
-        # The first node can read it after all.
+        feedback = f"/v1/jobs/{damaged['id']}/feedback"
+        assert machines.call("n2", feedback, {"correct": True})[0] == 503
+        made = machines.run("backup", "--data", machines.folder("n2"), "--to", tmp_path / "copy")
+        assert made.returncode == 1 and damaged["id"] in made.stderr
+
+        # The first node can read it after all, and the others take it though nobody asks for it.
         flip_bit(rows, at) if fault == "checksum" else disk.recover()
+
+        def counted():
+            return {machines.call(n, "/v1/report?by=tenant")[1]["rows"][0]["ended"] for n in THREE}
+
+        assert within(20, lambda: counted() == {10})
+        machines.kill("n1")
         assert patiently(machines, "n2", f"/v1/jobs/{damaged['id']}") == (200, damaged)
         assert len(feed(machines, "n3")) == 10
 

@@ -1,10 +1,12 @@
 """A single node's log is the only copy of its unfinished jobs, whatever befalls its archive."""
 
 import shutil
+from contextlib import closing
 
 import msgspec
 import pytest
-from support.archive_rows import job_row
+from support.archive_rows import all_rows, job_row
+from support.disk_faults import flip_bit
 
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
 from keelhaul.disk.opening import open_worker_disk
@@ -12,14 +14,15 @@ from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
 from keelhaul.membership.identity import DISK_FORMAT, CannotStart, Identity
+from keelhaul.storage.archive import Archive
 from keelhaul.storage.files import set_aside
 
 ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
 LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}
 
 
-def open_disk(folder, *, vouched=False):
-    return open_worker_disk(folder, ALONE, 0, 0.0, vouched=vouched)
+def open_disk(folder, *, vouched=False, **flags):
+    return open_worker_disk(folder, ALONE, 0, 0.0, vouched=vouched, **flags)
 
 
 def live_jobs(folder, *, vouched=False):
@@ -58,3 +61,30 @@ def test_without_its_archive_it_waits_for_the_operator_and_then_keeps_its_live_j
         open_disk(folder)
     assert live_jobs(folder, vouched=True) == LIVE
     assert live_jobs(folder) == LIVE
+
+
+def ended_jobs(folder, **flags):
+    disk = open_disk(folder, **flags)
+    with closing(disk.archive), closing(disk.log):
+        assert not disk.replica.backfilling
+        return all_rows(disk.archive, 0)
+
+
+@pytest.mark.parametrize("log", ["damaged", "missing", "behind"])
+def test_a_vouch_keeps_the_ended_jobs_that_its_log_knows_nothing_of(folder, log):
+    with closing(Archive(folder / "archive")) as archive:
+        archive.store([RowRange(0, [job_row(0, 9)], 9, after=4, term=1)])
+    flip_bit(folder / "archive" / "progress", 14)
+    if log == "damaged":
+        flip_bit(folder / "log" / "manifest", 20)
+    elif log == "missing":
+        shutil.rmtree(folder / "log")
+    assert ended_jobs(folder, vouched=True) == [job_row(0, 4), job_row(0, 9)]
+
+
+def test_abandoning_missing_jobs_keeps_those_that_can_be_found(folder):
+    set_aside(folder / "archive")
+    flip_bit(folder / "archive.damaged-1" / "progress", 14)
+    with closing(Archive(folder / "archive")) as archive:
+        archive.store([RowRange(0, [], 4, after=4)])
+    assert ended_jobs(folder, abandons=True) == [job_row(0, 4)]

@@ -167,6 +167,21 @@ def test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards(tmp_pat
         assert statuses(machines, "n1", jobs) == {200}
 
 
+def test_a_vouch_is_refused_while_neither_the_log_nor_the_archive_reads(tmp_path):
+    with worn(tmp_path, ["n1"]) as (machines, disk):
+        jobs = machines.completed("n1", 3) | {"open": {"id": machines.submit("n1", open=True)}}
+        place_of(machines, "n1", jobs["job-2"]["id"])
+        machines.kill("n1")
+        worker = machines.folder("n1") / "worker-0"
+        disk.fail_reads(*worker.glob("log/*"), *worker.glob("archive/catalog*"))
+        machines.start("n1", vouch=True, env=disk.env)
+        assert within(30, lambda: not machines.alive("n1"))
+        assert "once the disk reads" in machines.log("n1")
+        machines.start("n1")
+        machines.wait_ready("n1")
+        assert statuses(machines, "n1", jobs) == {200}
+
+
 def test_a_failed_sync_at_a_start_is_no_reason_to_set_an_archive_aside(tmp_path):
     with worn(tmp_path, ["n1"]) as (machines, disk):
         place_of(machines, "n1", machines.completed("n1", 1)["job-0"]["id"])

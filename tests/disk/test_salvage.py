@@ -6,13 +6,19 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from support.archive_rows import all_rows, job_row
-from support.disk_faults import PAGE, flip_bit
+from support.archive_rows import all_rows, deletion_row, job_row
+from support.disk_faults import PAGE, flip_bit, overwrite
 
 from keelhaul.consensus.epochs import Fork, History
-from keelhaul.disk.salvage import ReadsAgain, Salvage, keep_what_is_left, put_back
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.messages import Means
+from keelhaul.disk.last_resort import keep_what_is_left
+from keelhaul.disk.leftovers import Leftovers
+from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
+from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.files import copies_set_aside, set_aside
 
 ROWS = [job_row(0, index) for index in range(1, 21)]
@@ -48,10 +54,46 @@ async def test_a_damaged_row_stays_a_gap_and_the_rows_after_it_are_taken(folder)
     assert await salvaged(folder, History()) == (ROWS[2:6] + ROWS[7:], ((6, 7), (20, 30)))
 
 
-async def test_a_sound_archive_is_put_back_if_there_is_no_room_to_copy_it(folder):
+def without_room(folder, peers):
+    """The salvage of the first of three nodes."""
     Archive(folder).close()
-    shard = SimpleNamespace(number=0, archived=Coverage(30, ((0, 30),)), history=History())
-    salvage = Salvage(folder, SimpleNamespace(shards=[shard]), None, lambda: 0)
+    replica = SimpleNamespace(
+        shards=[SimpleNamespace(number=0, archived=Coverage(30, ((0, 30),)), history=History())],
+        me=0,
+        membership=Membership.founding(("a", "b", "c")),
+        detector=SimpleNamespace(up_peers=lambda: dict.fromkeys(peers)),
+    )
+    return Salvage(folder, replica, None, lambda: 0)
+
+
+async def test_it_is_not_put_back_while_the_node_could_not_recover_from_that(folder):
+    salvage = without_room(folder, peers=[1])
+    assert await salvage._try(folder.with_suffix(".damaged-1"))
+    await salvage.close()
+
+
+def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
+    put_back(folder.with_suffix(".damaged-2"), folder.with_suffix(".damaged-1"))
+    assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
+
+
+@pytest.mark.parametrize("was_only_copy", [False, True])
+async def test_what_a_vouch_set_aside_outlasts_the_next_start(folder, was_only_copy):
+    thread = DiskThread("test")
+    for is_only_copy, up in (was_only_copy, False), (False, True):
+        disk = SimpleNamespace(
+            folder=folder.parent,
+            is_only_copy=is_only_copy,
+            archive=SimpleNamespace(oldest_erased_at=math.inf),
+            replica=SimpleNamespace(up=up, backfilling=False, means=Means(retention_s=100)),
+        )
+        await Leftovers(disk, thread).review(short_of_space=False)
+    await thread.close()
+    assert len(copies_set_aside(folder)) == was_only_copy
+
+
+async def test_a_sound_archive_is_put_back_if_there_is_no_room_to_copy_it(folder):
+    salvage = without_room(folder, peers=[1, 2])
     with pytest.raises(ReadsAgain) as found:
         await asyncio.wait_for(salvage.run(), 20)
     await salvage.close()
@@ -61,16 +103,80 @@ async def test_a_sound_archive_is_put_back_if_there_is_no_room_to_copy_it(folder
     assert len(copies_set_aside(folder)) == 1
 
 
-@pytest.mark.parametrize("table", ["state", "shards", "slots"])
-def test_a_lone_node_keeps_every_row_if_the_damaged_page_holds_none(folder, table):
-    with closing(Archive(source := copies_set_aside(folder)[0])) as archive:
+def spoil_root(source, table):
+    with closing(Archive(source)) as archive:
         sql = "SELECT rootpage FROM sqlite_schema WHERE name = ?"
-        ((page,),) = archive._database.query(sql, table)
+        ((page,),) = archive._database.query(sql, table) or [(1,)]
     (source / "catalog.sqlite-wal").unlink()
     flip_bit(source / "catalog.sqlite", page * PAGE - 20)
+
+
+def kept(folder, through, *forks):
     with closing(Archive(folder)) as archive:
-        keep_what_is_left(folder, archive, RowRange(0, [], 25))
-        assert (all_rows(archive, 0), archive.archived()) == (ROWS, {0: Coverage(25)})
+        keep_what_is_left(folder, archive, RowRange(0, [], through), forks)
+        assert archive.archived() == {0: Coverage(through)}
+        return all_rows(archive, 0)
+
+
+def set_aside_with(folder, *runs):
+    with closing(Archive(folder)) as archive:
+        for run in runs:
+            archive.store([run])
+    set_aside(folder)
+    return copies_set_aside(folder)[0]
+
+
+@pytest.mark.parametrize("table", ["state", "shards", "slots"])
+def test_a_lone_node_keeps_every_row_if_the_damaged_page_holds_none(folder, table):
+    spoil_root(copies_set_aside(folder)[0], table)
+    assert kept(folder, 25) == ROWS
+
+
+@pytest.mark.parametrize("table", ["rows", "sqlite_schema"])
+def test_a_lone_node_keeps_the_rows_below_a_damaged_root_but_no_deleted_one(tmp_path, table):
+    rows = [job_row(0, index) for index in range(1, 401)]
+    deletions = [deletion_row(400 + n, f"0-{n}") for n in range(1, 151)]
+    runs = RowRange(0, rows, 400), RowRange(1, [job_row(1, 9)], 9), RowRange(0, deletions, 550, 400)
+    spoil_root(set_aside_with(tmp_path / "archive", *runs), table)
+    assert kept(tmp_path / "archive", 550) == rows[150:] + deletions
+
+
+def test_a_row_that_is_found_through_a_loose_page_must_pass_its_checksum(folder):
+    spoil_root(source := copies_set_aside(folder)[0], "sqlite_schema")
+    (path,) = source.glob("rows/*")
+    flip_bit(path, path.read_bytes().index(b"<text 0-7>"))
+    assert kept(folder, 25) == ROWS[:6] + ROWS[7:]
+
+
+def test_a_larger_copy_that_cannot_say_what_it_holds_hides_no_newer_one(folder):
+    spoil_root(copies_set_aside(folder)[0], "state")
+    (folder.with_suffix(".damaged-1") / "rows" / "padding").write_bytes(bytes(1 << 20))
+    set_aside_with(folder, RowRange(0, [job_row(0, 23)], 25, after=20))
+    assert kept(folder, 25) == [*ROWS, job_row(0, 23)]
+
+
+def test_a_row_that_is_damaged_in_one_copy_is_taken_from_another(folder):
+    (path,) = set_aside_with(folder, RowRange(0, [*ROWS, job_row(0, 21)], 21)).glob("rows/*")
+    overwrite(path, path.read_bytes().index(b"<text 0-7>"), b"spoilt")
+    assert kept(folder, 25) == [*ROWS, job_row(0, 21)]
+
+
+def test_a_lone_node_takes_no_row_of_a_history_that_it_has_given_up(folder):
+    assert kept(folder, 25, Fork(7 << 32, 11, (5, 10))) == ROWS[:10]
+
+
+@pytest.mark.parametrize("missing", [1, 2, 3])
+def test_a_missing_file_costs_no_row_of_another(tmp_path, monkeypatch, missing):
+    monkeypatch.setattr("keelhaul.storage.archive.writer.FILE_BYTES", 1)
+    ends = [(0, 300), (300, 600), (600, 603)]
+    runs = [RowRange(0, [job_row(0, n + 1) for n in range(a, b)], b, a) for a, b in ends]
+    source = set_aside_with(tmp_path / "archive", *runs)
+    (source / "rows" / f"{missing:012}.rows").unlink()
+    del runs[missing - 1]
+    sound = [row for run in runs for row in run.rows]
+    assert kept(tmp_path / "archive", 603) == sound
+    with open_remains(source, checked=True) as remains:
+        assert [row for run in remains.readable(0, 0, 603) for row in run.rows] == sound
 
 
 def test_a_lone_node_looks_past_newer_copies_that_are_empty_or_half_made(folder):

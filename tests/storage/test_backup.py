@@ -284,6 +284,16 @@ def test_text_that_is_deleted_during_a_backup_is_erased_after_it(data):
         assert b"<text 0-7>" not in rows_file.read_bytes()
 
 
+def test_a_backup_in_an_earlier_format_holds_no_text_that_was_due_to_be_erased(data, tmp_path):
+    folder = data / "worker-0" / "archive"
+    with removal_paused(folder / "rows"), closing(Archive(folder)) as archive:
+        archive.store([RowRange(0, [deletion_row(51, "0-7")], 51)])
+    files.write_atomically(folder / "progress", (folder / "progress").read_bytes()[12:21], 2)
+    back_up(data, tmp_path / "backup")
+    (copy,) = tmp_path.glob("backup/worker-0/archive/rows/*")
+    assert b"<text 0-7>" not in copy.read_bytes() and b"<text 0-8>" in copy.read_bytes()
+
+
 # Job n is logged, then archived, then dropped from the log. One in three is later deleted.
 BUSY_NODE = """
 import itertools, pathlib, sys

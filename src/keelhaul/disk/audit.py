@@ -9,7 +9,6 @@ import asyncio
 from keelhaul.consensus.membership import Membership, Stage
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.archiver import Archiver
-from keelhaul.jobs.problem import Problem
 
 _POLL_S = 0.1
 _RETRY_S = 1.0
@@ -53,12 +52,5 @@ class Audit:
                 if page is None:
                     await asyncio.sleep(_RETRY_S)
                     continue
-                try:
-                    for row in page.rows:
-                        if row.is_lost:
-                            # A node that is leaving may be able to read it after all.
-                            await self._archiver.find(row.key_hash)
-                except Problem:
-                    return False
                 after = page.through
         return True

@@ -73,9 +73,12 @@ class Mender:
         """Repairs a row that was stored as lost, if some peer can read it after all."""
         for shard in self._replica.shards:
             if await thread.run(partial(self._archive.stand_in, shard.number, lost.index)) == lost:
-                wanted = CopyRow(shard.number, lost.index)
-                return await self._take(wanted, await self._ask_peers(wanted))
+                return await self.recover_at(shard.number, lost.index)
         return False
+
+    async def recover_at(self, shard: int, index: int) -> bool:
+        wanted = CopyRow(shard, index)
+        return await self._take(wanted, await self._ask_peers(wanted))
 
     async def _take(self, wanted: CopyRow, replies: list[msgspec.Raw]) -> bool:
         for reply in replies:

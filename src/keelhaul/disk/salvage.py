@@ -4,8 +4,7 @@ What made one unreadable may have passed, and may have struck every node at once
 """
 
 import asyncio
-import logging
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from os.path import samestat
@@ -19,10 +18,9 @@ from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import Remains, open_remains
-from keelhaul.storage.errors import Damaged, StalePage, is_damage
-from keelhaul.storage.files import can_be_read, copies_set_aside, set_aside, sync
+from keelhaul.storage.errors import Damaged, StalePage
+from keelhaul.storage.files import copies_set_aside, set_aside, sync
 
-_log = logging.getLogger(__name__)
 _ROUND_S = 1.0
 # Opening an archive reads its whole catalog, so the pause between tries is this many times a try.
 _RESTING = 10
@@ -48,7 +46,8 @@ class Salvage:
         self._replica = replica
         self._store = store
         self._room_bytes = room_bytes
-        self._thread = DiskThread("salvage")
+        # Whatever else changes those archives must take its turn on this.
+        self.thread = DiskThread("salvage")
         self._now = asyncio.get_running_loop().time
 
     async def run(self) -> None:
@@ -60,18 +59,20 @@ class Salvage:
             await asyncio.sleep(_ROUND_S + min(_RESTING * (self._now() - began), 60.0))
 
     async def close(self) -> None:
-        await self._thread.close()
+        await self.thread.close()
 
     async def _try(self, source: Path) -> bool:
         """False if it is of no use, now or later."""
         opened = ExitStack()
         try:
             opening = partial(opened.enter_context, open_remains(source, checked=True))
-            remains = await self._thread.run(opening)
-            archived, shards = await self._thread.run(remains.archived), self._replica.shards
+            remains = await self.thread.run(opening)
+            archived, shards = await self.thread.run(remains.archived), self._replica.shards
             usable = {n: held for n, held in archived.items() if _is_of_history(held, shards[n])}
-            if usable == archived and await self._thread.run(partial(self._must_return, source)):
-                raise ReadsAgain(source)
+            if usable == archived and await self.thread.run(partial(self._must_return, source)):
+                if self._can_recover():
+                    raise ReadsAgain(source)
+                return True
             for number, held in usable.items():
                 await self._fill(shards[number], remains, held)
         except StalePage:
@@ -79,8 +80,14 @@ class Salvage:
         except (OSError, Damaged):
             pass
         finally:
-            self._thread.run(opened.close)
+            self.thread.run(opened.close)
         return source.exists()
+
+    def _can_recover(self) -> bool:
+        """Putting an archive back is a start, after which a bare majority would have to wait."""
+        replica = self._replica
+        peers = replica.detector.up_peers().keys()
+        return replica.membership.meets_every_quorum(peers, replica.me, intact=True)
 
     def _must_return(self, source: Path) -> bool:
         left_to_copy = _size(source) - _size(self._folder)
@@ -92,44 +99,13 @@ class Salvage:
         return False
 
     async def _fill(self, shard: Shard, remains: Remains, held: Coverage) -> None:
-        for after, through in list(_overlaps(shard.archived, held)):
+        for after, through in list(shard.archived.gaps_held_by(held)):
             runs = remains.readable(shard.number, after, through)
             # Peers fill the same gaps meanwhile.
             while shard.archived.end_of_run(after) < through:
-                run = await self._thread.run(partial(next, runs, None))
+                run = await self.thread.run(partial(next, runs, None))
                 if run is None or not await self._store(run):
                     break
-
-
-def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange) -> None:
-    """Fills a lone node's gap with the rows that can still be read, and gives up the others.
-
-    If the disk refuses to read something, those stay missing instead, since that may pass.
-    """
-    is_final = True
-    # A start that failed may have set a newer, empty one aside.
-    for source in sorted(copies_set_aside(folder), key=_size, reverse=True):
-        is_readable = can_be_read([*source.glob("catalog*"), *source.glob("rows/*")])
-        is_final &= is_readable
-        with ExitStack() as opened:
-            try:
-                remains = opened.enter_context(open_remains(source, checked=False))
-            except (OSError, Damaged) as error:
-                if is_damage(error):
-                    continue
-                raise
-            held = Coverage(gap.through)
-            with suppress(Damaged):
-                held = remains.archived().get(gap.shard, Coverage())
-            own = archive.archived().get(gap.shard, Coverage()).plus(gap.through, gap.through)
-            parts = remains.all_that_is_left if is_readable else remains.readable
-            # If one cannot be stored, as for lack of room, the gap stays for the next try.
-            for after, through in _overlaps(own, held):
-                for part in parts(gap.shard, after, through):
-                    archive.store([part._replace(term=gap.term)])
-    archive.store([gap if is_final else gap._replace(after=gap.through)])
-    if is_final:
-        _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
 
 
 def can_be_salvaged(folder: Path, shards: list[Shard]) -> bool:
@@ -147,6 +123,9 @@ def can_be_salvaged(folder: Path, shards: list[Shard]) -> bool:
 
 def put_back(source: Path, folder: Path) -> None:
     """The archive in `folder` is set aside in turn, so its newer rows are salvaged from there."""
+    # It is removed if room is short and enough peers are whole.
+    if not source.exists():
+        return
     before = source.stat()
     set_aside(folder)
     next(path for path in copies_set_aside(folder) if samestat(path.stat(), before)).rename(folder)
@@ -161,10 +140,3 @@ def _is_of_history(held: Coverage, shard: Shard) -> bool:
 
 def _size(folder: Path) -> int:
     return sum(path.stat().st_size for path in folder.rglob("*"))
-
-
-def _overlaps(own: Coverage, other: Coverage) -> Iterator[tuple[int, int]]:
-    for low, high in own.gaps:
-        for after, through in other.ranges():
-            if max(low, after) < min(high, through):
-                yield max(low, after), min(high, through)

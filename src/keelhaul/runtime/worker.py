@@ -122,9 +122,9 @@ class Worker:
         self._rivals = own.rivals
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
-            disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
-            if abandons_gaps:
-                disk.replica.abandon_gaps()
+            disk = await open_once_there_is_room(
+                folder, own.identity, number, vouched=vouched, abandons=abandons_gaps
+            )
             self.partitions[number] = partition = Partition(
                 own,
                 self.layout,

@@ -11,8 +11,8 @@ from keelhaul.storage.archive import catalog, database
 from keelhaul.storage.archive.archive import Archive
 from keelhaul.storage.archive.reading import ROWS_FOLDER
 from keelhaul.storage.archive.remains import Remains, open_remains
-from keelhaul.storage.archive.row_files import file_path, file_sizes, removal_paused
-from keelhaul.storage.errors import Damaged, DamagedRow, WrongFolder
+from keelhaul.storage.archive.row_files import erase, file_path, file_sizes, removal_paused
+from keelhaul.storage.errors import Damaged, DamagedRow, StorageError, WrongFolder
 
 
 def last_commit(folder: Path) -> int:
@@ -43,6 +43,8 @@ def copy_archive(source: Path, target: Path, as_of: int | None = None) -> int | 
         # Opening it takes out the text that was due to go. That would upgrade an earlier format.
         if files.format_of(target / database.PROGRESS_FILE) == files.FORMAT_VERSION:
             Archive(target).close()
+        else:
+            erase(target / ROWS_FOLDER, state.to_erase, file_sizes(target / ROWS_FOLDER))
         with open_remains(target, checked=True) as copy:
             jobs = sum(_count_jobs(copy, n, held.through) for n, held in copy.archived().items())
     except DamagedRow as error:
@@ -82,5 +84,12 @@ def _count_jobs(copy: Remains, shard: int, archived: int) -> int:
     jobs = after = 0
     while after < archived:
         run = copy.page(shard, after, archived)
+        for row in run.rows:
+            if row.is_lost:
+                raise StorageError(
+                    f"When this node copied {row.job_id or 'the feedback on a job'}, no node could "
+                    "read it, so a backup would lack it. `keelhaul ended` at this node repairs "
+                    "each such job if some node can read it now, or else names it: then delete it"
+                )
         jobs, after = jobs + sum(1 for row in run.rows if row.job_id), run.through
     return jobs

@@ -27,7 +27,7 @@ from keelhaul.storage.errors import Damaged, StalePage
 
 MAIN_FILE = "catalog.sqlite"
 PROGRESS_FILE = "progress"
-_LOG_FILE = f"{MAIN_FILE}-wal"
+LOG_FILE = f"{MAIN_FILE}-wal"
 _SHARED_MEMORY_FILE = f"{MAIN_FILE}-shm"
 
 _PROGRESS = struct.Struct("<Q?q")
@@ -81,7 +81,7 @@ class Database:
                 _opened(folder, apsw.SQLITE_OPEN_READWRITE)
             )
             self._recover(progress)
-            self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page, folder / _LOG_FILE)
+            self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page, folder / LOG_FILE)
             opened.callback(self._vfs.unregister)
             self._writer = opened.enter_context(closing(self._connect(apsw.SQLITE_OPEN_READWRITE)))
             self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
@@ -174,7 +174,7 @@ class Database:
         ((free,),) = self.query(
             "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
         )
-        return sum((self._folder / name).stat().st_size for name in (MAIN_FILE, _LOG_FILE)), free
+        return sum((self._folder / name).stat().st_size for name in (MAIN_FILE, LOG_FILE)), free
 
     def close(self) -> None:
         self._is_closed = True
@@ -219,7 +219,7 @@ class Database:
         files.sync(folder)
         if _log_frames(self._copier):
             # A killed process may have left its last commit in the page cache only.
-            files.sync(self._folder / _LOG_FILE)
+            files.sync(self._folder / LOG_FILE)
             # A full disk must not stop us from opening for reads.
             with suppress(OSError):
                 self.settle()
@@ -272,7 +272,7 @@ def read_only(folder: Path, *, checked: bool) -> Iterator[tuple[apsw.Connection,
 
 def remove_idle_files(folder: Path) -> None:
     """For a database that is closed and settled."""
-    for name in (_SHARED_MEMORY_FILE, _LOG_FILE):
+    for name in (_SHARED_MEMORY_FILE, LOG_FILE):
         files.remove(folder / name)
 
 
@@ -316,7 +316,7 @@ def _opened(folder: Path, flags: int) -> Iterator[tuple[PageHashes, apsw.Connect
     if not (path := folder / MAIN_FILE).exists():
         raise Damaged(f"{path} is missing")
     with (
-        closing(PageHashes(path, folder / _LOG_FILE)) as pages,
+        closing(PageHashes(path, folder / LOG_FILE)) as pages,
         closing(connect(path, flags)) as connection,
     ):
         yield pages, connection
@@ -349,7 +349,7 @@ def _is_consistent(connection: apsw.Connection) -> bool:
 
 def _require_last_commit(folder: Path, commits: int, frames: int, progress: Progress) -> None:
     if commits < progress.commits or (progress.is_copying and not frames):
-        raise Damaged(f"{folder / _LOG_FILE} has lost a commit")
+        raise Damaged(f"{folder / LOG_FILE} has lost a commit")
 
 
 def _log_frames(connection: apsw.Connection) -> int:
@@ -409,7 +409,7 @@ def _open(path: Path, flags: int, vfs: str = _CHECKSUM_VFS) -> apsw.Connection:
 @contextmanager
 def _create_empty(folder: Path) -> Iterator[apsw.Connection]:
     files.write_atomically(folder / PROGRESS_FILE, Progress().pack())
-    for name in (_SHARED_MEMORY_FILE, _LOG_FILE, f"{MAIN_FILE}-journal", MAIN_FILE):
+    for name in (_SHARED_MEMORY_FILE, LOG_FILE, f"{MAIN_FILE}-journal", MAIN_FILE):
         files.remove(folder / name)
     # SQLite gives its other files this one's mode.
     (folder / MAIN_FILE).touch(0o600)

@@ -51,7 +51,12 @@ FROM (
     WHERE ?3 IS NULL OR tenant = ?3 GROUP BY 1, 2
 )
 """
-TAG_KEYS = "SELECT hex(key) FROM tags WHERE id = ? ORDER BY key"
+# Rows that are stored as lost are indexed under an empty key as well.
+_LOST_KEY = b""
+TAG_KEYS = "SELECT hex(key) FROM tags WHERE id = ? AND key != x'' ORDER BY key"
+NO_LONGER_LOST = "DELETE FROM tags WHERE id = ? AND key = x''"
+# At random, so that rows which stay lost do not hide the others.
+SOME_LOST = "SELECT id FROM tags WHERE key = x'' ORDER BY random() LIMIT ?"
 # Up to ?4 entries of key ?1 that come before (?2, ?3), newest first.
 TAGGED = """
 SELECT tags.created_at, tags.job_id, failed, tenant, workflow, ended_s, tags.id
@@ -74,7 +79,7 @@ def tag_key(tag: str, tenant: str | None) -> bytes:
 
 def _tag_keys(row: Row) -> list[bytes]:
     if row.is_lost:
-        return [bytes.fromhex(key) for key in row.tags]
+        return [_LOST_KEY, *map(bytes.fromhex, row.tags)]
     # The second is for an operator who lists every tenant's jobs.
     return [tag_key(tag, tenant) for tag in row.tags for tenant in (row.tenant, None)]
 
@@ -83,7 +88,7 @@ def add_tags(database: Database, rows: Mapping[int, Row]) -> None:
     """Call this within the transaction that stores these rows, which are given by id."""
     entries: list[Any] = []
     for row_id, row in rows.items():
-        for key in _tag_keys(row) if row.tags else ():
+        for key in _tag_keys(row) if row.tags or row.is_lost else ():
             entries += (key, row.created_at, row.job_id, row_id)
     database.insert("tags", 4, entries)
 

@@ -24,11 +24,11 @@ SCRUBBED_BYTES = _CHUNK_PAGES * PAGE_BYTES
 # The first page begins with counters that differ in a copy of the database.
 _HEADER_BYTES = 100
 _USER_VERSION = slice(60, 64)
-_LOG_HEADER_BYTES = 32
+LOG_HEADER_BYTES = 32
 _LOG_SALT = slice(16, 24)
 # A page's number, and whether its frame ends a commit (https://sqlite.org/fileformat.html, 4.1).
 _FRAME_HEADER = struct.Struct(">II16x")
-_FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
+FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
 _ZEROS = bytes(PAGE_BYTES)
 
 
@@ -149,10 +149,10 @@ class PageHashes:
         if frames <= 0:
             return hashes
         with self._log.open("rb", buffering=_CHUNK_PAGES * PAGE_BYTES) as log:
-            salt = log.read(_LOG_HEADER_BYTES)[_LOG_SALT]
+            salt = log.read(LOG_HEADER_BYTES)[_LOG_SALT]
             # The salt changes when the log starts again.
             seen = self._frames_seen if salt == self._salt else 0
-            log.seek(_LOG_HEADER_BYTES + seen * _FRAME_BYTES)
+            log.seek(LOG_HEADER_BYTES + seen * FRAME_BYTES)
             pending: list[tuple[int, int]] = []
             found = 0
             for count in range(seen + 1, frames + 1):

@@ -16,7 +16,7 @@ from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
 
 _PAGE_ROWS = 2048
 _PAGE_BYTES = 4 << 20
-# Past a damaged part, at most one index in this many is skipped needlessly.
+# Within a damaged part, each step is this many times shorter than the way that has been skipped.
 _SKIPPING = 16
 
 
@@ -58,18 +58,21 @@ class Remains:
     def _runs(
         self, read: Callable[[int, int, int], RowRange], shard: int, after: int, through: int
     ) -> Iterator[RowRange]:
-        skipped = 0
+        skipped = leap = 0
         while after < through:
             try:
-                run = read(shard, after, through)
+                run = read(shard, after + leap, through)
             except (OSError, Damaged) as error:
                 if not is_damage(error):
                     raise
-                skipped += (step := 1 + skipped // _SKIPPING)
-                after += step
-            else:
+                after, skipped = after + leap + 1, skipped + leap + 1
+                leap = min(skipped // _SKIPPING, (through - after) // 2)
+                continue
+            # After a leap, the damage ends somewhere within it, so that part is tried again.
+            if not leap:
                 yield run
-                after, skipped = run.through, 0
+                after = run.through
+            skipped = leap = 0
 
     def _page_or_lost_row(self, shard: int, after: int, through: int) -> RowRange:
         try:

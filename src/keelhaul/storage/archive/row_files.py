@@ -2,7 +2,7 @@
 
 import fcntl
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import groupby
 from operator import itemgetter
@@ -171,31 +171,37 @@ class RowFiles:
             while self._dead:
                 self.cut(self._dead[-1], 0)
                 self._dead.pop()
-            return tuple(
-                extent
-                for number, in_file in groupby(sorted(extents), itemgetter(0))
-                if number in self._sizes
-                for extent in self._erase(number, in_file)
-            )
-
-    def _erase(self, number: int, extents: Iterable[Extent]) -> list[Extent]:
-        left = []
-        with files.opened(file_path(self._folder, number), os.O_WRONLY) as descriptor:
-            for extent in extents:
-                try:
-                    _write_all(descriptor, bytes(extent[2]), extent[1])
-                except OSError as error:
-                    # Writing part of a block means reading it, and one bad block must not stop
-                    # the archive.
-                    if not is_unreadable(error):
-                        raise
-                    left.append(extent)
-            os.fdatasync(descriptor)
-        return left
+            return erase(self._folder, extents, self._sizes)
 
     def _note_size(self, number: int, size: int) -> None:
         self.used_bytes += size - self._sizes.get(number, 0)
         self._sizes[number] = size
+
+
+def erase(folder: Path, extents: Iterable[Extent], numbers: Container[int]) -> tuple[Extent, ...]:
+    """Overwrites those that are in the files with these numbers. Returns any that must wait."""
+    return tuple(
+        extent
+        for number, in_file in groupby(sorted(extents), itemgetter(0))
+        if number in numbers
+        for extent in _erase(file_path(folder, number), in_file)
+    )
+
+
+def _erase(path: Path, extents: Iterable[Extent]) -> list[Extent]:
+    left = []
+    with files.opened(path, os.O_WRONLY) as descriptor:
+        for extent in extents:
+            try:
+                _write_all(descriptor, bytes(extent[2]), extent[1])
+            except OSError as error:
+                # Writing part of a block means reading it, and one bad block must not stop the
+                # archive.
+                if not is_unreadable(error):
+                    raise
+                left.append(extent)
+        os.fdatasync(descriptor)
+    return left
 
 
 def _write_all(descriptor: int, content: bytes, offset: int) -> None:

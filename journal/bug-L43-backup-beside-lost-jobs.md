@@ -1,0 +1,13 @@
+# L43: `backup` exited 0 without the jobs that no node could read
+
+**Found by** the independent tester of this round's fixes to storage (a model).
+
+**How it showed.** It counted them as archived jobs, while the node that had the damaged rows refused.
+
+**Cause.** A row that is stored as lost passes its checksum.
+
+**Fix.** `backup` refuses, names the job, and says how to repair or delete it.
+
+**Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`.
+
+**Cost.** Such a node gives no backup until then.

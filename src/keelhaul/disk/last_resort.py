@@ -1,0 +1,124 @@
+"""Closes a lone node's gap, which no peer could fill, with what its damaged archives still hold."""
+
+import heapq
+import logging
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, suppress
+from itertools import groupby
+from operator import attrgetter
+from pathlib import Path
+
+from keelhaul.consensus.epochs import Forks, History
+from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.row import Row
+from keelhaul.storage.archive import Archive
+from keelhaul.storage.archive.catalog import LAST_INDEX
+from keelhaul.storage.archive.loose_pages import loose_rows
+from keelhaul.storage.archive.remains import Remains, open_remains
+from keelhaul.storage.errors import Damaged, is_damage
+from keelhaul.storage.files import can_be_read, copies_set_aside
+
+_log = logging.getLogger(__name__)
+_BATCH_ROWS, _BATCH_BYTES = 2048, 4 << 20
+_index = attrgetter("index")
+
+
+def keep_what_is_left(
+    folder: Path, archive: Archive, gap: RowRange, forks: Forks = (), *, abandons: bool = False
+) -> None:
+    """Fills the gap with the rows that can still be read, and gives up the others.
+
+    If the disk refuses to read something, that may pass, so the others stay missing unless the
+    operator `abandons` them. If a row cannot be stored, the rest of the gap stays for the next try.
+    """
+    with ExitStack() as opened:
+        copies = {source: _open(source, opened) for source in _sources(folder)}
+        if abandons or can_copies_be_read(folder):
+            found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, forks)]
+            for run in _covering(gap, _merged(found)):
+                archive.store([run])
+            _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
+            return
+        for remains in filter(None, copies.values()):
+            # Unless it is the only one, a copy that cannot say what it lacks would hide others.
+            held = _held(remains, gap.shard) or Coverage(gap.through if len(copies) == 1 else 0)
+            own, end = archive.archived().get(gap.shard, Coverage()), _end(held, gap, forks)
+            for after, through in own.plus(end, end).gaps_held_by(held):
+                for run in remains.readable(gap.shard, after, min(through, end)):
+                    archive.store([run._replace(term=gap.term)])
+    archive.store([gap._replace(after=gap.through)])
+
+
+def can_copies_be_read(folder: Path) -> bool:
+    patterns = "catalog*", "rows/*"
+    return can_be_read(path for each in _sources(folder) for p in patterns for path in each.glob(p))
+
+
+def furthest_copied(folder: Path, shard: int, after: int, forks: Forks) -> RowRange:
+    """The range past `after` that some copy has rows of, which may be empty."""
+    furthest, rest = RowRange(shard, [], after, after), RowRange(shard, [], LAST_INDEX, after)
+    for source in _sources(folder):
+        with ExitStack() as opened:
+            held = _held(_open(source, opened), shard)
+        if held is None:
+            held = Coverage(
+                max(map(_index, loose_rows(source, shard, after, LAST_INDEX)), default=0)
+            )
+        if (through := min(held.through, _end(held, rest, forks))) > furthest.through:
+            furthest = furthest._replace(through=through, term=held.term)
+    return furthest
+
+
+def _sources(folder: Path) -> list[Path]:
+    # A start that failed may have set an empty one aside.
+    return [source for source in copies_set_aside(folder) if any(source.glob("rows/*"))]
+
+
+def _open(source: Path, opened: ExitStack) -> Remains | None:
+    try:
+        return opened.enter_context(open_remains(source, checked=False))
+    except (OSError, Damaged) as error:
+        if is_damage(error):
+            return None
+        raise
+
+
+def _held(remains: Remains | None, shard: int) -> Coverage | None:
+    if remains is not None:
+        with suppress(Damaged):
+            return remains.archived().get(shard, Coverage())
+    return None
+
+
+def _end(held: Coverage | None, gap: RowRange, forks: Forks) -> int:
+    """Past this index, the copy's rows are not wanted, or are of a history that was given up."""
+    history = History(rows=(held.term, held.through)) if held and held.term else History()
+    return min([gap.through, *(fork.index - 1 for fork in forks if history.is_cut_by((fork,)))])
+
+
+def _rows_of(
+    source: Path, remains: Remains | None, gap: RowRange, forks: Forks
+) -> Iterator[Iterator[Row]]:
+    """Each way of finding a copy's rows. Only the catalog knows of those that are damaged."""
+    place = gap.shard, gap.after, _end(_held(remains, gap.shard), gap, forks)
+    if remains is not None:
+        yield (row for run in remains.all_that_is_left(*place) for row in run.rows)
+    yield loose_rows(source, *place)
+
+
+def _merged(found: Iterable[Iterator[Row]]) -> Iterator[Row]:
+    """No copy is believed about what is absent, since the part that says so may be the damage."""
+    for _, versions in groupby(heapq.merge(*found, key=_index), _index):
+        yield min(versions, key=attrgetter("is_lost"))
+
+
+def _covering(gap: RowRange, rows: Iterable[Row]) -> Iterator[RowRange]:
+    batch: list[Row] = []
+    after, size = gap.after, 0
+    for row in rows:
+        batch.append(row)
+        size += len(row.records)
+        if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
+            yield gap._replace(rows=batch, after=after, through=row.index)
+            batch, after, size = [], row.index, 0
+    yield gap._replace(rows=batch, after=after)
