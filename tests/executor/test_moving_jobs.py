@@ -4,7 +4,7 @@ import pytest
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.ledger import crashes_met
-from keelhaul.routing.interface import Failure, Fault, Probe, Send
+from keelhaul.routing.interface import Completion, Failure, Fault, Probe, Send
 
 
 @pytest.fixture
@@ -193,3 +193,30 @@ def test_a_server_is_still_left_alone_after_its_slots_have_moved(partition, rest
     assert not is_used()
     partition.run(60)
     assert is_used()
+
+
+def test_an_executor_with_no_slots_and_no_jobs_still_closes_a_silent_side_request():
+    partition = ScriptedPartition(pool((2, 16), (2, 16)))
+    node = partition.add_executor(is_runner=False)
+    while not any(attempt.is_side for attempt in node.attempts):
+        partition.answer(node)
+        partition.submit()
+    for attempt in [attempt for attempt in node.attempts if not attempt.is_side]:
+        node.finished(partition.now, attempt, Completion("Because.", "stop", 3))
+    partition.add_executor()
+    assert node.attempts and not node.runs
+    for _ in range(400):
+        # Real ticks come a little late.
+        partition.now += 0.003
+        partition.run(0.1)
+    assert not node.attempts
+
+
+def test_one_tenants_ready_steps_do_not_all_go_before_anothers(partition):
+    executor = partition.add_executor()
+    for tenant in ["acme"] * 20 + ["birch"]:
+        partition.submit(steps=2, tenant=tenant)
+    partition.delay_orders(executor)
+    partition.answer(executor)
+    executor.receive(partition.now, "node", partition.late[partition.connection(executor)])
+    assert {executor.ready.pop().tenant for _ in range(2)} == {"acme", "birch"}

@@ -64,6 +64,13 @@ def test_a_prompt_cannot_multiply_the_input(machines):
     assert machines.call("n1", f"/v1/jobs/{opened['id']}/steps", append)[0] == 422
 
 
+def test_a_prompt_cannot_multiply_an_output(machines):
+    steps = [{"name": "a", "output": "\x01" * 100}, {"prompt": "{{a}}" * 2000}]
+    made = machines.call("n1", "/v1/jobs", job() | {"steps": steps})[1]
+    error = machines.call("n1", f"/v1/jobs/{made['id']}?wait=10")[1]["error"]
+    assert error["code"] == "rejected" and "quotes more than twice" in error["message"]
+
+
 def test_skipped_steps_take_no_room_and_end_at_the_limit_on_outputs(tmp_path):
     text = os.urandom(500_000).hex()
     with machines_in(tmp_path, 1) as machines:

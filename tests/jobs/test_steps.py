@@ -97,6 +97,18 @@ def test_a_step_is_skipped_only_if_its_test_holds(test, output, holds):
     assert (result.output, result.finish_reason) == ("kept", SKIPPED) if holds else result is None
 
 
+def test_a_large_member_is_not_parsed_to_be_compared_with_a_small_value(monkeypatch):
+    def is_skipped(wanted):
+        test = {"step": "a", "use": "a", "field": "v", "equals": wanted}
+        output = msgspec.json.encode({"v": large}).decode()
+        return local_result(job({"name": "a"}, {"skip_if": test}), [done(output)]) is not None
+
+    large = [[[], "a,b"]] * 5000
+    assert is_skipped(large)
+    monkeypatch.delattr("keelhaul.jobs.steps.json")
+    assert not is_skipped([])
+
+
 def test_a_prompt_takes_the_place_of_the_last_user_message_alone():
     system, reply = (
         {"role": "system", "content": "Be kind."},

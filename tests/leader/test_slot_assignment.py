@@ -139,3 +139,11 @@ def test_a_partition_can_use_the_others_servers_when_each_has_one_slot():
     own = partition_slots(models, 0, 2)[0]
     (share,) = assign([own], [{}], down=set(own))
     assert share.keys() & (set(model.servers) - own.keys())
+
+
+def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():
+    capacity = {"a": 4, "b": 4}
+    shares = assign([capacity], [capacity, {}], down={"a", "b"})
+    assert all(shares)
+    assert all(sum(share.get(url, 0) for share in shares) == 4 for url in capacity)
+    assert assign([capacity], shares, down={"a", "b"}) == shares

@@ -38,12 +38,21 @@ def likeness(request: JobRequest) -> Hashable:
         (step.min_model, step.max_model, *extra_options(step.sampling)) for step in request.steps
     )
     most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
-    own_chars = (len(step.prompt or step.instruction) + len(step.system) for step in request.steps)
-    chars = request.input_chars + max(own_chars, default=0)
+    chars = max(
+        (request.prompt_chars(n) + len(step.prompt or "") for n, step in enumerate(request.steps)),
+        default=request.input_chars,
+    )
     chars += sum(len(step.output or "") for step in request.steps)
     sizes = timeout_s, deadline_s, chars >> 10, most_tokens, len(request.steps)
     has_deadline = request.deadline_s is not None
-    return bounds, request.live, has_deadline, *[int(size).bit_length() for size in sizes]
+    has_format = any(step.response_format is not None for step in request.steps)
+    return (
+        bounds,
+        request.live,
+        has_deadline,
+        has_format,
+        *[int(size).bit_length() for size in sizes],
+    )
 
 
 class Door:

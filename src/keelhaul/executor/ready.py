@@ -2,7 +2,7 @@
 
 import heapq
 import itertools
-from collections import deque
+from collections import OrderedDict, deque
 
 from keelhaul.executor.run import RunningJob
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S
@@ -13,10 +13,13 @@ _SHORTEST_DEADLINE_S = 5.0
 
 
 class Ready:
-    """Jobs from a fail-over queue apart, since their number says nothing about the load."""
+    """Tenants take turns, since one's steps may each cost far more to start than another's.
+
+    Jobs from a fail-over queue apart, since their number says nothing about the load.
+    """
 
     def __init__(self) -> None:
-        self._flowing: deque[tuple[float, RunningJob]] = deque()
+        self._flowing: OrderedDict[str, deque[tuple[float, RunningJob]]] = OrderedDict()
         self._inherited: list[tuple[float, int, RunningJob]] = []
         self._order = itertools.count()
 
@@ -24,21 +27,28 @@ class Ready:
         return bool(self._flowing or self._inherited)
 
     def add(self, now: float, run: RunningJob) -> None:
-        self._flowing.append((now, run))
+        if (own := self._flowing.get(run.tenant)) is None:
+            own = self._flowing[run.tenant] = deque()
+        own.append((now, run))
 
     def inherit(self, run: RunningJob) -> None:
         heapq.heappush(self._inherited, (run.due_at, next(self._order), run))
 
     def pop(self) -> RunningJob:
-        flowing, inherited = self._flowing, self._inherited
-        if inherited and (not flowing or inherited[0][0] < flowing[0][1].due_at):
+        own, inherited = next(iter(self._flowing.values()), None), self._inherited
+        if own is None or (inherited and inherited[0][0] < own[0][1].due_at):
             return heapq.heappop(inherited)[2]
-        return flowing.popleft()[1]
+        run = own.popleft()[1]
+        if own:
+            self._flowing.move_to_end(run.tenant)
+        else:
+            del self._flowing[run.tenant]
+        return run
 
     def lag(self, now: float) -> float:
         """The share of its deadline that a job loses if each step waits as the oldest has."""
         if not self._flowing:
             return 0.0
-        since, run = self._flowing[0]
+        since, run = min([own[0] for own in self._flowing.values()], key=lambda first: first[0])
         deadline_s = min(run.request.deadline_s or DEFAULT_DEADLINE_S, DEFAULT_DEADLINE_S)
         return (now - since) * len(run.request.steps) / max(deadline_s, _SHORTEST_DEADLINE_S)

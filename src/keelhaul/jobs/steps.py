@@ -12,6 +12,8 @@ from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 
 _decode_members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+# An object may give a member twice.
+_SPARE_MARKS = 1000
 
 
 class Objection(NamedTuple):
@@ -135,9 +137,16 @@ def _holds(test: SkipIf, output: str) -> bool:
         is_plain = not isinstance(test.equals, dict | list)
         if not member or (is_plain and member.startswith((b"{", b"["))):
             return False
+        if _marks(member) > _marks(msgspec.json.encode(test.equals)) + _SPARE_MARKS:
+            return False
         return _is_same(json.loads(member), test.equals)
     except (ValueError, msgspec.DecodeError, RecursionError):
         return False
+
+
+def _marks(text: bytes) -> int:
+    """Equal values have about as many of these, and parsing takes time for each."""
+    return text.count(b",") + text.count(b"[") + text.count(b"{")
 
 
 def _is_same(found: Any, wanted: Any) -> bool:

@@ -82,6 +82,12 @@ def _assign_model(
         # Every job must reach every model, even if a slot then has two holders.
         if working and all(url in down for url in share):
             share[working[0]] = 1
+        elif not share and any(capacity.values()):
+            # Only a step can show that a failing server has recovered, and this holder's may be the
+            # only ones.
+            richest = max(shares, key=lambda each: sum(each.values()))
+            url = max(richest, key=richest.__getitem__)
+            _move(url, 1, richest if sum(richest.values()) > 1 else {url: 1}, share)
     shares[0].update({url: 0 for url, count in capacity.items() if not count})
     return shares
 

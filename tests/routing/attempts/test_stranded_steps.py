@@ -250,3 +250,14 @@ def test_a_lasting_limit_is_not_tried_by_every_step_that_it_has_refused():
         pool.submit(text="bad")
     pool.run(400)
     assert len(pool.sent) <= 4 * 21
+
+
+def test_hurried_steps_do_not_wait_for_a_faster_server_when_all_are_slow():
+    pool = one_model(4, 16)
+    pool.run(60, 30, deadline_s=10)
+    for server in pool.servers.values():
+        server.tokens_per_s /= 8
+    for _ in range(400):
+        pool.run(0.1, 10, deadline_s=10)
+        (load,) = pool.router.model_loads(pool.now)
+        assert not load.waiting or load.running > load.slots - 4

@@ -247,7 +247,16 @@ def test_jobs_that_would_time_out_in_the_queue_are_refused(timeout_s):
     assert len(late) < 0.1 * len(pool.refusals)
 
 
-def test_a_clients_long_output_confines_the_steps_after_it():
+@pytest.mark.parametrize(
+    "steps",
+    [
+        lambda text: (StepRequest(output=text), StepRequest()),
+        lambda text: (StepRequest(name="doc", output=text), StepRequest(prompt="Review: {{doc}}")),
+        lambda text: (StepRequest(tools=[{"function": {"name": "f", "description": text}}]),),
+    ],
+    ids=["an output", "an output in a template", "tools"],
+)
+def test_long_text_confines_a_step_wherever_it_comes_from(steps):
     pool = ScriptedPool(models(1, 4, contexts=(4096, 32_768)))
     large = StepRequest(min_model="large")
     pool.run(8, 2, step=large)
@@ -255,8 +264,8 @@ def test_a_clients_long_output_confines_the_steps_after_it():
         queued = Task(f"queued_{number}", JobRequest("Go.", (large,), deadline_s=3), pool.now)
         pool.router.advance(pool.now, queued)
 
-    def refusal(output):
-        request = JobRequest("Go.", (StepRequest(output=output), StepRequest()), deadline_s=4)
+    def refusal(text):
+        request = JobRequest("Go.", steps(text), deadline_s=4)
         return pool.router.admit(pool.now, Task("job", request, pool.now))
 
     assert refusal("short") is None and refusal("line of code; " * 4000) is not None

@@ -2,7 +2,8 @@
 
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs import template
+from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
@@ -67,24 +68,28 @@ def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
 def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     """The queueing of the steps that only some models may run, which idle ones cannot relieve."""
     request, models, wait_s = job.task.request, state.models, 0.0
-    written = 0
+    written, named = 0, dict[str, int]()
     for index, (asked, tokens) in enumerate(zip(request.steps, job.step_tokens, strict=True)):
         is_free = not asked.is_restricted and request.trial is None
-        chars = _prompt_chars(request, asked, written)
+        chars = _prompt_chars(request, index, written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
             step = Step(job, index, asked, now, chars, tokens, spent=0)
             confined = list(eligible.wanted(now, step, models))
             if asked.is_restricted or len(confined) < len(models):
                 wait_s += state.backlog.shortest_queue_s(confined, job.due_at)
-        written += int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
+        output_chars = int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
+        written += output_chars
+        if asked.name is not None:
+            named[asked.name] = output_chars
     return wait_s
 
 
-def _prompt_chars(request: JobRequest, step: StepRequest, written: int) -> int:
-    """Roughly, if the earlier steps write this much. A template's own outputs are left out."""
-    if step.prompt is None:
-        return request.input_chars + written + len(step.system) + len(step.instruction)
-    text = len(request.input_text)
-    filled = len(step.prompt) + text * step.prompt.count("{{input}}")
-    return request.input_chars - text + len(step.system) + filled
+def _prompt_chars(request: JobRequest, index: int, written: int, named: dict[str, int]) -> int:
+    """Roughly, if the earlier steps write this much in all, and those with a name so much each."""
+    chars = request.prompt_chars(index)
+    if (prompt := request.steps[index].prompt) is None:
+        return chars + written
+    sizes = named | {template.INPUT: len(request.input_text)}
+    quoted = sum([sizes.get(name, 0) for name in template.names_in(prompt)])
+    return chars - sizes[template.INPUT] + len(prompt) + quoted

@@ -56,7 +56,8 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
             return None
     if best.slowness > TOO_SLOW_FOR_HASTE and len(model.servers) > 1:
         # A step in a hurry waits for another slot, but for less time than this one would cost.
-        extra_s = (best.slowness - 1) * choice.seconds
+        least = min([each.slowness for each in model.servers if each.counted_slots], default=1.0)
+        extra_s = (best.slowness - max(least, 1.0)) * choice.seconds
         if extra_s > step.spare_s and now - step.ready_at < extra_s / 2:
             return None
     return best
