@@ -136,6 +136,21 @@ def test_a_reload_corrects_the_nodes_of_a_cluster_that_has_not_formed(tmp_path):
         m.wait_ready(*NODES)
 
 
+def test_a_file_that_was_refused_while_they_waited_ends_no_node_or_runner(tmp_path):
+    with Machines(tmp_path, cluster=Cluster(workers=2, partitions=2)) as m:
+        edited = m.file(["n1", "n2"], "edited")
+        m.start("n1", file=edited)
+        m.start_runner("r1", edited)
+        assert within(60, lambda: why_unready(m, "n1") and why_unready(m, "r1"))
+        edited.write_text("half an edit")
+        m.reload("n1", "r1")
+        m.start("n2", file=m.file(["n1", "n2"]))
+        assert within(60, lambda: not m.alive("n1") or m.is_ready("n1", "n2", "r1"))
+        assert m.alive("n1")
+        assert within(30, lambda: '"node":"' + m.api("r1") + '/1"' in m.log("r1"))
+        m.completed("r1", 4)
+
+
 def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(tmp_path):
     with machines_in(tmp_path, 3) as m:
         m.kill("n3")

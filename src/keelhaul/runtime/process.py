@@ -163,7 +163,8 @@ class Process(ABC):
             return
         arguments = [*self.arguments(), "--config", str(self._file), "--workers", str(workers)]
         for number in range(1, workers) if self._profile.worker == 0 else ():
-            tasks.create_task(self._siblings.run([*arguments, "--worker", str(number)]))
+            numbered = [*arguments, "--worker", str(number)]
+            tasks.create_task(self._siblings.run(numbered, self._settings))
         worker = Worker(self._profile, workers, layout, lambda: service.config, service.counters)
         service.worker = worker
         await self.work(worker)

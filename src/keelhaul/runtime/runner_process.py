@@ -13,6 +13,7 @@ from keelhaul.leader.sizing import default_workers
 from keelhaul.membership.identity import ClusterLayout
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.process import Process, cores_for
+from keelhaul.runtime.siblings import inherited_settings
 from keelhaul.runtime.uplink import Uplink
 
 _log = logging.getLogger(__name__)
@@ -21,7 +22,7 @@ _POLL_S = 0.02
 
 class RunnerProcess(Process):
     def __init__(self, file: Path, api: str, peer: str, worker: int, workers: int | None) -> None:
-        config = load_config(file)
+        config = inherited_settings() if worker else load_config(file)
         name = check_runner(config, api, peer)
         renew_certificates(config, is_runner=True)
         profile = Profile(name, worker, is_runner=True)

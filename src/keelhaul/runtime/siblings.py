@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import pickle
 import signal
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
+from keelhaul.config.schema import Config
 from keelhaul.eventloop.threads import on_own_thread
 from keelhaul.membership.identity import CannotStart
 from keelhaul.runtime import signals
@@ -17,6 +19,7 @@ from keelhaul.runtime import signals
 _log = logging.getLogger(__name__)
 _BARRIERS = "KEELHAUL_STOP_BARRIERS"
 _PARENT = "KEELHAUL_FIRST_WORKER"
+_SETTINGS = "KEELHAUL_FIRST_SETTINGS"
 _MEETINGS = 2
 _POLL_S = 0.02
 
@@ -35,19 +38,22 @@ class Siblings:
         # Further descriptors for the workers to inherit.
         self.shared: list[int] = []
 
-    async def run(self, arguments: list[str]) -> None:
+    async def run(self, arguments: list[str], settings: Config) -> None:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
         # The event loop's own way to start a process would reset the signals.
-        with signals.held_back():
+        with open(os.memfd_create("settings"), "wb") as saved, signals.held_back():
+            pickle.dump(settings, saved)
+            saved.seek(0)
             process = subprocess.Popen(
                 # With -P, no file in the working directory can stand in for a module.
                 [sys.executable, "-P", "-m", "keelhaul", *arguments],
                 stdin=subprocess.PIPE,
-                pass_fds=[*self._barriers, *self.shared],
+                pass_fds=[*self._barriers, *self.shared, saved.fileno()],
                 env=os.environ
-                | {_BARRIERS: " ".join(map(str, self._barriers)), _PARENT: str(os.getpid())},
+                | {_BARRIERS: " ".join(map(str, self._barriers)), _PARENT: str(os.getpid())}
+                | {_SETTINGS: str(saved.fileno())},
             )
         self._processes.append(process)
         code = await asyncio.wrap_future(on_own_thread(process.wait))
@@ -88,6 +94,13 @@ class Siblings:
             if process.returncode is None:
                 _log.error("a worker did not stop in time, and is killed")
                 process.kill()
+
+
+def inherited_settings() -> Config:
+    """Those that worker 0 has in force. It may have waited long, and refused the file since."""
+    with open(int(os.environ[_SETTINGS]), "rb") as saved:
+        settings: Config = pickle.load(saved)
+    return settings
 
 
 def stop_parent() -> None:
