@@ -50,3 +50,12 @@ def test_a_runner_starts_and_reloads_with_a_certificate_for_its_own_host(tmp_pat
         m.start("n1", file=tmp_path / "runner.toml")
         assert m.children["n1"].wait(60) == 1
         assert "would refuse it" in m.log("n1")
+
+
+def test_the_pool_names_a_runner_whose_requests_it_leaves_out(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.start_runner("r1")
+        assert within(30, lambda: m.api("r1") in m.loads("n1"))
+        assert within(10, lambda: m.call("n1", "/v1/pool")[1].get("missing_runners") == [])
+        m.pause("r1")
+        assert m.call("n1", "/v1/pool")[1]["missing_runners"] == [m.api("r1")]

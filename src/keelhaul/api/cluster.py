@@ -40,7 +40,8 @@ async def pool(call: Call) -> web.Response:
         raise unavailable("No majority of the nodes answered.")
     heard = {report.node for report in reports}
     missing = [node.name for node in health.nodes if node.name not in heard]
-    return replies.json(Pool(server_totals(service.config, reports), missing))
+    late = [runner for runner in health.runners if runner not in heard]
+    return replies.json(Pool(server_totals(service.config, reports), missing, late))
 
 
 async def status(call: Call) -> web.Response:
