@@ -174,4 +174,10 @@ async def test_the_feed_reaches_its_end_with_many_partitions_far_apart(tmp_path)
             if page["more"]:
                 page = far.call("n1", f"/v1/ended?cursor={page['cursor']}")[1]
                 seen += [job["id"] for job in page["jobs"]]
-    assert (page["more"], sorted(seen)) == (False, sorted(ids))
+        assert (page["more"], sorted(seen)) == (False, sorted(ids))
+        # Under load every partition has new jobs for every page, and the reader must keep up.
+        ids = await submit_all(far, [{"input": "Hi", "steps": ENDED}] * 150, at_once=50)
+        for job_id in ids:
+            far.call("n1", f"/v1/jobs/{job_id}?wait=30")
+        page = far.call("n1", f"/v1/ended?limit=1000&cursor={page['cursor']}")[1]
+    assert (page["more"], sorted(job["id"] for job in page["jobs"])) == (False, sorted(ids))

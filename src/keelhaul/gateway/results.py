@@ -133,6 +133,8 @@ class Results:
                 turn_at = part.size + _BYTES_A_TURN
                 await asyncio.sleep(0)
             if (rendered := await self._render(shard, row, verdicts.get(row.job_id))) is not None:
+                if read.most_bytes and part.size + len(rendered.json) > read.most_bytes:
+                    return
                 part.jobs.append(rendered)
                 part.size += len(rendered.json)
             part.positions[shard.number] = row.index
