@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import json
 import random
 import socket
@@ -22,6 +23,7 @@ from keelhaul.api import limits, results, submitting
 from keelhaul.config.schema import Key, Tls, split_address
 from keelhaul.eventloop.room import Room
 from keelhaul.jobs.problem import outcome_unknown
+from keelhaul.jobs.request import JobRequest
 
 KEYS = (Key("hog", "hog"), Key("other", "other"))
 HOG, OTHER = ({"Authorization": f"Bearer {key.token}"} for key in KEYS)
@@ -211,3 +213,22 @@ async def test_a_crowd_of_idle_feed_readers_polls_less_often(api, monkeypatch):
     await asyncio.gather(*(api.ask("GET", "/v1/ended?wait=2") for _ in range(50)))
     # Each polls when it comes and when its time is up.
     assert len(polls) < 2 * 50 + 60
+
+
+async def test_bodies_of_many_values_hold_up_no_other_tenant_and_are_let_go(keyed):
+    def count_requests():
+        return sum(type(each) is JobRequest for each in gc.get_objects())
+
+    body = json.dumps({"input": "q", "workflow": "?", "metadata": {"v": [[[]]] * 10_000}}).encode()
+    request = head("POST /v1/jobs", f"Content-Length: {len(body)}\r\n") + body
+    refused, before = keyed.service.counters.requests_refused, count_requests()
+    gc.disable()
+    try:
+        with silent_clients(("127.0.0.1", keyed.port), 20, request):
+            await until(lambda: refused)
+            await keyed.submit(headers=OTHER)
+            assert sum(refused.values()) < 10
+            await until(lambda: sum(refused.values()) == 20)
+        assert count_requests() <= before + 2
+    finally:
+        gc.enable()

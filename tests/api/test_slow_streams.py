@@ -94,3 +94,15 @@ async def test_so_is_one_whose_caller_hangs_up_while_its_submit_is_in_doubt(api)
     await writer.wait_closed()
     api.service.submit_gate.set()
     await until(lambda: [job.status for job in api.service.jobs.values()] == ["failed"])
+
+
+async def test_a_stream_with_no_room_for_its_answer_names_its_job(api):
+    replies = api.server.shared.capacity.reply_bytes
+    replies.add(None, 2 * replies.limit)
+    reader, writer = await api.connect(HEAD + BODY)
+    await until(lambda: api.server.shared.waiting)
+    complete(api, "x" * 2**20)
+    last = events_in(await reader.read())[-1]
+    writer.close()
+    replies.add(None, -2 * replies.limit)
+    assert last.get("code") == "outcome_unknown" and "/v1/jobs/job_0000" in last["message"]

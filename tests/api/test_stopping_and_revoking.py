@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 from support.local_cluster import eventually
 from support.mock_cluster import ask, mock_cluster
-from support.scripted_api import until
+from support.scripted_api import JOB, until
 from support.scripted_server import HANG, answering
 
 from keelhaul.config.schema import Cluster, Key, Workflow
@@ -91,3 +91,18 @@ def test_waits_streams_and_chats_end_with_their_key(tmp_path):
         assert not kept.done()
         ask(f"{path}/cancel", {}, token="kept")
         assert "cancelled" in kept.result(20)[1]
+
+
+@pytest.mark.parametrize(("sent", "status"), [(0, b"202"), (-5, b"202"), (-5, b"503")])
+async def test_a_request_that_is_arriving_as_the_node_stops_is_answered(api, sent, status):
+    body = json.dumps(JOB).encode()
+    request = b"POST /v1/jobs HTTP/1.0\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
+    reader, writer = await api.connect(request[:sent])
+    stopping = asyncio.create_task(api.server.stop())
+    await asyncio.sleep(0.05)
+    if status == b"202":
+        writer.write(request[sent:])
+    reply = await reader.readline()
+    writer.close()
+    await stopping
+    assert (reply[9:12], len(api.service.jobs)) == (status, status == b"202")

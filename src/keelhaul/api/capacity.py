@@ -81,8 +81,8 @@ class Capacity:
     def __init__(self, most_connections: int) -> None:
         self.connections = SharedLimit(most_connections)
         self.waiters = FairShare(int(most_connections * limits.WAITER_SHARE))
-        self.changes = Room(
-            limits.CHANGES_A_TURN, "Requests arrive faster than this node can read."
-        )
+        flooded = "Requests arrive faster than this node can read."
+        self.changes = Room(limits.CHANGES_A_TURN, flooded)
+        self.decoding = Room(limits.DECODED_BYTES_A_TURN, flooded)
         self.upload_bytes = SharedLimit(limits.UPLOAD_BYTES)
         self.reply_bytes = SharedLimit(limits.REPLY_BYTES)

@@ -36,9 +36,9 @@ class ChatStream:
         await asyncio.shield(self._writing)
 
     async def end(self, events: bytes) -> None:
+        """The caller has reserved the memory for these, if they are large."""
         call = self._call
         await self.write(b"")
-        call.reserve_reply(len(events), is_owed=True)
         await call.send(self.response, events)
         if self._ends_by_closing:
             await call.connection.flush()

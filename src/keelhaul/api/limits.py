@@ -19,6 +19,8 @@ STALLED_S = 2.0
 
 # In a flood, long turns of the loop would hold up the heartbeats and replies that end it.
 CHANGES_A_TURN = 128
+# The work of decoding the bodies that take more than a piece of plain text does.
+DECODED_BYTES_A_TURN = 2 * 2**20
 
 KEY_CHARS = 1024
 WAIT_S = 300

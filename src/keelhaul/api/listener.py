@@ -38,9 +38,15 @@ class Listener:
             listening.setblocking(False)
             self._watch(listening)
 
+    @property
+    def is_opening(self) -> bool:
+        return bool(self._opening)
+
     def close(self) -> None:
         while self._sockets:
             listening = self._sockets.pop()
+            # The kernel would reset those that it has queued, whose requests may be sent already.
+            self._accept(listening)
             self._loop.remove_reader(listening)
             listening.close()
 

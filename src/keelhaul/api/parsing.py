@@ -18,6 +18,7 @@ from keelhaul.jobs.steps import Objection, first_objection, first_repeating
 T = TypeVar("T")
 
 _NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
+_BYTES_A_MARK = 128
 _UNKNOWN = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MISSING = re.compile(r"Object missing required field `(\w+)`")
 
@@ -26,6 +27,12 @@ def check_size(size: int) -> None:
     if size > limits.BODY_BYTES:
         limit = f"{limits.BODY_BYTES // 2**20} MiB ({limits.BODY_BYTES} bytes)"
         raise Problem(413, "too_large", f"The body passes the size limit of {limit}.")
+
+
+def decoding_work(body: bytes) -> int:
+    """As a size of plain text that takes as long. Each value costs far more than its bytes."""
+    marks = min(len(body.translate(None, _NOT_MARKS)), limits.BODY_MARKS)
+    return len(body) + _BYTES_A_MARK * marks
 
 
 def check_target(target: str) -> None:

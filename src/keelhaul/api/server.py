@@ -5,6 +5,7 @@ import resource
 import socket
 import ssl
 import sys
+from typing import cast
 
 from aiohttp import web
 
@@ -23,6 +24,7 @@ _KEY_CHECK_S = 0.5
 # How long a stopping node at least goes on listening, for load balancers to see /readyz fail.
 _NOTICE_S = 1.0
 _DRAIN_POLL_S = 0.05
+_ARRIVAL_S = 0.5
 _GRACE_S = 3.0
 
 
@@ -82,9 +84,24 @@ class ApiServer:
         await asyncio.sleep(0.01)
         for call in self.shared.waiting:
             call.interrupt(unavailable("This node is stopping."))
+        await self._end_arrivals()
         self._server.pre_shutdown()
         # aiohttp waits this long twice: before it cancels a handler, and after.
         await self._server.shutdown(_GRACE_S)
+
+    async def _end_arrivals(self) -> None:
+        """aiohttp reads nothing once it shuts down, so a request in mid-arrival gets no reply."""
+        shared, now = self.shared, asyncio.get_running_loop().time
+        deadline = now() + _ARRIVAL_S
+        while now() < deadline and (
+            shared.uploading
+            or self._listener.is_opening
+            or any(cast(Connection, each).is_new for each in self._server.connections)
+        ):
+            await asyncio.sleep(_DRAIN_POLL_S)
+        shared.is_reading = False
+        for call in shared.uploading:
+            call.interrupt(unavailable("This node is stopping."))
 
     def _connect(self) -> Connection:
         return Connection(self._server, self.shared.capacity.connections, self._dispatcher.refuse)
