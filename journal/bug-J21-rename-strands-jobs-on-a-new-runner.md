@@ -1,19 +1,24 @@
-# J21: after a rename, jobs wait for their time-out on a process that started later
+# J21: after a rename, jobs waited for their time-out on a process that started later
 
 **Found by** the independent tester of the fixes to routing (a model).
 
-**How it showed.** 6 of 6 accepted jobs that named the old model timed out beside idle servers. This is the price
+**How it showed.** 6 of 6 accepted jobs that named the old model timed out beside idle servers. This was the price
 of W1's fix.
 
-**Cause.** Only a router that saw the reload knows where the removed model stood.
+**Cause.** Only a router that saw the reload knew where the removed model stood.
 
-**Fix.** Not fixed. The manual says to let such jobs end first.
+**Fix.** A router saves its list of models and the removals that it knows with what it has learned. A node that
+restarts with another list works the removals out from the two. Routers with equal lists tell each other every
+second. A removal that a process did not see itself applies only to jobs accepted up to an hour after it, since the
+name may have come back.
 
-**Test.** `test_a_router_that_starts_after_a_rename_ends_the_steps_that_use_the_old_name` in
-`tests/routing/server_choice/test_step_bounds.py`, which is expected to fail.
+**Test.** The last four tests in `tests/routing/server_choice/test_step_bounds.py`. The one with a runner failed
+before the fix. The finder's test on real processes passes.
 
-**Cost.** None.
+**Cost.** A few more bytes in `learned`, and a small message a second from each executor once a model has been
+removed. The list is saved every 30 s and at a stop. So if every node is killed within 30 s of a model's first use,
+and restarted without it, its jobs still wait for their time-out.
 
-**Options.** Failing after a while would also fail every job during a forgotten reload. Passing on what replaced
-the name could cross a bound, if the name returns for a stronger model. Storing with each job the models that it
-allowed would fix it.
+**Options.** Failing after a while would also fail every job during a forgotten reload. Storing with each job the
+models that it allowed would not tell a rename from a removal. Comparing a runner's list with its leader's would
+take a model that the runner has yet to be told of for a removed one.

@@ -1,0 +1,17 @@
+# J28: `throttled` and `degraded` were forgotten when slots moved
+
+**Found by** the independent tester of the main job under stress (a model), by reading.
+
+**How it showed.** On a virtual clock, the new holder sent requests at once to a server that had asked for 60 s of
+quiet.
+
+**Cause.** Only the router that held the slots knew.
+
+**Fix.** Routers tell each other every second which servers rest, and a router that is given slots on one within 15
+s takes the rest over.
+
+**Test.** `test_a_server_is_still_left_alone_after_its_slots_have_moved` in `tests/executor/test_moving_jobs.py`,
+which failed before.
+
+**Cost.** A small message a second while a server rests. A rest that began in its holder's last second is still
+lost, and so is any if all processes restart.
