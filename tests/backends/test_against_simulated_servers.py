@@ -6,7 +6,9 @@ import pytest
 
 from keelhaul.backends import batching
 from keelhaul.backends.connection import Connection
-from keelhaul.routing.interface import Fault
+from keelhaul.config.schema import Model
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Attempt, Fault, Task
 from keelhaul.sim.servers.condition import Condition
 from keelhaul.sim.servers.pool import LocalPool
 from keelhaul.sim.servers.spec import PoolSpec
@@ -36,6 +38,17 @@ async def test_each_misbehaviour_is_judged_as_documented(harness, pool, misbehav
     for _ in range(2):
         outcome = await harness.run(url)
         assert outcome[0] is fault if fault else outcome.text and outcome.output_tokens
+
+
+@pytest.mark.parametrize("choice", ["required", {"type": "function", "function": {"name": "add"}}])
+async def test_a_simulated_model_calls_the_tool_that_it_must(harness, pool, choice):
+    tools = ({"type": "function", "function": {"name": "add"}},)
+    step = StepRequest(tools=tools, tool_choice=choice)
+    attempt = Attempt(
+        Task("job_1", JobRequest("Why?", (step,)), 0.0), "", pool.spec.urls()[1], 8000
+    )
+    harness.client.send(attempt, Model(name="any", servers=()))
+    assert [call.function.name for call in (await harness.outcome(attempt)).tool_calls] == ["add"]
 
 
 async def test_a_simulated_server_can_be_read_in_batches(harness, monkeypatch):

@@ -174,6 +174,41 @@ async def test_a_model_may_make_the_same_call_twice(harness, labels, arguments):
     assert [each.function.arguments for each in outcome.tool_calls] == [arguments] * 2
 
 
+ADD = {"type": "function", "function": {"name": "add"}}
+
+
+@pytest.mark.parametrize(
+    ("options", "called", "is_answer"),
+    [
+        ({"tool_choice": "none"}, ["add"], False),
+        ({"tool_choice": "none"}, [], True),
+        ({"tool_choice": "required"}, [], False),
+        ({"tool_choice": "required"}, ["add"], True),
+        ({"tool_choice": ADD}, [], False),
+        ({"tool_choice": ADD}, ["add", "now"], False),
+        ({"tool_choice": ADD}, ["add"], True),
+        ({"tool_choice": {"type": "allowed_tools"}}, [], True),
+        ({"tool_choice": "auto"}, [], True),
+        ({"parallel_tool_calls": False}, ["add", "now"], False),
+        ({"parallel_tool_calls": False}, ["add"], True),
+    ],
+)
+async def test_a_steps_choice_of_tools_holds_on_a_server_that_ignores_it(
+    harness, options, called, is_answer
+):
+    calls = [call(name, "{}", index=n) for n, name in enumerate(called)]
+    script = streamed(delta("Well."), *calls, finish(), DONE)
+    outcome = await harness.play(script, task=task(tools=TOOLS, **options))
+    assert outcome.text == "Well." if is_answer else outcome[0] is Fault.UNUSABLE
+
+
+@pytest.mark.parametrize("calls", [[], [call("ad", index=0)]])
+async def test_a_step_that_its_own_limit_cut_need_not_reach_its_tool(harness, calls):
+    script = streamed(delta("Well."), *calls, finish("length"), DONE)
+    outcome = await harness.play(script, task=task(tools=TOOLS, tool_choice=ADD, max_tokens=100))
+    assert outcome.finish_reason == "length"
+
+
 async def test_a_call_that_its_own_limit_cut_is_given_no_arguments(harness):
     script = streamed(call("add", "", index=0, id="a"), finish("length"), DONE)
     outcome = await harness.play(script, task=task(tools=TOOLS, max_tokens=100))

@@ -195,3 +195,15 @@ def test_a_retry_after_that_makes_no_sense_is_ignored(header):
 async def test_a_500_for_a_request_that_cannot_be_read_is_a_refusal(harness, wording, fault):
     error = {"error": {"code": 500, "message": wording, "type": "server_error"}}
     assert (await harness.play(reply(500, error)))[0] is fault
+
+
+@pytest.mark.parametrize(
+    "wording",
+    [
+        "min_tokens must be less than or equal to max_tokens=100, got 200.",
+        "min_new_tokens must be in the range [0, max_new_tokens(100)], got 200.",
+        "thinking.budget_tokens must be less than max_tokens",
+    ],
+)
+async def test_an_option_that_asks_for_more_than_max_tokens_is_no_overflow(harness, wording):
+    assert (await harness.play(reply(400, {"message": wording})))[0] is Fault.REJECTED

@@ -46,6 +46,9 @@ def unique_answer(body):
     while (left_s := until - time.monotonic()) > 0:
         yield framed(delta(uuid.uuid4().hex[:6] + " "))
         yield min(left_s, 0.2)
+    if body.get("tool_choice") == "required":
+        function = {"name": body["tools"][0]["function"]["name"], "arguments": "{}"}
+        yield framed(delta(tool_calls=[{"index": 0, "function": function}]))
     yield framed(delta(uuid.uuid4().hex) + finish() + DONE) + END
 
 

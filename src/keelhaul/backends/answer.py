@@ -236,15 +236,18 @@ class Answer:
         cached = details.get("cached_tokens") if isinstance(details, dict) else None
         if cached is None and isinstance(self._timings, dict):
             cached = self._timings.get("cache_n")
+        text, calls = self._checked_text(is_cut=is_cut), self._whole_calls(is_cut=is_cut)
+        if self._prompt.step.tools:
+            checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=is_cut)
         return Completion(
-            self._checked_text(is_cut=is_cut),
+            text,
             "length" if is_cut else "stop" if self._calls is None else "tool_calls",
             counted or max(pieces, estimate_tokens(self.chars)),
             prompt_tokens if counted else None,
             self._quality(),
             _count(cached, least=0),
             self.model_id or None,
-            self._whole_calls(is_cut=is_cut),
+            calls,
             came_by_token=is_cut and counted is None and self._came_by_token(pieces),
         )
 

@@ -6,10 +6,13 @@ whose limit cut an output short, and whether the server's model has changed.
 
 import functools
 import re
+from collections.abc import Sequence
 
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.loops import looped_to_limit
 from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Fault
 
 # Servers have many names for each ending. An unknown name is no evidence of a cut, so it counts as
@@ -47,6 +50,26 @@ def require_sound_stop(matched: str, stops: object) -> None:
     is_asked_for = matched in (stops if isinstance(stops, list) else [stops])
     if not is_asked_for and (_SENTENCE.fullmatch(matched) or _BROKEN_OFF.search(matched.lower())):
         raise AttemptError(Fault.BROKEN, "the server broke the stream off", matched)
+
+
+def require_chosen_tools(step: StepRequest, calls: Sequence[ToolCall], *, is_cut: bool) -> None:
+    """Some servers, such as Ollama, ignore `tool_choice` and `parallel_tool_calls`."""
+    choice = step.tool_choice
+    function = choice.get("function") if isinstance(choice, dict) else None
+    name = function.get("name") if isinstance(function, dict) else None
+    # The step's own limit may come before the call, or in its name.
+    whole = calls[:-1] if is_cut else calls
+    if calls and choice == "none":
+        cause = "called a tool, which `tool_choice` forbids"
+    elif not (calls or is_cut) and (name or choice == "required"):
+        cause = "called no tool, though `tool_choice` requires one"
+    elif name and any(call.function.name != name for call in whole):
+        cause = "called another tool than `tool_choice` names"
+    elif len(calls) > 1 and step.parallel_tool_calls is False:
+        cause = "made several tool calls, which `parallel_tool_calls` forbids"
+    else:
+        return
+    raise AttemptError(Fault.UNUSABLE, f"the output {cause}")
 
 
 def is_blank(text: str) -> bool:

@@ -16,6 +16,8 @@ _CONTEXT_OVERFLOW = re.compile(
 # llama.cpp's slots may share one cache. When it is full, every running request gets this error.
 _FULL_CACHE = re.compile(r"context size has been exceeded|\bKV (cache|size|slot)", re.IGNORECASE)
 _OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
+# These are compared with `max_tokens`, and it is they that are too large.
+_OTHER_OPTION = re.compile(r"\b(min|min_new|budget)_tokens\b")
 _TOO_LARGE = re.compile(
     r"too (large|high|big)|exceed|at most|less than|maximum|range|limit|<=|>", re.IGNORECASE
 )
@@ -52,7 +54,8 @@ def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow
         # Some releases of vLLM stop counting one token past the room, and do not say so.
         is_bound = context and prompt and prompt + max_tokens == context + 1
         return Overflow(context, None, None if is_bound else prompt)
-    if (status or 400) < 500 and _OUTPUT_LIMIT.search(wording) and _TOO_LARGE.search(wording):
+    is_about_limit = _OUTPUT_LIMIT.search(wording) and not _OTHER_OPTION.search(wording)
+    if (status or 400) < 500 and is_about_limit and _TOO_LARGE.search(wording):
         numbers = [int(number) for number in _NUMBER.findall(wording)]
         return Overflow(None, max((n for n in numbers if 0 < n < max_tokens), default=None))
     return None

@@ -36,11 +36,28 @@ class _Message(msgspec.Struct, gc=False):
         return self.content or ""
 
 
+class _Function(msgspec.Struct, gc=False):
+    name: str = ""
+
+
+class _Tool(msgspec.Struct, gc=False):
+    function: _Function = msgspec.field(default_factory=_Function)
+
+
 class _Chat(msgspec.Struct, gc=False):
     messages: list[_Message]
     stream: bool = False
     max_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
     stream_options: dict[str, Any] | None = None
+    tools: tuple[_Tool, ...] = ()
+    tool_choice: str | _Tool = "auto"
+
+    @property
+    def forced_tool(self) -> str:
+        """A simulated model calls a tool only if it must."""
+        if isinstance(self.tool_choice, _Tool):
+            return self.tool_choice.function.name
+        return self.tools[0].function.name if self.tools and self.tool_choice == "required" else ""
 
 
 _decode_chat = msgspec.json.Decoder(_Chat).decode
@@ -163,6 +180,7 @@ class ModelServer:
             model=self._model.name,
             prompt=prompt,
             with_usage=bool(chat.stream_options and chat.stream_options.get("include_usage")),
+            tool=chat.forced_tool,
             fault=fault,
             on_end=self._end,
         )

@@ -29,6 +29,7 @@ class Stream:
         model: str,
         prompt: str,
         with_usage: bool,
+        tool: str,
         fault: str | None,
         on_end: Callable[["Stream", str], None],
     ) -> None:
@@ -37,7 +38,7 @@ class Stream:
         self.sent_tokens = 0
         self._chunks = wire.Chunks(random.getrandbits(64), model)
         self._with_usage = with_usage and fault != "no_usage"
-        self._fault = fault
+        self._tool, self._fault = tool, fault
         self._on_end = on_end
         self._lost = False
         self._text, self.tokens = answer.text, answer.tokens
@@ -112,7 +113,8 @@ class Stream:
             case "no_finish_reason":
                 return wire.DONE
         reason = self._fault if self._fault in ("abort", "repetition") else self._finish_reason
-        data = self._chunks.finish(reason, self._score)
+        data = self._chunks.call(self._tool) if self._tool and reason == "stop" else b""
+        data += self._chunks.finish(reason, self._score)
         if self._with_usage:
             data += self._chunks.usage(count_tokens(self.prompt), self.cached_tokens, self.tokens)
         return data + wire.DONE

@@ -59,6 +59,10 @@ class Chunks:
     def text(self, field: bytes, text: str) -> bytes:
         return self._choice(b'"%b":%b' % (field, _encode(text)), b"null")
 
+    def call(self, tool: str) -> bytes:
+        calls = [{"index": 0, "function": {"name": tool, "arguments": "{}"}}]
+        return self._choice(b'"tool_calls":%b' % _encode(calls), b"null")
+
     def finish(self, reason: str, score: float | None) -> bytes:
         extra = b"" if score is None else b',"quality_score":%b' % _encode(score)
         return self._choice(b"", _encode(reason), extra)
