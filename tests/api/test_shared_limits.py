@@ -232,3 +232,20 @@ async def test_bodies_of_many_values_hold_up_no_other_tenant_and_are_let_go(keye
         assert count_requests() <= before + 2
     finally:
         gc.enable()
+
+
+async def test_a_crowd_that_erases_one_tag_does_not_multiply_the_work(api, monkeypatch):
+    delete, tries = api.service.delete, []
+
+    async def slow_delete(*arguments):
+        tries.append(arguments)
+        await asyncio.sleep(0.2)
+        await delete(*arguments)
+
+    api.service.automatic = True
+    for _ in range(300):
+        await api.submit()
+    monkeypatch.setattr(api.service, "delete", slow_delete)
+    replies = await asyncio.gather(*(api.ask("DELETE", "/v1/tags/t") for _ in range(20)))
+    assert all(reply.data["done"] for reply in replies) and not api.service.jobs
+    assert sum(reply.data["jobs"] for reply in replies) == 300 and len(tries) < 3 * 300

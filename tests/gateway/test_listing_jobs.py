@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from keelhaul.gateway import listing
-from keelhaul.gateway.listing import list_jobs, newest
+from keelhaul.gateway.listing import list_jobs, newest, room_for_lists
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
@@ -35,7 +35,7 @@ async def test_pages_hold_every_job_once_in_order_though_clocks_tie_or_disagree(
     barrier = AsyncMock(**{"catch_up.return_value": None})
     listed = [None]
     while page := await list_jobs(
-        ListJobs(tenant, status, listed[-1], 3), replica, archiver, barrier
+        ListJobs(tenant, status, listed[-1], 3), replica, archiver, barrier, room_for_lists()
     ):
         listed += [(job.created_at, job.id) for job in page]
     assert listed[1:] == sorted(jobs, reverse=True) != []
@@ -72,7 +72,7 @@ async def test_jobs_in_both_memory_and_the_archive_hide_none_of_the_archived(lim
         AsyncMock(**{"catch_up.return_value": None}),
     )
     query = ListJobs(None, "failed", None, limit)
-    assert await list_jobs(query, replica, archive, barrier) == expected[:limit]
+    assert await list_jobs(query, replica, archive, barrier, room_for_lists()) == expected[:limit]
 
 
 @pytest.mark.parametrize(("call_s", "cause"), [(0, "expired jobs"), (9, "disk is slow")])
@@ -84,4 +84,20 @@ async def test_a_list_that_runs_out_of_time_says_why(monkeypatch, call_s, cause)
     monkeypatch.setattr(listing, "PATIENCE_S", 0.05)
     replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
     with pytest.raises(Problem, match=cause):
-        await list_jobs(ListJobs(None, None, None, 5), replica, archive, AsyncMock())
+        await list_jobs(
+            ListJobs(None, None, None, 5), replica, archive, AsyncMock(), room_for_lists()
+        )
+
+
+async def test_a_crowd_of_lists_takes_turns_and_lets_another_tenant_by():
+    served, room = [], room_for_lists()
+
+    async def summaries(page):
+        await asyncio.sleep(0.001)
+        served.append(page.tenant)
+        return Listing([], None)
+
+    replica, archive = SimpleNamespace(shards=[]), SimpleNamespace(summaries=summaries)
+    queries = [ListJobs(tenant, None, None, 1000) for tenant in "a" * 50 + "b"]
+    await asyncio.gather(*(list_jobs(q, replica, archive, AsyncMock(), room) for q in queries))
+    assert served.index("b") < 6

@@ -21,6 +21,8 @@ STALLED_S = 2.0
 CHANGES_A_TURN = 128
 # The work of decoding the bodies that take more than a piece of plain text does.
 DECODED_BYTES_A_TURN = 2 * 2**20
+# That one tenant's calls on tags cancel or erase together.
+TAG_JOBS_AT_ONCE = 500
 
 KEY_CHARS = 1024
 WAIT_S = 300

@@ -10,6 +10,7 @@ from operator import attrgetter
 from msgspec.structs import replace
 
 from keelhaul.consensus.replica import Replica
+from keelhaul.eventloop.room import Room
 from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
 from keelhaul.gateway.naming import key_hash_of_id
@@ -21,9 +22,12 @@ from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
 _PAGE = 1000
+# In jobs asked for. Even a short list looks at all the jobs in memory.
+_LISTED_AT_ONCE, _LEAST_LISTED = 2500, 250
 # Hundreds of thousands of background jobs may be waiting, and the loop must not stop for all.
 _LIVE_A_TURN = 2000
 _UNFINISHED = ("accepted", "in_progress", "unfinished")
+_CROWD = "This node has too many lists to make."
 _SLOW_DISK = "This node's ended jobs could not be read in time. Its disk is slow or busy."
 _MANY_EXPIRED = "Too many expired jobs are still to be removed for this page to be found in time."
 _RARE_WORKFLOW = "Too many jobs of other workflows were in the way. Narrow the list by time."
@@ -34,55 +38,77 @@ def newest(jobs: Iterable[JobSummary], limit: int) -> list[JobSummary]:
     return heapq.nlargest(limit, jobs, key=_order)
 
 
+def room_for_lists() -> Room:
+    return Room(_LISTED_AT_ONCE, _CROWD)
+
+
 async def list_jobs(
-    query: ListJobs, replica: Replica, archived: EndedJobs, read_barrier: ReadBarrier
+    query: ListJobs, replica: Replica, archived: EndedJobs, read_barrier: ReadBarrier, room: Room
 ) -> list[JobSummary]:
+    """Lists take turns in the `room`, and a long one takes another for each page that it reads."""
     until = asyncio.get_running_loop().time() + PATIENCE_S
     async with in_time():
         await read_barrier.catch_up_all()
-    found: list[JobSummary] = []
-    # Memory is newer than the archive, which may still hold a job that was just erased.
-    superseded: set[bytes] = set()
-    expired: dict[int, float] = {}
-    for shard in replica.shards:
-        ledger = shard.ledger
-        found = newest([*found, *_ended(ledger, query, _floor(found, query))], query.limit)
-        superseded.update(ledger.newest_row)
-        expired[shard.number] = ledger.expired_through_s
-        live = [] if query.status in ("completed", "failed") else list(ledger.live.values())
-        # The newest come last, and once they fill the page, each older one costs one comparison.
-        while live:
-            some = _unfinished(live[-_LIVE_A_TURN:], query, _floor(found, query))
-            found = newest([*found, *some], query.limit) if some else found
-            del live[-_LIVE_A_TURN:]
-            await asyncio.sleep(0)
-    if query.status in _UNFINISHED:
-        return found
-    failed = None if query.status is None else query.status == "failed"
-    page = ArchivePage(
-        query.tenant, failed, query.before, query.limit, expired, query.tag, query.workflow
-    )
-    cause = _SLOW_DISK
+    search = _Search(query)
     with suppress(TimeoutError):
         async with asyncio.timeout_at(until):
-            # Each call is short and takes its turn, so a long listing holds up no other.
-            while True:
-                listed = await archived.summaries(page)
-                stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in superseded]
-                # One that has ended since it was found in memory is here too.
-                known = {job.id for job in found}
-                stored = [job for job in stored if _matches(job, query) and job.id not in known]
-                found = newest(found + stored, query.limit)
-                if (
-                    listed.before is None
-                    or listed.before[0] < query.created_since
-                    or (len(found) == query.limit and listed.before <= _order(found[-1]))
-                ):
-                    return found
-                if len(listed.jobs) < page.limit:
-                    cause = _RARE_WORKFLOW if query.workflow else _MANY_EXPIRED
-                page = replace(page, before=listed.before, limit=_PAGE)
-    raise unavailable(cause)
+            async with room.holding(query.tenant, max(query.limit, _LEAST_LISTED)):
+                await search.read_memory(replica)
+                is_done = query.status in _UNFINISHED or await search.read_archive(archived)
+            while not is_done:
+                async with room.holding(query.tenant, _PAGE):
+                    is_done = await search.read_archive(archived)
+            return search.found
+    raise unavailable(search.obstacle)
+
+
+class _Search:
+    def __init__(self, query: ListJobs) -> None:
+        self.found: list[JobSummary] = []
+        # The cause to give if the time runs out.
+        self.obstacle = _CROWD
+        self._query = query
+        # Memory is newer than the archive, which may still hold a job that was just erased.
+        self._superseded: set[bytes] = set()
+        failed = None if query.status is None else query.status == "failed"
+        self._page = ArchivePage(
+            query.tenant, failed, query.before, query.limit, {}, query.tag, query.workflow
+        )
+
+    async def read_memory(self, replica: Replica) -> None:
+        query = self._query
+        for shard in replica.shards:
+            ledger = shard.ledger
+            self._add(_ended(ledger, query, _floor(self.found, query)))
+            self._superseded.update(ledger.newest_row)
+            self._page.expired_through_s[shard.number] = ledger.expired_through_s
+            live = [] if query.status in ("completed", "failed") else list(ledger.live.values())
+            # The newest come last. Once they fill the page, each older one costs one comparison.
+            while live:
+                self._add(_unfinished(live[-_LIVE_A_TURN:], query, _floor(self.found, query)))
+                del live[-_LIVE_A_TURN:]
+                await asyncio.sleep(0)
+        self.obstacle = _SLOW_DISK
+
+    async def read_archive(self, archived: EndedJobs) -> bool:
+        """Reads one page of it, and says whether the list is then whole."""
+        query, listed = self._query, await archived.summaries(self._page)
+        stored = [job for job in listed.jobs if key_hash_of_id(job.id) not in self._superseded]
+        # One that has ended since it was found in memory is here too.
+        known = {job.id for job in self.found}
+        self._add([job for job in stored if _matches(job, query) and job.id not in known])
+        if len(listed.jobs) < self._page.limit:
+            self.obstacle = _RARE_WORKFLOW if query.workflow else _MANY_EXPIRED
+        self._page = replace(self._page, before=listed.before, limit=_PAGE)
+        return (
+            listed.before is None
+            or listed.before[0] < query.created_since
+            or (len(self.found) == query.limit and listed.before <= _order(self.found[-1]))
+        )
+
+    def _add(self, jobs: list[JobSummary]) -> None:
+        if jobs:
+            self.found = newest(self.found + jobs, self._query.limit)
 
 
 def _floor(found: list[JobSummary], query: ListJobs) -> float:
