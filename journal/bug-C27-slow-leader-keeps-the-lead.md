@@ -1,14 +1,22 @@
-# C27: a leader whose round trips take 3 to 5 s keeps the lead (open)
+# C27: a leader whose round trips take 3 to 5 s kept the lead
 
 **Found by** the tester who checked the promises on the fixed code (a model).
 
 **How it showed.** With 1.6 to 2.3 s of delay each way on the leader's links, all 40 submits at the two sound nodes got
-504, for as long as the delay lasted. No job was lost. 0.4.0 does the same.
+504, for as long as the delay lasted. Even a round trip of 1 s made some appends time out. No job was lost. 0.4.0 does the same.
 
 **Cause.** The fix of C16 counts an echo as silence only past 5 s. A submit at a follower takes two round trips, and has 6 s.
 
-**Fix.** None was tried, for lack of time. One to try: heartbeats carry each node's round trip to a majority, and a leader
-hands over when its own stays above about 2 s while most peers' are short.
+**Fix.** Each node measures its round trips from the echoes, and its heartbeats name the peers that have for 3 s answered after
+more than 0.5 s, and three times later than a quorum. Once a quorum names the leader, one of them stands for election. A node that a
+quorum names is passed over for the lead. See `consensus/laggards.py`.
 
-**Test.** `test_a_leader_whose_round_trips_take_four_seconds_gives_way` in `tests/consensus/test_who_leads.py` is
-expected to fail.
+**Test.** `tests/consensus/test_lagging_leaders.py`, and `test_a_leader_whose_round_trips_take_four_seconds_gives_way` in
+`tests/consensus/test_who_leads.py`. Both failed without the fix.
+
+**Cost.** Two bytes in a heartbeat. If load makes any leader lag, as on a network that is full, the lead goes round the nodes once.
+Each is then passed over for a minute, and twice as long at each relapse, up to 16 minutes.
+
+**Options**, only reasoned. A lower `late_s` would count a slow follower as down, and stop a bare majority that needs it. A leader that
+hands over by itself must first get its message through the very queue that is the trouble. A follower that simply stops following
+would refuse its own callers whenever only its own link is slow.

@@ -4,6 +4,7 @@ import base64
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 
 import pytest
 from support.disk_faults import WornDisk
@@ -113,6 +114,17 @@ def test_a_leader_whose_links_lag_gives_way(tmp_path):
 
 
 @pytest.mark.heavy
+def test_a_leader_whose_links_are_narrow_both_ways_gives_way(tmp_path):
+    """It is always receiving a long message, which excuses its old echoes."""
+    with machines_in(tmp_path, 3, relays=True) as m:
+        leader, *sound = roles(m)
+        narrow(m, [leader], sound, 125_000)
+        narrow(m, sound, [leader], 125_000)
+        statuses = steadily(lambda n: m.post(sound[n % 2], noise(100_000))[0], 4, 30)
+        assert set(statuses[80:]) == {202}
+
+
+@pytest.mark.heavy
 def test_a_sound_majority_serves_beside_a_leader_that_is_starved_of_cpu(tmp_path):
     with machines_in(tmp_path, 3) as m:
         leader, *sound = roles(m)
@@ -128,8 +140,8 @@ def test_a_sound_majority_serves_beside_a_leader_that_is_starved_of_cpu(tmp_path
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="its waits run on a clock that nearly stops while it is starved")
 def test_a_starved_leader_under_load_gives_way_within_ten_seconds(tmp_path):
+    """With callers of its own and streaming steps, one turn of its loop spans several pauses."""
     with machines_in(tmp_path, 3) as m:
         leader, *sound = roles(m)
 
@@ -138,8 +150,14 @@ def test_a_starved_leader_under_load_gives_way_within_ten_seconds(tmp_path):
             time.sleep(0.3)
             m.resume(leader)
 
-        with repeating(lambda: m.post(sound[0], steps=3), 16, 0.2), repeating(throttle, 1, 0.01):
-            assert within(10, lambda: any(m.loads(sound[0])[n].get("shards_led") for n in sound))
+        def take_overs():
+            return sum(m.log(name).count("took over") for name in sound)
+
+        callers, before = cycle(m.founders), take_overs()
+        with repeating(lambda: m.post(next(callers), "Take 4 s." + noise(4000), steps=3), 60, 1):
+            time.sleep(5)
+            with repeating(throttle, 1, 0.01):
+                assert within(10, lambda: take_overs() > before)
 
 
 def test_jobs_run_though_the_leaders_own_file_lists_no_server(tmp_path):

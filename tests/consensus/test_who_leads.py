@@ -189,7 +189,6 @@ def test_a_leader_hands_over_for_what_it_lacks_only_if_enough_peers_have_it(poor
     assert moves == 1 or cluster.leader() >= struck
 
 
-@pytest.mark.xfail(strict=True, reason="only an echo over 5 s old counts against a leader")
 def test_a_leader_whose_round_trips_take_four_seconds_gives_way():
     """A submit at a follower takes two of them, and has 6 s."""
     cluster = Script(3, shards=1)

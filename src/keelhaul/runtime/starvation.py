@@ -6,11 +6,13 @@ Both run their timers late. Only the first gains from handing its shards to anot
 import math
 
 from keelhaul.admission.load import AIM_S
+from keelhaul.consensus.limits import TICK_S
 
 _LEAST_CPU_SHARE = 0.25
 _AVERAGED_S = 3.0
-# One pause counts for no more than this, however long it was.
-_MOST_WEIGHT_S = 0.5
+# One pause counts for no more than the first, however long it was. A starved process has one long
+# gap after another, and each of those counts for up to the second.
+_MOST_WEIGHT_S, _MOST_WEIGHT_IN_A_ROW_S = 0.5, 1.5
 # A node may look sound as soon as it no longer leads, so its worst is forgotten slowly.
 _REMEMBERED_S = 120.0
 
@@ -19,7 +21,9 @@ class Starvation:
     def __init__(self, now: float, cpu_s: float) -> None:
         # The share of its time in which the process was starved, at its recent worst.
         self.share = 0.0
-        self._average = 0.0
+        # Whether it is late just now, although it gets the CPU.
+        self.is_busy = False
+        self._average = self._last_gap_s = 0.0
         self._observed_at, self._cpu_s = now, cpu_s
 
     def observe(self, now: float, cpu_s: float, late_s: float) -> None:
@@ -27,5 +31,8 @@ class Starvation:
         gap_s, used_s = now - self._observed_at, cpu_s - self._cpu_s
         self._observed_at, self._cpu_s = now, cpu_s
         is_starved = late_s > AIM_S and used_s < _LEAST_CPU_SHARE * gap_s
-        self._average += (is_starved - self._average) * min(gap_s, _MOST_WEIGHT_S) / _AVERAGED_S
+        self.is_busy = late_s > AIM_S and used_s >= _LEAST_CPU_SHARE * max(gap_s, TICK_S)
+        weight_s = min(gap_s, max(_MOST_WEIGHT_S, self._last_gap_s), _MOST_WEIGHT_IN_A_ROW_S)
+        self._last_gap_s = gap_s
+        self._average += (is_starved - self._average) * weight_s / _AVERAGED_S
         self.share = max(self._average, self.share * math.exp(-gap_s / _REMEMBERED_S))

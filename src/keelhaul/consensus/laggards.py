@@ -1,0 +1,68 @@
+"""The peers that answer steadily, but far later than a quorum does.
+
+Such a leader never falls silent, yet every request waits for it. It may be too slow even to notice
+that, so its followers replace it once a quorum of them names it. This is never about safety.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from keelhaul.consensus.failure_detector import FailureDetector
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.messages import Heartbeat
+
+# A laggard's round trips take this many times as long as a quorum's.
+_FACTOR = 3
+_MOST_DOUBLINGS = 4
+
+
+@dataclass(slots=True)
+class _Record:
+    # When its present run of late echoes began, and whether that has lasted. Times are real ones.
+    late_since: float = math.inf
+    lags: bool = False
+    # One that lagged as leader is named until then, since it may look sound without that load.
+    named_until: float = -math.inf
+    relapses: int = 0
+
+
+class Laggards:
+    def __init__(self, detector: FailureDetector, limits: Limits) -> None:
+        self._records: defaultdict[int, _Record] = defaultdict(_Record)
+        self._detector = detector
+        self._limits = limits
+
+    def observe(self, now: float, node: int, heartbeat: Heartbeat, *, leads: bool) -> None:
+        """Call with each heartbeat whose echo has moved on."""
+        detector, limits, record = self._detector, self._limits, self._records[node]
+        # A backlog of work or bytes would follow the lead, so it must be far worse to count.
+        is_loaded = heartbeat.means.is_busy or heartbeat.receiving or detector.receiving()
+        allowed_s = limits.loaded_lag_s if is_loaded else limits.lag_s
+        round_trip_s = now - heartbeat.heard[detector.me]
+        is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
+        record.late_since = min(record.late_since, now) if is_late else math.inf
+        lagged, record.lags = record.lags, now - record.late_since >= limits.lasting_lag_s
+        if record.lags and leads:
+            if not lagged and now > record.named_until:
+                is_soon = now < record.named_until + self._memory_s(record)
+                record.relapses = min(record.relapses + 1, _MOST_DOUBLINGS) if is_soon else 0
+            record.named_until = now + self._memory_s(record)
+
+    def named(self, now: float) -> list[int]:
+        """By this node."""
+        return [n for n, record in self._records.items() if record.lags or now < record.named_until]
+
+    def agreed(self, now: float, peers: Mapping[int, Heartbeat]) -> dict[int, set[int]]:
+        """The nodes that a quorum names, each with those who do. This node may be among them."""
+        naming = defaultdict(set)
+        for node in self.named(now):
+            naming[node].add(self._detector.me)
+        for peer, heartbeat in peers.items():
+            for node in heartbeat.laggards:
+                naming[node].add(peer)
+        return {n: by for n, by in naming.items() if self._detector.membership.is_quorum(by)}
+
+    def _memory_s(self, record: _Record) -> float:
+        return self._limits.doubt_laggard_s * (1 << record.relapses)
