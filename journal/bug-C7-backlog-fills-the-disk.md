@@ -18,4 +18,9 @@ output against what is left, and has steps wait before the last 2% or 128 MiB go
 **What failed.** Pausing steps whenever a tick found too little room failed 3 of 3 runs on 40 MiB: each resumption let a
 burst through. Charging each output passed 3 of 3.
 
-**What remains.** If another program fills the disk, deletions wait until there is room.
+**A disk that another program has filled** still gave 504 for DELETE, since a deletion is a write. Each partition now
+holds up to 4 MiB in a file with no name (`disk/ballast.py`), and gives up 64 KiB whenever a write lacks room. The archive
+may take only half. No checkpoint begins unless it fits.
+`test_a_job_can_be_deleted_from_a_disk_that_another_program_has_filled` was an expected failure before.
+
+**What remains.** A program that goes on taking every freed byte outlasts that room. Deletions then wait again.

@@ -12,5 +12,8 @@
 
 **Cost.** One more look-up for each deletion.
 
-**What remains.** Verdicts that 0.4.0 left behind stay until they expire. A node that counts a verdict while its job is
-in a gap, and is deleted before the gap is filled, keeps that label.
+**A node that was backfilling** still kept the label of a job that was deleted before it had been copied. A verdict
+that is erased without its job now leaves the sums. The test of that in `tests/storage/test_sums_and_tags.py` was an
+expected failure before. Taking every deleted job out of the sums would be simpler, but would change users' reports.
+
+**What remains.** Verdicts that 0.4.0 left behind stay until they expire.

@@ -173,7 +173,7 @@ async def test_copied_jobs_wait_for_room_but_a_gap_can_be_closed_without_any(tmp
 
 def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
     detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
-    detector.me, detector.in_reach = 0, lambda: {1, 2}
+    detector.me, detector.up_peers = 0, lambda: {1: Mock(), 2: Mock()}
     troubles = DiskTroubles(detector)
     troubles.hear(1, DiskTrouble("", 100), output_bytes=5000)
     assert troubles.room_of_a_quorum(5000) == math.inf
@@ -184,13 +184,14 @@ def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
     assert troubles.room_of_a_quorum(5250) == math.inf
 
 
-def test_a_dead_nodes_disk_does_not_stand_in_for_a_nearly_full_one():
+@pytest.mark.parametrize("third", [{}, {2: Mock(saving=False)}], ids=["dead", "hung"])
+def test_a_dead_nodes_disk_does_not_stand_in_for_a_nearly_full_one(third):
     detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
-    detector.me, detector.in_reach = 0, lambda: {1, 2}
+    detector.me, detector.up_peers = 0, lambda: {1: Mock(), 2: Mock()}
     troubles = DiskTroubles(detector)
     troubles.hear(1, DiskTrouble("Nearly full.", 100), output_bytes=0)
     assert (troubles.are_too_many, troubles.room_of_a_quorum(0)) == (False, math.inf)
-    detector.in_reach = lambda: {1}
+    detector.up_peers = lambda: {1: Mock(), **third}
     assert (troubles.are_too_many, troubles.room_of_a_quorum(0)) == (True, 100)
 
 
@@ -198,8 +199,10 @@ async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     archive, rows = Archive(tmp_path), [job_row(0, 1), job_row(0, 2)]
     archive.store([RowRange(0, rows, 2)])
     flip_bit(next(tmp_path.glob("rows/*")), 30)
+    replica = Mock(electing=False, me=0, membership=Membership.founding(("a", "b")))
+    replica.detector.in_reach = dict
     disk_monitor = archiver.Archiver(
-        archive, Mock(electing=False), pump=None, ask_peers=AsyncMock(return_value=[])
+        archive, replica, pump=None, ask_peers=AsyncMock(return_value=[])
     )
     finds = map(disk_monitor.find, [rows[0].key_hash, rows[1].key_hash, b"n" * 16])
     damaged, *others = await asyncio.gather(*finds, return_exceptions=True)

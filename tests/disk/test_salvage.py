@@ -72,6 +72,17 @@ async def test_it_is_not_put_back_while_the_node_could_not_recover_from_that(fol
     await salvage.close()
 
 
+@pytest.mark.parametrize("reads", [False, True])
+def test_a_vouch_begins_no_copy_that_cannot_fit_of_an_archive_that_may_be_put_back(
+    folder, monkeypatch, reads
+):
+    monkeypatch.setattr("keelhaul.disk.last_resort.can_be_read", lambda _: reads)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1000))
+    with closing(Archive(folder)) as archive:
+        keep_what_is_left(folder, archive, RowRange(0, [], 25))
+        assert archive.archived() == {0: Coverage(25, ((0, 25),))}
+
+
 def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     put_back(folder.with_suffix(".damaged-2"), folder.with_suffix(".damaged-1"))
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]

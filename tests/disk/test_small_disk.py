@@ -143,7 +143,6 @@ def test_a_node_on_a_disk_that_another_program_has_filled_waits(tmp_path, missin
         assert statuses(machines, "n1", jobs) == {200}
 
 
-@pytest.mark.xfail(strict=True, reason="a deletion is a write, and no room is held for it")
 def test_a_job_can_be_deleted_from_a_disk_that_another_program_has_filled(tmp_path):
     with small_disk(tmp_path, 40) as (machines, start, disk):
         start()
@@ -152,10 +151,10 @@ def test_a_job_can_be_deleted_from_a_disk_that_another_program_has_filled(tmp_pa
         fill(disk / "filler")
         for job in jobs.values():
             assert machines.call("n1", f"/v1/jobs/{job['id']}", method="DELETE")[0] == 204
+        assert within(10, lambda: not files_holding(disk, jobs["job-0"]["id"]))
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="a follower stores entries to its last byte, and then can save no state")
 def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(tmp_path):
     with small_disk(tmp_path, 30) as (machines, start, _):
         machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
@@ -167,3 +166,9 @@ def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(t
         machines.kill("n2")
         machines.start("n2")
         machines.wait_ready("n2", timeout_s=30)
+        assert "cannot write" not in machines.log("n1")
+        # It catches up once there is less to keep.
+        machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=1))
+        machines.reload("n1", "n2", "n3")
+        assert within(120, lambda: not machines.warnings("n2")), machines.warnings("n2")
+        machines.wait_ready("n1")

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from support.archive_rows import deletion_row, job_row, slot_of
 
 from keelhaul.cli.report import interval
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs import aggregates
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.records import Facts, Verdict
@@ -100,7 +101,16 @@ def test_the_reports_interval_holds_the_true_share_19_times_in_20(share, labels)
     assert 930 <= held <= 975
 
 
-@pytest.mark.xfail(strict=True, reason="a verdict is counted as it comes, whatever its job's fate")
+def test_a_verdict_that_is_deleted_with_its_job_counts_as_long_as_the_job(archive):
+    job = replace(job_row(0, 5), facts=Facts("", 1, True, {}))
+    key_hash = verdict_key_hash(job.key_hash, job.job_id)
+    verdict = Row(11, key_hash, 1.1, tenant=job.tenant, facts=Verdict(True, job.ended_s))
+    archive.store([RowRange(0, [job, verdict], 11)])
+    archive.store([RowRange(0, [deletion_row(12, "0-5"), Row(13, key_hash, 1.3)], 13, after=11)])
+    sums = archive.sums(0, 0, "trial", None).by_name[""]
+    assert (sums["ended"], sums["labelled"], sums["correct"]) == (1, 1, 1)
+
+
 def test_a_verdict_is_not_counted_if_its_job_is_deleted_before_it_is_backfilled(archive):
     verdict = Row(11, slot_of("verdict"), 1.1, tenant="tenant-2", facts=Verdict(True, 0.5))
     archive.store([RowRange(0, [verdict], 11, after=10)])

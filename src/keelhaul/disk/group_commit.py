@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import operator
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -46,6 +47,8 @@ class GroupCommit:
     ) -> None:
         """`pump` follows whatever may give the replica events."""
         self.failure = ""
+        # Makes a write, and room for it if need be.
+        self.with_room: Callable[[Callable[[], None]], None] = operator.call
         self._replica = replica
         self._wal = log
         self._mesh = mesh
@@ -162,7 +165,7 @@ class GroupCommit:
         else:
             # It is encoded here, where its entries are still in the processor's cache.
             call = partial(self._wal.append, write.payload)
-        self._disk.start(call, partial(self._written, write))
+        self._disk.start(partial(self.with_room, call), partial(self._written, write))
 
     def _write_large(self, write: Write) -> None:
         if write.starts_segment:

@@ -9,6 +9,7 @@ from operator import attrgetter
 from pathlib import Path
 
 from keelhaul.consensus.epochs import Forks, History
+from keelhaul.disk.salvage import has_room_to_copy, is_sound
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
@@ -31,15 +32,18 @@ def keep_what_is_left(
     If the disk refuses to read something, that may pass, so the others stay missing unless the
     operator `abandons` them. If a row cannot be stored, the rest of the gap stays for the next try.
     """
+    too_large = [source for source in _sources(folder) if not has_room_to_copy(source, folder)]
+    is_final = abandons or (can_copies_be_read(folder) and not any(map(is_sound, too_large)))
     with ExitStack() as opened:
         copies = {source: _open(source, opened) for source in _sources(folder)}
-        if abandons or can_copies_be_read(folder):
+        if is_final:
             found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, forks)]
             for run in _covering(gap, _merged(found)):
                 archive.store([run])
             _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
             return
-        for remains in filter(None, copies.values()):
+        # One that is too large is put back whole once the node runs and the copy reads.
+        for remains in () if too_large else filter(None, copies.values()):
             # Unless it is the only one, a copy that cannot say what it lacks would hide others.
             held = _held(remains, gap.shard) or Coverage(gap.through if len(copies) == 1 else 0)
             own, end = archive.archived().get(gap.shard, Coverage()), _end(held, gap, forks)

@@ -104,7 +104,11 @@ class Mender:
             row: times for row, times in self._failing.items() if now - times[1] < _FORGOTTEN_S
         }
         if wanted not in self._failing:
-            _log.error("no node in reach can read a job", extra={"cause": str(damage)})
+            replica = self._replica
+            absent = replica.membership.voters - {replica.me, *replica.detector.in_reach()}
+            names = ", ".join(replica.membership.names(absent))
+            hint = f"; copies of it wait for {names}, unless it is deleted" if absent else ""
+            _log.error(f"no node in reach can read a job{hint}", extra={"cause": str(damage)})
         since, _ = self._failing.get(wanted, (now, now))
         self._failing[wanted] = since, now
         return not isinstance(damage.__cause__, OSError) or now - since >= _LASTING_S

@@ -4,6 +4,7 @@ What made one unreadable may have passed, and may have struck every node at once
 """
 
 import asyncio
+import shutil
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -73,6 +74,8 @@ class Salvage:
                 if self._can_recover():
                     raise ReadsAgain(source)
                 return True
+            if not await self.thread.run(partial(has_room_to_copy, source, self._folder)):
+                return True
             for number, held in usable.items():
                 await self._fill(shards[number], remains, held)
         except StalePage:
@@ -91,12 +94,7 @@ class Salvage:
 
     def _must_return(self, source: Path) -> bool:
         left_to_copy = _size(source) - _size(self._folder)
-        if left_to_copy <= max(self._room_bytes(), 0):
-            return False
-        with suppress(OSError, Damaged), closing(Archive(source)) as archive:
-            archive.scrub()
-            return True
-        return False
+        return left_to_copy > max(self._room_bytes(), 0) and is_sound(source)
 
     async def _fill(self, shard: Shard, remains: Remains, held: Coverage) -> None:
         for after, through in list(shard.archived.gaps_held_by(held)):
@@ -106,6 +104,18 @@ class Salvage:
                 run = await self.thread.run(partial(next, runs, None))
                 if run is None or not await self._store(run):
                     break
+
+
+def has_room_to_copy(source: Path, folder: Path) -> bool:
+    """A part of a copy would only take the room that it needs to be put back."""
+    return _size(source) - _size(folder) < shutil.disk_usage(source).free
+
+
+def is_sound(source: Path) -> bool:
+    with suppress(OSError, Damaged), closing(Archive(source)) as archive:
+        archive.scrub()
+        return True
+    return False
 
 
 def can_be_salvaged(folder: Path, shards: list[Shard]) -> bool:

@@ -49,12 +49,22 @@ class DiskSpace:
         logged_since = max(0, (live := self._live_bytes()) - self._live_then)
         return self.room_bytes - logged_since < _COPIES_TO_COME * live
 
+    @property
+    def is_ample(self) -> bool:
+        return self.room_bytes > _RESERVE_BYTES and not self.low
+
+    def free_now(self) -> float:
+        try:
+            return shutil.disk_usage(self._folder).free
+        except OSError:
+            return math.inf
+
     def room_for_outputs(self, unarchived_bytes: Callable[[], int]) -> float:
         return self.spare_bytes(unarchived_bytes) / (1 + _COPIES_TO_COME)
 
     def spare_bytes(self, unarchived_bytes: Callable[[], int]) -> float:
         """What is free beyond what it takes to delete and expire jobs, and so make room."""
-        if not self.low and self.room_bytes > _RESERVE_BYTES:
+        if self.is_ample:
             return math.inf
         try:
             usage = shutil.disk_usage(self._folder)

@@ -27,13 +27,18 @@ class DiskTroubles:
 
     @property
     def are_too_many(self) -> bool:
-        """Whether a node in trouble is needed for a majority, counting only those in reach."""
+        """Whether a node in trouble is needed for a majority, counting only those that save."""
         troubled = self.current().keys()
-        return bool(troubled) and not self._detector.membership.is_quorum(self._present - troubled)
+        return bool(troubled) and not self._detector.membership.is_quorum(self._saving - troubled)
+
+    def is_own_disk_needed(self) -> bool:
+        sound = self._saving - self.current().keys() - {self._detector.me}
+        return not self._detector.membership.is_quorum(sound)
 
     @property
-    def _present(self) -> set[int]:
-        return {self._detector.me, *self._detector.in_reach()}
+    def _saving(self) -> set[int]:
+        peers = self._detector.up_peers()
+        return {self._detector.me, *(node for node, heartbeat in peers.items() if heartbeat.saving)}
 
     def news(self, own: DiskTrouble) -> DiskTrouble | None:
         """What to tell the others now, if anything."""
@@ -49,10 +54,10 @@ class DiskTroubles:
         """How many more bytes of outputs enough of the disks can take."""
         membership, since = self._detector.membership, self._detector.waking_s - _NEWS_LASTS_S
         limits = {n: self._output_limits[n] for n, (at, _) in self._heard.items() if at > since}
-        if min(limits.values(), default=math.inf) == math.inf:
+        if (least := min(limits.values(), default=math.inf)) == math.inf:
             return math.inf
-        limits = {node: limits.get(node, math.inf) for node in self._present}
-        return membership.reached_by_quorum(limits, -math.inf) - output_bytes
+        limits = {node: limits.get(node, math.inf) for node in self._saving}
+        return membership.reached_by_quorum(limits, least) - output_bytes
 
     def current(self) -> dict[int, str]:
         since = self._detector.waking_s - _NEWS_LASTS_S

@@ -9,6 +9,10 @@ def is_unreadable(error: OSError) -> bool:
     return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
+def is_lack_of_room(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
 class StorageError(Exception):
     pass
 

@@ -3,7 +3,6 @@
 apsw holds the GIL in the methods that are inherited, so each one that can wait is replaced.
 """
 
-import errno
 import os
 import time
 import uuid
@@ -14,7 +13,7 @@ from typing import Any
 
 import apsw
 
-from keelhaul.storage.errors import Damaged, is_damage
+from keelhaul.storage.errors import Damaged, is_damage, is_lack_of_room
 
 # Takes a size and an offset, and raises `Damaged` rather than return wrong bytes.
 Read = Callable[[int, int], bytes]
@@ -94,5 +93,4 @@ def _write_errors() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-        raise (apsw.FullError if is_full else apsw.IOError)(error.strerror) from None
+        raise (apsw.FullError if is_lack_of_room(error) else apsw.IOError)(error.strerror) from None

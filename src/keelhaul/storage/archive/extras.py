@@ -30,7 +30,7 @@ CREATE TABLE sums (
 
 _ADD_SUMS = f"""
 INSERT INTO sums SELECT ?1, ticks, (g.value ->> 0) - (g.value ->> 0) % ticks,
-    g.value ->> 1, g.value ->> 2, g.value ->> 3, m.key, m.value
+    g.value ->> 1, g.value ->> 2, g.value ->> 3, m.key, ?3 * m.value
 FROM json_each(?2) AS g, json_each(g.value, '$[4]') AS m, ({_SIZES})
 WHERE true ON CONFLICT DO UPDATE SET amount = amount + excluded.amount
 """
@@ -93,11 +93,12 @@ def add_tags(database: Database, rows: Mapping[int, Row]) -> None:
     database.insert("tags", 4, entries)
 
 
-def add_sums(database: Database, rows: Mapping[int, Row]) -> None:
+def add_sums(database: Database, rows: Mapping[int, Row], sign: int = 1) -> None:
     """As `add_tags`, but only once for each row."""
     for shard, ids in groupby(rows, lambda row_id: row_id >> INDEX_BITS):
         if groups := aggregate(map(rows.__getitem__, ids)):
-            database.execute(_ADD_SUMS, shard, as_json([(*g, sums) for g, sums in groups.items()]))
+            amounts = as_json([(*group, sums) for group, sums in groups.items()])
+            database.execute(_ADD_SUMS, shard, amounts, sign)
 
 
 def expire(database: Database, expired: Mapping[int, int]) -> None:
