@@ -14,9 +14,11 @@ from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Means
 from keelhaul.disk.last_resort import keep_what_is_left
 from keelhaul.disk.leftovers import Leftovers
+from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.ledger import Ledger
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.files import copies_set_aside, set_aside
@@ -88,19 +90,37 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
 
 
-@pytest.mark.parametrize("was_only_copy", [False, True])
-async def test_what_a_vouch_set_aside_outlasts_the_next_start(folder, was_only_copy):
+async def look_for_leftovers(folder, rows, *, is_only_copy=False, up=True):
+    """As a start does whose archive holds these rows."""
+    shard = SimpleNamespace(ledger=Ledger(), gaps=())
+    replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
     thread = DiskThread("test")
-    for is_only_copy, up in (was_only_copy, False), (False, True):
-        disk = SimpleNamespace(
-            folder=folder.parent,
-            is_only_copy=is_only_copy,
-            archive=SimpleNamespace(oldest_erased_at=math.inf),
-            replica=SimpleNamespace(up=up, backfilling=False, means=Means(retention_s=100)),
-        )
+    with closing(Archive(folder)) as archive:
+        archive.store([RowRange(0, rows, 30)])
+        disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1)
         await Leftovers(disk, thread).review(short_of_space=False)
     await thread.close()
+
+
+@pytest.mark.parametrize("was_only_copy", [False, True])
+async def test_what_a_vouch_set_aside_outlasts_the_next_start(folder, was_only_copy):
+    await look_for_leftovers(folder, ROWS, is_only_copy=was_only_copy, up=False)
+    await look_for_leftovers(folder, ROWS)
     assert len(copies_set_aside(folder)) == was_only_copy
+
+
+@pytest.mark.parametrize("is_whole_folder", [False, True])
+@pytest.mark.parametrize(
+    ("rows", "stays"), [(ROWS[:10], True), ([*ROWS, deletion_row(21, "0-20")], False)]
+)
+async def test_a_copy_stays_if_it_has_a_job_that_the_cluster_never_had(
+    tmp_path, rows, stays, is_whole_folder
+):
+    with closing(Archive(folder := tmp_path / "worker-0" / "archive")) as archive:
+        archive.store([RowRange(0, ROWS, 20)])
+    set_aside(folder.parent if is_whole_folder else folder)
+    await look_for_leftovers(folder, rows)
+    assert len(list(tmp_path.rglob("*.damaged-1"))) == stays
 
 
 async def test_a_sound_archive_is_put_back_if_there_is_no_room_to_copy_it(folder):

@@ -8,8 +8,9 @@ from typing import Any
 import apsw
 
 from keelhaul.jobs.coverage import Coverage, RowRange
+from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog, database
-from keelhaul.storage.archive.catalog import row_id
+from keelhaul.storage.archive.catalog import LAST_INDEX, row_id
 from keelhaul.storage.archive.reading import NO_STAND_INS, ROWS_FOLDER, RowReader
 from keelhaul.storage.archive.row_files import decode_addresses
 from keelhaul.storage.errors import Damaged, DamagedRow, is_damage
@@ -29,6 +30,17 @@ class Remains:
     def archived(self) -> dict[int, Coverage]:
         state = catalog.decode_state(self._query(catalog.READ_STATE)[0][0])
         return state.coverage(self._query(catalog.READ_SHARDS))
+
+    def last_jobs(self) -> dict[int, Row]:
+        """By shard, as far as the catalog describes them."""
+        jobs = {}
+        for shard, _, expired in self._query(catalog.READ_SHARDS):
+            for (last,) in self._query(
+                catalog.LAST_JOB, row_id(shard, expired), row_id(shard, LAST_INDEX)
+            ):
+                if row := self._rows.stand_in(shard, last & LAST_INDEX):
+                    jobs[shard] = row
+        return jobs
 
     def page(self, shard: int, after: int, through: int) -> RowRange:
         """The first rows in (after, through], short of any damage. Raises if that comes first."""
