@@ -83,8 +83,7 @@ class Backlog:
     def note_commit(self, drafts: int) -> None:
         self.drafts_per_step += DRAFTS_RATE * ((drafts or 1) - self.drafts_per_step)
 
-    def note_output(self, now: float, run: Run) -> None:
-        self.tenants.note_request(run.step.job.tenant, now - run.started_at)
+    def note_output(self, run: Run) -> None:
         run.choice.model.speed.experience += CROWDED_EXPERIENCE if self.is_crowded else 1.0
 
     @property

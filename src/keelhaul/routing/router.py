@@ -173,7 +173,7 @@ class PolicyRouter:
         blame.note_answer(self.state, now, run)
         self._watch.clock.tick(now)
         draft = self.state.predictor.read(now, run, completion, self._watch.clock.woke_at)
-        self.state.backlog.note_output(run.answered_at(now), run)
+        self.state.backlog.note_output(run)
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)
             return

@@ -1,9 +1,11 @@
+import random
 from collections import Counter
 
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.request import StepRequest
+from keelhaul.routing.interface import Failure, Fault
 
 LOOSE = {"deadline_s": 3600, "timeout_s": 7200}
 
@@ -112,3 +114,32 @@ def test_being_one_of_many_small_tenants_does_not_exempt_a_long_job_from_sheddin
     assert sum(task is not None for task in long[-60:]) < 6
     queue = pool.router.state.shared_queue
     assert len(queue._by_tenant) < 1000, "of the 6,150 tenants, those that left are forgotten"
+
+
+@pytest.mark.parametrize("repeated", ["failed", "doubted"])
+def test_a_tenant_whose_steps_are_made_again_gets_no_more_slot_time(repeated):
+    pool, rng = ScriptedPool(models(8, 2, ("only",))), random.Random(1)
+    pool.router.weigh({"acme": 1.0, "birch": 1.0})
+    pool.checking, open_tasks = {}, {"acme": [], "birch": []}
+    step = StepRequest(response_format={"type": "json_object"} if repeated == "failed" else None)
+    if repeated == "doubted":
+        pool.score = lambda attempt: rng.gauss(
+            0.2 if attempt.task.request.tenant == "acme" and rng.random() < 0.5 else 0.8, 0.05
+        )
+    for _ in range(1500):
+        for tenant, tasks in open_tasks.items():
+            tasks[:] = [task for task in tasks if task and task not in pool.ended_at]
+            if len(tasks) < 40:
+                tasks.append(pool.submit(step=step, tenant=tenant, deadline_s=600))
+        pool.run(0.1)
+        for attempt in list(pool.checking):
+            completion = pool.checking.pop(attempt)
+            if attempt.task.request.tenant == "acme":
+                pool.router.failed(pool.now, attempt, Failure(Fault.UNUSABLE, "not JSON"))
+            else:
+                pool.router.finished(pool.now, attempt, completion)
+            pool.perform()
+    late = pool.sent[len(pool.sent) // 2 :]
+    assert len({each.task for each in late}) < 0.9 * len(late)
+    share = sum(each.task.request.tenant == "birch" for each in late) / len(late)
+    assert share == pytest.approx(0.5, abs=0.05)

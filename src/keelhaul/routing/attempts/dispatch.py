@@ -76,6 +76,13 @@ class Dispatcher:
         else:
             self.route(now, step)
 
+    def retry(self, now: float, step: Step) -> None:
+        """A failed attempt has used the step's turn, so it waits for another like any step."""
+        if step.drafts or step.runs or step.is_given_up or not self._state.shared_queue.places:
+            self.route(now, step)
+        else:
+            self.start(now, step)
+
     def route(self, now: float, step: Step) -> None:
         """Find the step a place, from wherever it is waiting."""
         self.withdraw(step)
@@ -260,8 +267,9 @@ class Dispatcher:
         for _ in range(REROUTED_PER_TICK):
             if not postponed or postponed[0][0] > now:
                 break
-            if (due := heapq.heappop(postponed)[2].step) is not None:
-                self.route(now, due)
+            if (ticket := heapq.heappop(postponed)[2]).step is not None:
+                is_retry = ticket.choice is None and ticket.step.setbacks
+                (self.retry if is_retry else self.route)(now, ticket.step)
         for step in self._state.slow_checks.due(REROUTED_PER_TICK):
             self._reroute(now, step)
         for model in self._state.models:

@@ -12,6 +12,8 @@ from keelhaul.routing.state import RouterState
 
 # The time that a server is given to notice a closed connection, before its slot is used again.
 CLOSING_S = 0.05
+# The reasons for a request that passes the queue, beside its step's first or after its output.
+_OUT_OF_TURN = ("stalled", "low_score", "disagreement")
 
 
 def send(state: RouterState, now: float, step: Step, choice: Choice, server: Server) -> None:
@@ -64,19 +66,22 @@ def release(state: RouterState, now: float, run: Run) -> None:
     if run.is_slow_to_check:
         state.slow_checks.end(run.step)
     else:
-        _free_slot(now, run)
+        _free_slot(state, now, run)
 
 
 def await_check(state: RouterState, now: float, run: Run) -> None:
     """The server is done with the request, and must not stand idle for one tenant's schema."""
     run.is_slow_to_check = True
     state.slow_checks.begin(run.step)
-    _free_slot(now, run)
+    _free_slot(state, now, run)
     state.actions.append(FreeSlot(run))
 
 
-def _free_slot(now: float, run: Run) -> None:
+def _free_slot(state: RouterState, now: float, run: Run) -> None:
     server, model, rest = run.host, run.choice.model, run.reserved_tokens
+    if not run.is_side:
+        seconds, had_turn = now - run.started_at, run.reason not in _OUT_OF_TURN
+        state.backlog.tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
     del server.runs[run]
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:

@@ -64,7 +64,7 @@ class Retries:
         if fault is Fault.CONTEXT:
             fitting.note_overflow(run, failure, self._state.models)
             if self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
-                self._dispatcher.route(now, step)
+                self._dispatcher.retry(now, step)
             return
         gave_up = f"Gave up after {step.spent + 1} failed attempts. {said}"
         if fault is Fault.REJECTED and fitting.guess_at_limit(run):
@@ -75,7 +75,7 @@ class Retries:
                 # An answer that was cut has shown that only its size is in the way.
                 problem = step.problem
             if self._spend(now, step, *problem):
-                self._dispatcher.route(now, step)
+                self._dispatcher.retry(now, step)
             return
         was_failing = run.host.breaker.tripped
         blame.note_failure(self._state, now, run, failure)
@@ -144,7 +144,7 @@ class Retries:
         if until > now:
             self._dispatcher.postpone(step, until)
         else:
-            self._dispatcher.route(now, step)
+            self._dispatcher.retry(now, step)
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""

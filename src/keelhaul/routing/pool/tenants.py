@@ -21,6 +21,8 @@ LEAST_WORTH = 0.1
 # A refused job counts toward the concentration for about as long as it would have run.
 REFUSED_S = 30.0
 REQUEST_RATE = 0.05
+# A step makes fewer than ten outputs.
+LEAST_TURNS = 0.1
 
 
 class Tenants(Account):
@@ -32,9 +34,10 @@ class Tenants(Account):
         self.by_share = 1.0
         self.least_worth = 1.0
         self._slots = 1
-        # The mean time that a request holds its slot: everyone's, and by tenant.
+        # The slot time that a turn leads to, as a mean over tenants.
         self._usual_s = 1.0
-        self._request_s: dict[str, float] = {}
+        # By tenant: the mean time that a request holds its slot, and the turns that it takes.
+        self._requests: dict[str, tuple[float, float]] = {}
         # The slots that a tenant of weight 1 is sure of.
         self._level = math.inf
         self._worth: dict[str, float] = {}
@@ -54,16 +57,18 @@ class Tenants(Account):
         if tenant in self.jobs:
             self._refused[tenant] = self._refused.get(tenant, 0.0) + 1
 
-    def note_request(self, tenant: str, seconds: float) -> None:
-        mean_s = self._request_s.get(tenant, self._usual_s)
-        self._request_s[tenant] = mean_s + REQUEST_RATE * (seconds - mean_s)
+    def note_request(self, tenant: str, seconds: float, *, had_turn: bool) -> None:
+        """A request that passed the queue is paid for by its tenant's turns."""
+        mean_s, turns = self._requests.get(tenant, (self._usual_s, 1.0))
+        mean_s += REQUEST_RATE * (seconds - mean_s)
+        self._requests[tenant] = mean_s, max(turns + REQUEST_RATE * (had_turn - turns), LEAST_TURNS)
 
     def update(self, elapsed_s: float, slots: int) -> None:
         """Work the shares out afresh."""
         self._slots = max(slots, 1)
-        self._request_s = {t: mean_s for t, mean_s in self._request_s.items() if t in self.jobs}
-        if self._request_s:
-            self._usual_s = sum(self._request_s.values()) / len(self._request_s)
+        self._requests = {t: means for t, means in self._requests.items() if t in self.jobs}
+        if self._requests:
+            self._usual_s = sum(map(self._turn_s, self._requests)) / len(self._requests)
         kept = math.exp(-elapsed_s / REFUSED_S)
         self._refused = {t: kept * jobs for t, jobs in self._refused.items() if t in self.jobs}
         wanted = self.jobs - self.parked
@@ -104,7 +109,11 @@ class Tenants(Account):
 
     def charge(self, tenant: str) -> float:
         """What a turn costs. It is measured, since a bias in predictions would skew the shares."""
-        return self._request_s.get(tenant, self._usual_s) / self.weight(tenant)
+        return self._turn_s(tenant) / self.weight(tenant)
+
+    def _turn_s(self, tenant: str) -> float:
+        mean_s, turns = self._requests.get(tenant, (self._usual_s, 1.0))
+        return mean_s / turns
 
     def _fill(self, wanted: Counter[str], slots: float) -> float:
         """Water-filling: each tenant gets its weight times the result, or else all it wants."""
