@@ -12,7 +12,8 @@ time, since it had the lowest id.
 passed over for the lead (C27).
 
 **Test.** `test_a_slow_follower_does_not_keep_the_cluster_without_a_leader` and
-`test_a_leader_outlasts_the_loss_of_its_only_quick_follower` in `tests/consensus/test_lagging_leaders.py`, which failed without the fix. The
+`test_a_leader_outlasts_the_loss_of_its_only_quick_follower` in `tests/consensus/test_lagging_leaders.py`. Without the fix both
+failed, though the first only for a crash. The
 finder's runs on real nodes now get 20 of 20 accepted.
 
 **Cost.** None measured. A leader that is cut off has no quorum to measure, and steps down as soon as before.

@@ -103,6 +103,7 @@ def test_a_try_on_a_slow_link_removes_no_node(tmp_path):
         assert 504 in {each.result()[0] for each in tries}
         assert not within(lag_s + 5, lambda: not m.alive("n5"))
         assert voters(m, leader) == five
+        change_to(m, five, follower, leader, title="five")
 
 
 @pytest.mark.parametrize("cluster", [Cluster(workers=1), Cluster(workers=3, partitions=2)])

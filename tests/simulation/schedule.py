@@ -17,6 +17,7 @@ WORKLOADS = {
     "records": RecordWorkload,
     "changes": RecordWorkload,
     "restores": RecordWorkload,
+    "links": RecordWorkload,
     "jobs": JobWorkload,
     "late": LateWorkload,
     "agents": AgentWorkload,
@@ -35,7 +36,11 @@ _ENDINGS = {
 }
 
 
-_OWN_ENDINGS = {"restores": most_disks_are_restored, "late": endings.late_requests_arrive}
+_OWN_ENDINGS = {
+    "restores": most_disks_are_restored,
+    "late": endings.late_requests_arrive,
+    "links": endings.a_leader_has_poor_links,
+}
 
 
 def run_schedule(size, seed, workload="records", trace=None):

@@ -26,6 +26,7 @@ from simulation.schedule import run_schedule
         ("restores", 1, 15),
         ("restores", 3, 40),
         ("restores", 5, 10),
+        ("links", 5, 8),
         ("late", 3, 5),
         ("jobs", 1, 11),
         ("jobs", 3, 44),
@@ -71,6 +72,7 @@ def test_a_seed_replays_exactly_in_another_process(workload):
         ("a late request ignores a deletion", "a late request brings no erased job back"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),
+        ("a half-connected node stays", "a half-connected node holds no shard"),
     ],
 )
 def test_a_planted_bug_is_caught(bug, rule):
