@@ -2,6 +2,7 @@ import asyncio
 import gc
 import mmap
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
@@ -72,3 +73,18 @@ async def test_an_earlier_peak_does_not_put_off_the_next_full_scan(collecting, m
         async with asyncio.timeout(20):
             while gone() is not None:
                 await asyncio.sleep(0.01)
+
+
+async def test_no_full_scan_follows_growth_that_text_explains_or_that_is_free_again(monkeypatch):
+    memory = {"text": 0, "freed": 0, "garbage": 0}
+    monkeypatch.setattr(garbage, "_resident_kib", lambda _: sum(memory.values()) >> 10)
+    monkeypatch.setattr(garbage, "_return_free_memory", lambda: memory.update(freed=0))
+    monkeypatch.setattr(garbage, "_sample", lambda: asyncio.sleep(0))
+    monkeypatch.setattr(garbage, "gc", collector := Mock())
+    task = asyncio.create_task(garbage.collect_garbage(bytes_in_hand=lambda: memory["text"]))
+    for kind, scans in ("freed", 0), ("text", 0), ("garbage", 1):
+        await asyncio.sleep(0.01)
+        memory[kind] = 4 << 30 if kind == "garbage" else 1 << 30
+        await asyncio.sleep(0.01)
+        assert collector.collect.call_count == scans
+    task.cancel()

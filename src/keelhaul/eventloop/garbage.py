@@ -4,7 +4,7 @@ Left alone, the collector scans every job in flight every few seconds, which sto
 tenth of a second or much more. Nearly everything here is freed by reference counts, and even
 scanning each new object once takes a twentieth of a worker's time. So only the objects made in a
 short sample period are scanned, and the others are frozen unscanned unless the sample held garbage.
-All are scanned only when memory has grown by more than the jobs and waiters explain.
+All are scanned only when memory has grown by more than the jobs, waiters and text explain.
 """
 
 import asyncio
@@ -27,24 +27,34 @@ _GROWTH_KIB = 256 << 10
 # A waiter takes about 16 KiB, and a job less. A scan of 8,000 waiters takes long enough to lose an
 # election, so growth that they explain is scanned once they have gone, when that is quick.
 _ITEM_KIB = 24
+# Text is copied on its way, as into a checkpoint or a request.
+_COPIES = 2
 
 
-async def collect_garbage(items_in_hand: Callable[[], int] = lambda: 0) -> None:
-    """Runs until cancelled. The items are a process's waiters and jobs."""
+async def collect_garbage(
+    items_in_hand: Callable[[], int] = lambda: 0, bytes_in_hand: Callable[[], int] = lambda: 0
+) -> None:
+    """Runs until cancelled. The items are a process's waiters and jobs, the bytes their text."""
+
+    def allowed_kib() -> int:
+        return _GROWTH_KIB + _ITEM_KIB * items_in_hand() + (_COPIES * bytes_in_hand() >> 10)
+
     gc.disable()
     gc.freeze()
     # It is opened once, since a busy process may have no descriptor to spare.
     with open("/proc/self/statm", "rb", buffering=0) as statm:
+        least_kib = _resident_kib(statm.fileno())
         while True:
-            least_kib = _resident_kib(statm.fileno())
-            while (kib := _resident_kib(statm.fileno())) < (
-                least_kib + _GROWTH_KIB + _ITEM_KIB * items_in_hand()
-            ):
-                least_kib = min(least_kib, kib)
-                await _sample()
-            gc.unfreeze()
-            gc.collect()
-            _return_free_memory()
+            if (kib := _resident_kib(statm.fileno())) >= least_kib + allowed_kib():
+                # After a burst of large requests, the growth is memory that is already free.
+                _return_free_memory()
+                if (kib := _resident_kib(statm.fileno())) >= least_kib + allowed_kib():
+                    gc.unfreeze()
+                    gc.collect()
+                    _return_free_memory()
+                    least_kib = kib = _resident_kib(statm.fileno())
+            least_kib = min(least_kib, kib)
+            await _sample()
 
 
 async def _sample() -> None:

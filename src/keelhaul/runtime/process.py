@@ -8,6 +8,7 @@ import signal
 import sys
 import threading
 from abc import ABC, abstractmethod
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -144,7 +145,9 @@ class Process(ABC):
         try:
             async with asyncio.TaskGroup() as tasks:
                 loops = self._start_working(tasks), self._reload_on_signal(), self._discover()
-                collecting = collect_garbage(lambda: self._items_in_hand(api))
+                collecting = collect_garbage(
+                    partial(self._items_in_hand, api), partial(self._bytes_in_hand, api)
+                )
                 running = [tasks.create_task(each) for each in (*loops, collecting)]
                 await self._stop.wait()
                 await self._stop_working(api)
@@ -156,6 +159,14 @@ class Process(ABC):
     def _items_in_hand(self, api: ApiServer) -> int:
         executors = self.service.worker.executors.values() if self.service.worker else ()
         return len(api.shared.waiting) + sum(len(executor.core.runs) for executor in executors)
+
+    def _bytes_in_hand(self, api: ApiServer) -> int:
+        capacity, worker = api.shared.capacity, self.service.worker
+        size = capacity.upload_bytes.used + capacity.reply_bytes.used
+        for partition in worker.partitions.values() if worker else ():
+            size += partition.leader.account.total_text_bytes
+            size += sum(s.ledger.live_bytes + s.log.size for s in partition.replica.shards)
+        return size
 
     async def _start_working(self, tasks: asyncio.TaskGroup) -> None:
         service, workers, layout = self.service, self._workers, await self.join()
