@@ -93,7 +93,10 @@ MUST_HOLD = [
     large("5 nodes, 2 terms", f"N=5 TERMS=2 CRASHES=1 {LEAN}"),
     Case("planned stop", f"{STOP} CRASHES=2 VICTIMS=4"),
     large("planned stop, any node", f"{STOP} CRASHES=2"),
-    vast("planned stop, 3 crashes", f"{STOP} CRASHES=3 VICTIMS=6"),
+    # Likewise, these three cover any three crashes.
+    vast("planned stop, 3 of followers", f"{STOP} CRASHES=3 VICTIMS={bits('12')}"),
+    vast("planned stop, 3 with the leader", f"{STOP} CRASHES=3 VICTIMS={bits('01')}"),
+    vast("planned stop, 3 of all nodes", f"{STOP} CRASHES=3 ONCE_EACH=1"),
     large(
         "planned stop in a change",
         change("012", "023", "STOPS=1 OLD_DISKS=0", crashes=2, victims="2", entries=3),

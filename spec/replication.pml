@@ -62,6 +62,9 @@
 #ifndef VICTIMS
 #define VICTIMS EVERYONE    /* who may crash; fewer make a counterexample quicker to find */
 #endif
+#ifndef ONCE_EACH
+#define ONCE_EACH 0         /* 1 lets no node crash twice */
+#endif
 
 /* The membership in force in a log is that of its last entry, committed or not. */
 #define BEFORE 0
@@ -133,6 +136,7 @@ byte base[TERMS + 1];           /* the winner's position when it won */
 byte newest[TERMS + 1];         /* the last position written in each term; 0 if nobody won it */
 byte committed;                 /* the highest position that any leader has committed */
 byte crashes;
+byte spent;                     /* the nodes that may crash no more */
 byte stage_of[TERMS * ENTRIES + 1];     /* the membership in force at each position */
 byte used[N];                   /* each node's incarnations so far, which random bits keep apart */
 
@@ -334,6 +338,7 @@ inline echo_read(n) {
 
 inline restart(n) {
     crashes++;
+    spent = spent | ONCE_EACH << n;
 #ifndef NO_SECOND_ROUND
     for (i : 0 .. N - 1) {
         if :: node[i].role == POLLING -> node[i].confirmed[n] = false :: else fi
@@ -598,7 +603,8 @@ end:
 
     /* Voters that never stand are alike, so it is enough to crash the first few of them. */
     :: atomic {
-        crashes < CRASHES && has(VICTIMS, me) && (CHANGES || STOPS || me <= TERMS + crashes) ->
+        crashes < CRASHES && has(VICTIMS, me) && !has(spent, me) &&
+        (CHANGES || STOPS || me <= TERMS + crashes) ->
         if
         :: d_step { restart(me) }
         :: d_step { may_empty(me) -> roll_back(me, EMPTY, 0, 0); restart(me) }

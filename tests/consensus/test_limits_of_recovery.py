@@ -7,6 +7,7 @@ from copy import copy, deepcopy
 
 import pytest
 from simulation.checks import Violation
+from simulation.planted import Bug, planted
 from simulation.script import Script
 
 loses_a_commit = pytest.mark.xfail(strict=True, raises=Violation, reason="no node in reach knows")
@@ -60,6 +61,33 @@ def test_three_intact_disks_and_an_empty_one_of_five_go_on_after_a_power_loss():
         cluster.cut_power(node)
     cluster.empty_disk(cluster.nodes[3])
     go_on(cluster, 0, 1, 2, 3)
+
+
+def old_beside_empty(size):
+    """After a power loss, an entry that nodes 0, 1 and 2 held is left only on 0, which is off."""
+    cluster = Script(size, shards=1)
+    cluster.cut(range(3, size), range(size))
+    cluster.wait(0.1)
+    backup = copy(cluster.nodes[1].disk)
+    cluster.commit(0)
+    for node in cluster.nodes:
+        cluster.cut_power(node)
+    cluster.restore_disk(cluster.nodes[1], backup)
+    cluster.empty_disk(cluster.nodes[2])
+    join(cluster, *range(size))
+    return cluster
+
+
+@pytest.mark.parametrize("size", [4, 5])
+def test_that_wait_is_all_that_saves_an_entry_if_one_of_the_disks_is_old(size):
+    unwary = Bug("consensus.recovery", "[] if self._is_intact else", "[] if True else")
+    with planted(unwary), pytest.raises(Violation):
+        go_on(old_beside_empty(size), *range(1, size))
+
+    cluster = old_beside_empty(size)
+    with pytest.raises(TimeoutError):
+        go_on(cluster, *range(1, size))
+    go_on(cluster, 0)
 
 
 @loses_a_commit

@@ -43,6 +43,19 @@ def test_the_fail_over_and_a_request_take_under_10_s(shards, is_steady, slow_fir
     assert cluster.within(left_s - 0.1, lambda: all(done() for done in proposals))
 
 
+@pytest.mark.xfail(strict=True, reason="they take up to four writes in a row")
+def test_the_fail_over_and_a_request_take_under_10_s_if_every_write_takes_three():
+    cluster = Script(3, shards=1)
+    for node in cluster.nodes:
+        node.process.disk_delay_s = lambda: 3.0
+    cluster.propose(0)
+    cluster.wait(1)
+    cluster.kill(cluster.nodes[0])
+    until = cluster.timeline.now + 10
+    assert cluster.within(10, cluster.is_led)
+    assert cluster.within(until - cluster.timeline.now, cluster.propose(0))
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("shards", [1, 12])
 @pytest.mark.parametrize("slow_first_s", [0, 10])
