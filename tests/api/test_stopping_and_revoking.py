@@ -106,3 +106,16 @@ async def test_a_request_that_is_arriving_as_the_node_stops_is_answered(api, sen
     writer.close()
     await stopping
     assert (reply[9:12], len(api.service.jobs)) == (status, status == b"202")
+
+
+async def test_a_stop_waits_for_a_slow_upload(api):
+    body = json.dumps(JOB).encode()
+    reader, writer = await api.connect(
+        b"POST /v1/jobs HTTP/1.0\r\nContent-Length: %d\r\n\r\n" % len(body)
+    )
+    draining = asyncio.create_task(api.server.drain(20))
+    assert not (await asyncio.wait([draining], timeout=1.3))[0]
+    writer.write(body)
+    assert b" 202 " in await reader.readline()
+    writer.close()
+    await draining

@@ -72,7 +72,9 @@ class ApiServer:
         now = asyncio.get_running_loop().time
         deadline = now() + timeout_s
         await asyncio.sleep(_NOTICE_S)
-        while self.shared.waiting and now() < deadline:
+        # Later uploads are not waited for, or steady traffic would hold every stop to the end.
+        uploads = set(self.shared.uploading)
+        while (self.shared.waiting or uploads & self.shared.uploading) and now() < deadline:
             await asyncio.sleep(_DRAIN_POLL_S)
 
     async def stop(self) -> None:
