@@ -157,3 +157,9 @@ async def test_a_prompt_cannot_name_a_step_that_would_not_be_put_in(api, name):
 
     assert_problem(await submit("Check {{NAME}}."), 422, "invalid_request", "steps[1].prompt", name)
     assert (await submit("{{{{NAME}} and {{x-y}} are text.")).status == 202
+
+
+async def test_a_step_cannot_answer_a_call_that_none_can_have_made(api):
+    steps = [{"output": "Hello."}, {"output": "4", "tool_call_id": "call_1"}, {}]
+    reply = await api.ask("POST", "/v1/jobs", json={"input": "Why?", "steps": steps})
+    assert_problem(reply, 422, "invalid_request", "steps[1].tool_call_id")

@@ -4,6 +4,7 @@ import codecs
 import difflib
 import re
 from collections.abc import Mapping
+from itertools import takewhile
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
 
@@ -53,6 +54,11 @@ def check_steps(request: JobBody) -> None:
         request.steps, request.input_text
     ):
         raise step_refusal(*found)
+    # Only a step that goes to a server can make a tool call.
+    for index, step in enumerate(takewhile(lambda step: step.output is not None, request.steps)):
+        if step.tool_call_id is not None and step.skip_if is None:
+            cause = "names no call, since no earlier step can make one"
+            raise step_refusal(index, Objection("tool_call_id", cause))
 
 
 def step_refusal(index: int, objection: Objection) -> Problem:
