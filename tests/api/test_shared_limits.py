@@ -19,7 +19,7 @@ from support.scripted_api import JOB, assert_problem, scripted_api, until
 from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
-from keelhaul.api import limits, results, submitting
+from keelhaul.api import feed_waits, limits, submitting
 from keelhaul.config.schema import Key, Tls, split_address
 from keelhaul.eventloop.room import Room
 from keelhaul.jobs.problem import outcome_unknown
@@ -208,7 +208,7 @@ async def test_a_crowd_of_idle_feed_readers_polls_less_often(api, monkeypatch):
         polls.append(arguments)
         return [], "cursor", True
 
-    monkeypatch.setattr(results, "_POLLS_PER_S", 10)
+    monkeypatch.setattr(feed_waits, "_POLLS_PER_S", 10)
     monkeypatch.setattr(api.service, "ended", nothing_new)
     await asyncio.gather(*(api.ask("GET", "/v1/ended?wait=2") for _ in range(50)))
     # Each polls when it comes and when its time is up.
@@ -249,3 +249,28 @@ async def test_a_crowd_that_erases_one_tag_does_not_multiply_the_work(api, monke
     replies = await asyncio.gather(*(api.ask("DELETE", "/v1/tags/t") for _ in range(20)))
     assert all(reply.data["done"] for reply in replies) and not api.service.jobs
     assert sum(reply.data["jobs"] for reply in replies) == 300 and len(tries) < 3 * 300
+
+
+async def test_idle_feed_readers_share_their_looks_and_miss_no_job(api, monkeypatch):
+    polls, ended, has_ended = [], api.service.ended, asyncio.Event()
+
+    async def feed(tenant, cursor, limit):
+        polls.append(cursor)
+        if has_ended.is_set() and cursor != "ahead":
+            return await ended(tenant, cursor, limit)
+        return [], cursor, True
+
+    def read(cursor):
+        return asyncio.create_task(api.ask("GET", f"/v1/ended?wait=60&cursor={cursor}"))
+
+    monkeypatch.setattr(api.service, "ended", feed)
+    crowd = [read("behind") for _ in range(40)]
+    await asyncio.sleep(2)
+    idle_polls = len(polls)
+    has_ended.set()
+    # These have had the job from another node, so their empty pages say nothing of it.
+    ahead = [read("ahead") for _ in range(40)]
+    pages = await asyncio.wait_for(asyncio.gather(*crowd), 5)
+    for reading in ahead:
+        reading.cancel()
+    assert all(page.data["jobs"] for page in pages) and idle_polls < 4 * 40
