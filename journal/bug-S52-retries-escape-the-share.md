@@ -6,6 +6,8 @@
 With a slow schema, such retries kept another tenant's job waiting for up to 41 s. On a virtual clock, second
 outputs after low scores did the same: 71% against 29%.
 
+The same tester found that a tenant which stops reading its long live chats held 14 of 16 slots. It now holds 7.9.
+
 **Cause.** Only a step's first attempt took a turn in the shared queue, and a turn cost the time of one successful
 request.
 

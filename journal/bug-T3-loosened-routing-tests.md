@@ -16,3 +16,8 @@ is not restored. The tests of naming a worse model already have to pass on each 
 `tests/routing/queueing/test_preferences.py`.
 
 **Cost.** None that was seen.
+
+**What remains.** `test_a_weak_score_is_read_as_weak_and_a_strong_one_as_strong` holds only on some seeds, and was left as it is.
+It shortens the learning to a tenth, and then reads a score of separation 0.7 as useless on 4 of 10 seeds. With the real
+setting and 700 s of jobs that happened on none of 8, but all 8 read it as 2.0, which is above the test's limit of 1.8. So a weak score
+is not thrown away, but without labels or agreement it is trusted too far. No form of the test is both as strict and true for every seed.
