@@ -6,16 +6,19 @@ A new format gets a new one: `PYTHONPATH=tests python tests/storage/test_disk_fo
 import shutil
 import tarfile
 import tempfile
-from contextlib import closing
+from contextlib import closing, suppress
+from itertools import count
 from pathlib import Path
 
 import pytest
 from support.archive_rows import all_rows
 
+from keelhaul.jobs.aggregates import report_row
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage import files
-from keelhaul.storage.archive import Archive, index_buffer
+from keelhaul.storage.archive import Archive, index_buffer, upgrade
+from keelhaul.storage.archive.row_files import read_rows
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.log import WriteAheadLog
 
@@ -78,6 +81,34 @@ def test_the_fixture_can_be_read_and_added_to(fixture, from_backup):
         assert [archive.find(row.key_hash) for row in KEPT] == KEPT
         listed = archive.summaries("é", True, (7, ""), 10, {}).jobs
         assert [(job.id, job.status) for job in listed] == [("job_6", "failed")]
+
+
+def test_an_upgrade_that_is_cut_short_again_and_again_ends_the_same(tmp_path, monkeypatch):
+    with tarfile.open(FIXTURE.with_name("cluster_format_1.tar.xz")) as packed:
+        packed.extractall(tmp_path, filter="data")
+    folder = tmp_path / "n1" / "worker-0" / "archive"
+
+    def counted(folder):
+        with closing(Archive(folder)) as archive:
+            sums = [archive.sums(shard, 0, "workflow", None) for shard in archive.archived()]
+            sums = [
+                {name: report_row(name, own) for name, own in each.by_name.items()} for each in sums
+            ]
+            return sums, archive.summaries(None, None, None, 100, {}, workflow="review").jobs
+
+    def read_three(*arguments):
+        if next(reads) == 3:
+            raise InterruptedError
+        return read_rows(*arguments)
+
+    expected, found, starts = counted(shutil.copytree(folder, tmp_path / "copy")), None, 0
+    monkeypatch.setattr(upgrade, "_ROWS_A_COMMIT", 2, raising=False)
+    monkeypatch.setattr(upgrade, "read_rows", read_three)
+    while found is None and (starts := starts + 1) < 30:
+        reads = count()
+        with suppress(InterruptedError):
+            found = counted(folder)
+    assert found == expected and expected[1] and starts > 3
 
 
 def test_a_start_rebuilds_as_many_slots_as_format_1_keeps_in_memory():

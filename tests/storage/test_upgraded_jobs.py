@@ -8,7 +8,8 @@ import pytest
 from support.disk_faults import WornDisk, flip_bit
 from support.machines import Machines, job
 from support.releases import release
-from support.stored_jobs import only_archived, patiently, place_of, statuses
+from support.stored_jobs import compact_logs, only_archived, patiently, place_of, statuses
+from support.waiting import within
 
 from keelhaul.config.schema import Cluster
 
@@ -145,3 +146,26 @@ def test_a_backup_from_before_an_upgrade_is_a_way_back_whichever_release_made_it
             machines.start("n1", vouch=True, command=release(version))
             machines.wait_ready("n1")
             assert statuses(machines, "n1", jobs) == {200}
+
+
+@pytest.mark.parametrize("are_archived", [False, True])
+def test_labels_that_0_4_0_gave_to_jobs_of_format_1_are_counted(tmp_path, are_archived):
+    with Machines(tmp_path) as machines:
+        machines.file(["n1"])
+        run_as(machines, ["n1"], "0.3.0")
+        jobs = only_archived(machines, ["n1"], 5)
+        compact_logs(machines, ["n1"])
+        run_as(machines, ["n1"], "0.4.0")
+        for each in jobs.values():
+            path = f"/v1/jobs/{each['id']}/feedback"
+            assert machines.call("n1", path, {"correct": True})[0] == 204
+        if are_archived:
+            place_of(machines, "n1", machines.completed("n1", 1, "new")["new-0"]["id"])
+        run_as(machines, ["n1"])
+
+        def labelled():
+            return patiently(machines, "n1", "/v1/report?by=tenant")[1]["rows"][0]["labelled"]
+
+        assert within(10, lambda: labelled() == 5)
+        only_archived(machines, ["n1"], 1, "last")
+        assert labelled() == 5
