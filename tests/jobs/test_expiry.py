@@ -1,10 +1,13 @@
 import random
+from types import SimpleNamespace
 
 import pytest
 
+from keelhaul.consensus.log import Log
 from keelhaul.jobs.expiry import expiry_period_s, next_expiry
 from keelhaul.jobs.ledger import Ledger
-from keelhaul.jobs.records import Expired
+from keelhaul.jobs.records import Entry, Expired
+from keelhaul.leader.timekeeping import Timekeeping
 
 
 @pytest.mark.parametrize("retention_s", [0.5, 100, 3600])
@@ -39,3 +42,19 @@ def test_a_record_that_is_not_yet_committed_does_not_expire():
 
 def test_a_log_from_before_holds_existed_goes_on_expiring():
     assert next_expiry(Expired(370.0), 500.0, 500.0, 100.0).through_s == pytest.approx(389.0)
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_a_lowered_retention_holds_jobs_back_only_if_commits_were_late(is_stalled):
+    ledger = Ledger()
+    ledger.last_ended_s = 1.0
+    shard = SimpleNamespace(clock=float, ledger=ledger, log=Log(), commit=0)
+
+    def propose(now, _, record):
+        ledger.apply(0, Entry(1, now, record))
+
+    timekeeping = Timekeeping(SimpleNamespace(shards=[shard], propose=propose))
+    for tick in range(1180):
+        if not (is_stalled and 950 < tick < 1150):
+            timekeeping.keep(tick / 10, 0, 86_400 if tick < 1170 else 5)
+    assert (ledger.expired_through_s > 110) != is_stalled

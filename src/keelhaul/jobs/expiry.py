@@ -12,6 +12,9 @@ import math
 
 from keelhaul.jobs.records import Expired
 
+# A commit that takes no longer than this is never late.
+PROMPT_S = 1.0
+
 
 def expiry_period_s(retention_s: float) -> float:
     return min(retention_s / 20, 30.0)
@@ -21,7 +24,7 @@ def next_expiry(last: Expired, clock_s: float, settled_s: float, retention_s: fl
     """The next `Expired` record. Every entry stamped before `settled_s` must be committed."""
     # Every job is kept this much longer, so that only commits which were unusually late need an
     # entry in `holds`.
-    slack_s = 2 * expiry_period_s(retention_s) + 1.0
+    slack_s = 2 * expiry_period_s(retention_s) + PROMPT_S
     holds = [hold for hold in last.holds if clock_s - hold[1] < retention_s]
     if (outage_s := clock_s - last.settled_s) > slack_s:
         holds.append((last.settled_s, clock_s))
