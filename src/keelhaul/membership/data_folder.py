@@ -78,6 +78,13 @@ def _require_same_user(data: Path) -> None:
                 )
 
 
+def signs_of_data(data: Path) -> set[str]:
+    """What would change if a member's folder were copied in beside a node that waits to join."""
+    identity = readable_identity(data)
+    names = {path.name for path in data.iterdir() if _WORKER.fullmatch(path.name)}
+    return names | {"identity"} if identity is not None and identity.layout else names
+
+
 def open_identity(data: Path, name: str, config: Config) -> Identity:
     """The folder's identity, checked against the file; a new one if the folder is empty."""
     saved, fault = None, ""

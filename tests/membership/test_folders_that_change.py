@@ -1,0 +1,82 @@
+"""A disk may be mounted, or a folder copied in, only after its node has started."""
+
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+from support.machines import machines_in
+from support.reconfiguring import statuses, why_unready
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+
+
+def contents(folder):
+    return {p.relative_to(folder): p.read_bytes() for p in folder.rglob("*") if p.is_file()}
+
+
+def mount(disk, folder):
+    folder.rename(folder.with_suffix(".hidden"))
+    disk.rename(folder)
+
+
+def copy_in(disk, folder):
+    shutil.copytree(disk, folder, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("arrive", [mount, copy_in])
+def test_a_disk_that_arrives_while_its_node_waits_is_not_taken_for_empty(tmp_path, arrive):
+    with machines_in(tmp_path, 2) as m:
+        jobs, folder = m.completed("n1", 3), m.folder("n1")
+        m.kill("n1", "n2")
+        cluster = Cluster(workers=1, id=re.search(r'"cluster":"(\w+)"', m.log("n1"))[1])
+        m.file(m.founders, cluster=cluster)
+        saved = contents(disk := folder.rename(tmp_path / "disk"))
+        m.start("n1")
+        assert within(30, lambda: "cluster.id" in why_unready(m, "n1"))
+        arrive(disk, folder)
+        m.start("n2")
+        assert within(30, lambda: not m.alive("n1") or m.is_ready("n1"))
+        assert contents(folder) == saved
+        assert "changed since this node started" in m.log("n1")
+        m.start("n1")
+        m.wait_ready("n1", "n2")
+        assert statuses(m, "n1", jobs) == {200}
+
+
+def test_a_node_stops_at_once_when_a_disk_is_mounted_under_it(tmp_path):
+    with machines_in(tmp_path, 1, cluster=Cluster(workers=2)) as m:
+        m.completed("n1", 3)
+        m.kill("n1")
+        saved = contents(disk := m.folder("n1").rename(tmp_path / "disk"))
+        m.start("n1")
+        m.wait_ready("n1")
+        m.completed("n1", 3)
+        mount(disk, m.folder("n1"))
+        assert within(10, lambda: not m.alive("n1"))
+        assert contents(m.folder("n1")) == saved
+
+
+@pytest.mark.parametrize(
+    "act", ["write_text('new')", "unlink()", "rename(data / 'moved')", "touch()"]
+)
+def test_nothing_is_done_to_another_folder_before_the_next_look(tmp_path, act):
+    for name in "data", "disk":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "lock").touch()
+    (tmp_path / "disk" / "file").write_text("old")
+    script = f"""
+import os, pathlib
+from keelhaul.runtime import folder_guard
+folder_guard._LOOK_S = 60
+folder_guard.guard_folder(data := pathlib.Path("data"))
+os.system("mv data hidden && mv disk data")
+(data / "file").{act}
+"""
+    assert subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=False).returncode == 1
+    assert {path.name: path.read_text() for path in (tmp_path / "data").iterdir()} == {
+        "lock": "",
+        "file": "old",
+    }
