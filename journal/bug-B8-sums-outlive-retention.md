@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Other leads.** `{{a-b}}` is sent as it is though a step has that name. That stays, since only identifiers are special
-and such a name serves `skip_if`. The 500 in `test_released_format` was not looked into.
+**Other leads.** `{{a-b}}` became W78. The 500 in `test_released_format` did not show in three more runs.
