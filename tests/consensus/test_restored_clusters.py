@@ -398,3 +398,33 @@ def test_a_machine_does_not_pass_for_the_node_that_got_its_id_after_a_restore(tm
         m.start("heir", name="heir", file=m.root / "new.toml")
         m.wait_ready("heir", timeout_s=20)
         assert statuses(m, "heir", jobs) == {200}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    ("rehearsed", "restarts"),
+    [(["n1", "n2"], False), (["n1", "n2"], True), (["n1", "n2", "n4"], False)],
+    ids=["shrinks", "beside a restart", "replaces a node"],
+)
+def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, restarts):
+    """The copies call n3 at the address that they have saved, and it has committed nothing new."""
+    with machines_in(tmp_path, 3) as m:
+        back_up(m, "n1", "n2")
+        copies = {name: f"copy-{name}" for name in rehearsed}
+        for name in "n1", "n2":
+            restore(m, copies[name], name)
+            m.start(copies[name], name=name, file=m.file(copies, "rehearsal"), vouch=True)
+        m.wait_ready("copy-n1", "copy-n2")
+        change_to(m, copies, "copy-n1", title="rehearsal")
+        if restarts:
+            # So that it hears the copies before its own peers.
+            m.kill("n3")
+            m.pause("n1", "n2")
+            m.start("n3")
+            assert within(20, lambda: "recovering" in why_unready(m, "n3"))
+            m.resume("n1", "n2")
+        assert not within(2, lambda: not m.alive("n3"))
+        m.kill(*copies.values())
+        jobs = m.completed("n1", 3)
+        m.wait_ready(*ALL, timeout_s=15)
+        assert statuses(m, "n3", jobs) == {200}
