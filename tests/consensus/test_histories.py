@@ -72,3 +72,9 @@ def test_a_skip_keeps_the_jobs_that_the_archive_has_not_seen_end():
 def test_entries_past_the_archive_count_unless_a_later_term_replaced_them(term, has_ended):
     ledger = skipped([accepted(b"key"), None, Failed(b"key", "cancelled", "")], (term, 2), {})
     assert (b"key" in ledger.newest_row, b"key" in ledger.live) == (has_ended, not has_ended)
+
+
+def test_a_job_does_not_come_back_from_a_tail_that_a_later_leader_replaced():
+    """That leader was sent the job again, and ended it at an index below the tail's."""
+    ledger = skipped([None, None, accepted(b"other"), accepted(b"key")], (6, 9), {b"key": 3})
+    assert ledger.live.keys() == {b"other"}

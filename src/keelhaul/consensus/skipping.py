@@ -75,7 +75,9 @@ def _reconciled(shard: Shard, rows: Position, newest: Mapping[bytes, int]) -> Le
                 accepted_at[entry.record.key_hash] = index
     image = ledger.image(rows_after)
     for key_hash, index in newest.items():
-        if index > accepted_at.get(key_hash, shard.commit):
+        # If the tail did not make that row, it was replaced from there on, with its acceptance.
+        is_replaced = index > shard.commit and not _makes_row(shard, index, key_hash)
+        if is_replaced or index > accepted_at.get(key_hash, shard.commit):
             image.live.pop(key_hash, None)
     # Entries past rows of a later term were never committed.
     if term > shard.log.last.term:
@@ -85,6 +87,12 @@ def _reconciled(shard: Shard, rows: Position, newest: Mapping[bytes, int]) -> Le
         if index > through:
             ledger.apply(index, entry)
     return ledger.image(rows_after)
+
+
+def _makes_row(shard: Shard, index: int, key_hash: bytes) -> bool:
+    if index > shard.log.last_index or _leaves_no_row(entry := shard.log.at(index)):
+        return False
+    return getattr(entry.record, "key_hash", None) == key_hash
 
 
 def _leaves_no_row(entry: Entry) -> bool:
