@@ -18,4 +18,5 @@ turns pay for its second outputs and for the replacements of silent requests.
 `tests/routing/queueing/test_tenants.py`, whose two cases failed before. The finder's tests now give 260 against
 258 slot seconds, and waits of 1.4 and 0.6 s (one run each).
 
-**Cost.** In a full pool a retry can wait behind other tenants' turns. See S42 for the routing benchmark.
+**Cost.** In a full pool a retry can wait behind other tenants' turns. The routing benchmark's `burst` and `overload` missed 21.1 and
+33.0% before S41, S42 and this fix, and 21.3 and 33.0% after (the mean of quillmark and atrium, one seed).

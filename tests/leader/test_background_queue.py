@@ -211,3 +211,21 @@ def test_a_batch_of_large_background_jobs_does_not_cut_off_a_runner_on_a_narrow_
             partition.deliver_orders(runner, 1)
             orders = partition.late[connection]
     assert len(partition.sent) == 160
+
+
+def test_one_tenants_jobs_that_always_get_429_do_not_keep_out_anothers():
+    def run(seconds):
+        for _ in range(10 * seconds):
+            partition.run(0.1)
+            for attempt in [each for each in executor.attempts if each.task.tenant == "acme"]:
+                executor.failed(partition.now, attempt, Failure(Fault.OVERLOADED, "too large"))
+            partition.answer(executor)
+
+    partition = ScriptedPartition(pool((1, 16)))
+    executor = partition.add_executor()
+    submit(partition, 1500, "acme")
+    run(10)
+    for _ in range(4):
+        jobs = submit(partition, 20, "birch")
+        run(10)
+        assert statuses(partition, jobs) == {"completed"}

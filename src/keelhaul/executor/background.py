@@ -42,10 +42,15 @@ class SurplusJobs:
         waiting = [run for run in movable if run.failed_on <= out]
         self.kept = min(len(movable) - len(waiting), _MOST_KEPT)
         count = len(held) - self.kept
-        if room.free <= room.running / 4 or count < window(room) - _SPARE_JOBS / 2:
+        # Servers may be failing because of the very jobs that are held, which only others can show.
+        is_stopped = bool(out) and not (room.running or room.free)
+        if (room.free <= room.running / 4 and not is_stopped) or count < window(
+            room
+        ) - _SPARE_JOBS / 2:
             self._flowing_at = now
         if now - self._flowing_at >= _STUCK_S:
             self._flowing_at = now
-            return waiting[:_MOST_GIVEN_BACK]
+            # A move would give one that keeps failing a new time of grace.
+            return [run for run in waiting if not (is_stopped and run.failed_on)][:_MOST_GIVEN_BACK]
         excess = min(count - 2 * window(room), _MOST_GIVEN_BACK)
         return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))
