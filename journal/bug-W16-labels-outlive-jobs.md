@@ -16,4 +16,7 @@
 that is erased without its job now leaves the sums. The test of that in `tests/storage/test_sums_and_tags.py` was an
 expected failure before. Taking every deleted job out of the sums would be simpler, but would change users' reports.
 
+**What failed.** The first version could not commit a deletion whose earlier row had expired and lost its file. The
+model test in `tests/storage/test_archive.py` showed that.
+
 **What remains.** Verdicts that 0.4.0 left behind stay until they expire.

@@ -101,6 +101,17 @@ def test_the_reports_interval_holds_the_true_share_19_times_in_20(share, labels)
     assert 930 <= held <= 975
 
 
+def test_a_verdict_can_be_stored_after_its_job_has_expired_and_lost_its_file(archive):
+    job = job_row(0, 5)
+    # The gap keeps expired rows in the catalog.
+    archive.store([RowRange(0, [job], 5, after=4)])
+    archive.expire(0, job.ended_s)
+    archive.purge()
+    verdict = Row(11, verdict_key_hash(job.key_hash, job.job_id), 1.1, facts=Verdict(True))
+    archive.store([RowRange(0, [verdict], 11, after=5)])
+    assert archive.find(verdict.key_hash) == verdict
+
+
 def test_a_verdict_that_is_deleted_with_its_job_counts_as_long_as_the_job(archive):
     job = replace(job_row(0, 5), facts=Facts("", 1, True, {}))
     key_hash = verdict_key_hash(job.key_hash, job.job_id)

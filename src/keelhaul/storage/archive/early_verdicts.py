@@ -14,7 +14,7 @@ from keelhaul.storage.archive.catalog import SHARED_KEY_BYTES, as_json
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.index_buffer import IndexBuffer
 from keelhaul.storage.archive.row_files import read_rows
-from keelhaul.storage.errors import DamagedRow
+from keelhaul.storage.errors import Damaged
 
 # The last job before id ?4 that is among the rows ?3, or is indexed by a key hash in [?1, ?2].
 _JOB = """
@@ -42,7 +42,8 @@ def placed(
         start = row.key_hash[:SHARED_KEY_BYTES]
         unindexed = as_json([*arriving[start], *recent.row_ids(start)])
         found = database.execute(_JOB, start, start.ljust(16, b"\xff"), unindexed, row_id)
-        with suppress(DamagedRow):
+        # A job that has expired may have lost its file.
+        with suppress(Damaged):
             for job in map(with_facts, read_rows(folder, found)):
                 if isinstance(facts := job.facts, Facts) and facts.is_reported:
                     assert isinstance(row.facts, Verdict)
