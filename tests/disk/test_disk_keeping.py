@@ -210,6 +210,21 @@ async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
     await disk_monitor.close()
 
 
+async def test_the_rows_of_a_bad_range_are_waited_for_together(tmp_path, monkeypatch):
+    archive = Archive(tmp_path)
+    archive.store([RowRange(0, [job_row(0, index) for index in range(1, 31)], 30)])
+    replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)))
+    replica.detector.in_reach = dict
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
+    unreadable = Mock(side_effect=OSError(errno.EIO, "bad sector"))
+    monkeypatch.setattr(row_files, "os", SimpleNamespace(O_RDONLY=0, pread=unreadable))
+    keeper._mender._now = lambda: 0.0
+    assert await keeper.read_page(0, 0, 1 << 20) is None
+    keeper._mender._now = lambda: 11.0
+    assert [row.is_lost for row in (await keeper.read_page(0, 0, 1 << 20)).rows] == [True] * 30
+    await keeper.close()
+
+
 async def test_a_slow_disk_does_no_work_for_requests_that_have_given_up():
     thread, unstuck, done = DiskThread("test"), threading.Event(), []
     thread.run(unstuck.wait)

@@ -6,10 +6,11 @@ from contextlib import closing
 import msgspec
 import pytest
 from support.archive_rows import all_rows, job_row
-from support.disk_faults import flip_bit
+from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
 from keelhaul.disk.opening import open_worker_disk
+from keelhaul.disk.unread_log import UnreadLog
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
@@ -88,3 +89,11 @@ def test_abandoning_missing_jobs_keeps_those_that_can_be_found(folder):
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, [], 4, after=4)])
     assert ended_jobs(folder, abandons=True) == [job_row(0, 4)]
+
+
+def test_a_full_disk_does_not_cut_an_unread_log_short(folder):
+    (unread := UnreadLog(folder)).take()
+    with files_limited_to(1000), pytest.raises(OSError, match="too large"):
+        unread.put_back_what_reads()
+    unread.put_back_what_reads()
+    assert live_jobs(folder, vouched=True) == LIVE

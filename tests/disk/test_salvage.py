@@ -90,7 +90,7 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
 
 
-async def look_for_leftovers(folder, rows, *, is_only_copy=False, up=True):
+async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True):
     """As a start does whose archive holds these rows."""
     shard = SimpleNamespace(ledger=Ledger(), gaps=())
     replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
@@ -98,6 +98,7 @@ async def look_for_leftovers(folder, rows, *, is_only_copy=False, up=True):
     with closing(Archive(folder)) as archive:
         archive.store([RowRange(0, rows, 30)])
         disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1)
+        archive.store(later)
         await Leftovers(disk, thread).review(short_of_space=False)
     await thread.close()
 
@@ -107,6 +108,14 @@ async def test_what_a_vouch_set_aside_outlasts_the_next_start(folder, was_only_c
     await look_for_leftovers(folder, ROWS, is_only_copy=was_only_copy, up=False)
     await look_for_leftovers(folder, ROWS)
     assert len(copies_set_aside(folder)) == was_only_copy
+
+
+async def test_a_deletion_still_counts_against_such_a_copy_after_a_restart(folder):
+    deletion = RowRange(0, [deletion_row(31, "0-7")], 31, after=30)
+    await look_for_leftovers(folder, ROWS, deletion, is_only_copy=True, up=False)
+    assert copies_set_aside(folder)
+    await look_for_leftovers(folder, [], is_only_copy=True)
+    assert not copies_set_aside(folder)
 
 
 @pytest.mark.parametrize("is_whole_folder", [False, True])

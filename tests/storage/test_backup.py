@@ -256,6 +256,25 @@ def test_the_folder_of_a_whole_cluster_is_named_as_the_mistake(data, tmp_path_fa
     assert "one for each node" in keelhaul("backup", "--data", data.parent, "--to", target).output
 
 
+def test_a_removed_node_gives_no_backup(data, tmp_path):
+    others = IDENTITY.founding.with_learners([Member("b")]).settled_on(frozenset({1}))
+    replace(IDENTITY, id=0, membership=others).save(data)
+    result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert result.exit_code == 1 and "removed" in result.output
+
+
+@pytest.mark.parametrize("command", ["backup", "restore"])
+def test_a_lost_terminal_leaves_no_partial_copy(data, backup, tmp_path, command):
+    program = (
+        "import signal, keelhaul.cli, keelhaul.storage.backup as backup;"
+        "signal.signal(signal.SIGHUP, signal.SIG_DFL);"
+        "backup._checksum = lambda _: signal.raise_signal(signal.SIGHUP); keelhaul.cli.main()"
+    )
+    words = ("--data", data, "--to") if command == "backup" else ("--from", backup, "--data")
+    ended = subprocess.run([sys.executable, "-c", program, command, *words, tmp_path / "copy"])
+    assert ended.returncode == 1 and names_in(tmp_path / "copy") == set()
+
+
 @pytest.mark.parametrize("command", ["backup", "restore"])
 def test_sigterm_leaves_no_partial_copy(data, backup, tmp_path, monkeypatch, command):
     monkeypatch.setattr(

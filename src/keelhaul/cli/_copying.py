@@ -11,11 +11,17 @@ from keelhaul.storage.errors import StorageError
 
 @contextmanager
 def all_or_nothing(outcome: str) -> Iterator[None]:
-    """SIGTERM counts as an interrupt, so that the folder is emptied again."""
-    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    """SIGTERM and SIGHUP count as interrupts, so that the folder is emptied again."""
+    # Under `nohup` the second is ignored, and stays so.
+    before = {
+        number: signal.signal(number, signal.default_int_handler)
+        for number in (signal.SIGTERM, signal.SIGHUP)
+        if signal.getsignal(number) != signal.SIG_IGN
+    }
     try:
         yield
     except (StorageError, OSError) as error:
         raise click.ClickException(f"{error}. {outcome}") from error
     finally:
-        signal.signal(signal.SIGTERM, before)
+        for number, handler in before.items():
+            signal.signal(number, handler)

@@ -20,6 +20,8 @@ _CHANGING = "A change of membership is under way, or this node has not caught up
 def require_fit_to_copy(data: Path) -> None:
     """Refuses at once what `check_backup` would refuse only after all the copying."""
     if (identity := read_identity(data)) and identity.layout:
+        if identity.is_removed:
+            raise WrongFolder("This node has been removed from its cluster; back up a member")
         if identity.current.stage is not Stage.STABLE:
             raise StorageError(_CHANGING)
         _workers(data, identity)

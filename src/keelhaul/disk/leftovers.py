@@ -14,6 +14,8 @@ from keelhaul.storage.errors import Damaged, is_damage
 
 # An empty file in a folder that no peer was known to have a copy of, for later starts to see.
 _ONLY_COPY_FILE = "only-copy"
+# Another, once a job that the folder may hold has been deleted.
+_DELETION_FILE = "has-deleted-jobs"
 
 
 class Leftovers:
@@ -39,6 +41,10 @@ class Leftovers:
     async def review(self, *, short_of_space: bool) -> None:
         disk, replica = self._disk, self._disk.replica
         is_whole = replica.up and not replica.backfilling
+        for path, set_aside_at in self._paths.items() if not is_whole else ():
+            if disk.archive.oldest_erased_at < set_aside_at:
+                with suppress(OSError):
+                    (path / _DELETION_FILE).touch(0o600)
         if not (is_whole or (short_of_space and replica.can_spare_archive)):
             return
         for path, set_aside_at in list(self._paths.items()):
@@ -46,7 +52,9 @@ class Leftovers:
             if is_marked or await self._holds_more(path):
                 # The operator may want what it holds, but no longer than those jobs would be kept.
                 has_expired = time.time() - set_aside_at > replica.means.retention_s
-                if not (is_whole and (has_expired or disk.archive.oldest_erased_at < set_aside_at)):
+                is_tainted = disk.archive.oldest_erased_at < set_aside_at
+                is_tainted |= (path / _DELETION_FILE).exists()
+                if not (is_whole and (has_expired or is_tainted)):
                     continue
             await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
             del self._paths[path]

@@ -20,6 +20,8 @@ _log = logging.getLogger(__name__)
 _LASTING_S = 10.0
 # Failures that are further apart than this say nothing of the time between them.
 _FORGOTTEN_S = 30.0
+# A bad range holds many rows, so one read begins that wait for up to this many.
+_MOST_WAITING = 256
 
 _T = TypeVar("_T")
 
@@ -49,9 +51,10 @@ class Mender:
         """
         mended: set[CopyRow] = set()
         stand_ins: dict[tuple[int, int], Row] = {}
+        waiting: list[DamagedRow] = []
         while True:
             try:
-                return await thread.run(partial(call, stand_ins))
+                result = await thread.run(partial(call, stand_ins))
             except DamagedRow as damage:
                 wanted = CopyRow(damage.shard, damage.index)
                 if wanted in mended:
@@ -61,13 +64,18 @@ class Mender:
                     mended.add(wanted)
                     _log.warning("repaired a job from another node", extra={"cause": str(damage)})
                     continue
-                is_lasting = self._note_failure(wanted, damage)
-                if to_keep and not (is_lasting and self._are_all_empty(replies)):
+                if not self._note_failure(wanted, damage):
+                    waiting.append(damage)
+                if to_keep and (len(waiting) >= _MOST_WAITING or not self._are_all_empty(replies)):
                     raise
                 lost = await thread.run(partial(self._archive.stand_in, damage.shard, damage.index))
                 if lost is None:
                     raise
                 stand_ins[damage.shard, damage.index] = lost
+            else:
+                if to_keep and waiting:
+                    raise waiting[0]
+                return result
 
     async def recover(self, thread: DiskThread, lost: Row) -> bool:
         """Repairs a row that was stored as lost, if some peer can read it after all."""

@@ -35,8 +35,13 @@ class UnreadLog:
         files.sync(self._log.parent)
 
     def put_back_what_reads(self) -> None:
-        files.set_aside(self._log)
-        copy_readable(self._unread, self._log)
+        draft = self._log.with_suffix(".new")
+        try:
+            copy_readable(self._unread, draft)
+            files.set_aside(self._log)
+            draft.rename(self._log)
+        finally:
+            files.remove(draft)
         self.retire()
 
     def retire(self) -> list[Path]:
