@@ -116,6 +116,14 @@ def test_the_records_behind_damage_that_a_split_finds_in_a_log_are_kept(tmp_path
         assert content in [path.read_bytes() for path in m.folder("n1").rglob("*.segment")]
 
 
+def test_a_backup_is_not_split_and_can_still_be_restored(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        backup = tmp_path / "backup"
+        assert m.run("backup", "--data", m.folder("n1"), "--to", backup).returncode == 0
+        assert "Restore it" in split(backup, 2).stderr
+        assert m.run("restore", "--from", backup, "--data", tmp_path / "new").returncode == 0
+
+
 def test_a_folder_in_the_middle_of_a_change_of_nodes_is_not_split(tmp_path):
     with machines_in(tmp_path, 1) as m:
         assert m.stop("n1") == [0]
