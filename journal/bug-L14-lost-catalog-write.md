@@ -53,5 +53,8 @@ alternating runs on one archive, alone and beside a loop that never rests:
   but apsw's build lacks it.
 - A VFS in C would not need the GIL, but the package would then need a compiler.
 
-**What remains.** A catalog that already has a page with a wrong checksum when its node starts cannot be checked for
-lost writes, though in a cluster it is then replaced.
+**A catalog that opens with a damaged page** was at first not checked at all. Its other pages are now held to what they
+were at that start.
+
+**A limit.** If a write was lost before such a start, nothing shows it: the damaged page's true hash is unknown, and so
+explains any total. It takes both faults at once, and in a cluster that catalog is replaced within seconds.

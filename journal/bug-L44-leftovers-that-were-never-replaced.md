@@ -16,4 +16,6 @@ before.
 
 **Cost.** Such a copy takes its room for `retention_s`.
 
-**What remains.** A copy with no readable catalog, or with jobs only in its log, gives no such sign.
+**Copies that give no sign,** such as logs, are kept in the same way if they could be of another history: after any
+restore, or if the whole folder had lost its identity. Such a copy still goes if a node that is backfilling from enough
+whole peers runs short of room, since it could otherwise never become whole.

@@ -19,4 +19,6 @@ expected failure before. Taking every deleted job out of the sums would be simpl
 **What failed.** The first version could not commit a deletion whose earlier row had expired and lost its file. The
 model test in `tests/storage/test_archive.py` showed that.
 
-**What remains.** Verdicts that 0.4.0 left behind stay until they expire.
+**Verdicts that 0.4.0 left behind** are dropped by the upgrade, which finds them beside their jobs' deletions
+(`test_an_upgrade_drops_the_verdicts_that_format_2_left_of_deleted_jobs`). It misses a deletion from the last second
+before 0.4.0 stopped, which is only in the log; that job's label then counts as a deleted job may.

@@ -90,9 +90,9 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
 
 
-async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True):
+async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True, forks=()):
     """As a start does whose archive holds these rows."""
-    shard = SimpleNamespace(ledger=Ledger(), gaps=())
+    shard = SimpleNamespace(ledger=Ledger(), gaps=(), forks=forks)
     replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
     thread = DiskThread("test")
     with closing(Archive(folder)) as archive:
@@ -116,6 +116,19 @@ async def test_a_deletion_still_counts_against_such_a_copy_after_a_restart(folde
     assert copies_set_aside(folder)
     await look_for_leftovers(folder, [], is_only_copy=True)
     assert not copies_set_aside(folder)
+
+
+@pytest.mark.parametrize(
+    ("name", "forks", "stays"),
+    [("worker-0", (), True), ("worker-0/log", (), False), ("worker-0/log", ["a restore"], True)],
+)
+async def test_a_copy_that_gives_no_sign_goes_only_if_it_must_be_of_this_history(
+    tmp_path, name, forks, stays
+):
+    (tmp_path / "worker-0" / "log").mkdir(parents=True)
+    set_aside(tmp_path / name)
+    await look_for_leftovers(tmp_path / "worker-0" / "archive", ROWS, forks=forks)
+    assert len(list(tmp_path.rglob("*.damaged-1"))) == stays
 
 
 @pytest.mark.parametrize("is_whole_folder", [False, True])

@@ -160,6 +160,21 @@ def test_a_deletion_that_is_stored_over_such_a_page_leaves_no_text(tmp_path, sta
                 assert next(folder.glob("rows/*")).read_bytes().count(b"<text") == 200
 
 
+def test_a_damaged_page_elsewhere_does_not_stop_the_checking(tmp_path, stale_pages):
+    with closing(Archive(tmp_path / "archive")) as archive:
+        sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'tags'"
+        ((page,),) = archive._database.query(sql)
+    flip_bit(tmp_path / "archive" / CATALOG, page * PAGE - 20)
+    for folder, lose_the_write in copies(tmp_path, dict(list(stale_pages.items())[::3])):
+        with closing(Archive(folder)) as archive:
+            archive.store([RowRange(0, [], 402, after=401)])
+            assert archive.is_damaged and all_rows(archive, 0) == ROWS
+            lose_the_write()
+            with suppress(Damaged):
+                archive.store([RowRange(0, [], 403, after=402)])
+                assert [archive.find(row.key_hash) for row in ROWS] == ROWS
+
+
 def test_a_page_is_not_taken_for_stale_while_a_backup_holds_up_its_later_versions(tmp_path):
     with closing(Archive(tmp_path)) as archive, ExitStack() as backups:
         for row in ROWS[:40]:

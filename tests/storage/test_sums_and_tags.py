@@ -1,8 +1,9 @@
+from contextlib import closing
 from random import Random
 
 import pytest
 from msgspec.structs import replace
-from support.archive_rows import deletion_row, job_row, slot_of
+from support.archive_rows import all_rows, deletion_row, job_row, slot_of
 
 from keelhaul.cli.report import interval
 from keelhaul.gateway.naming import verdict_key_hash
@@ -110,6 +111,22 @@ def test_a_verdict_can_be_stored_after_its_job_has_expired_and_lost_its_file(arc
     verdict = Row(11, verdict_key_hash(job.key_hash, job.job_id), 1.1, facts=Verdict(True))
     archive.store([RowRange(0, [verdict], 11, after=5)])
     assert archive.find(verdict.key_hash) == verdict
+
+
+def test_an_upgrade_drops_the_verdicts_that_format_2_left_of_deleted_jobs(tmp_path):
+    def verdict_on(job, index):
+        key_hash = verdict_key_hash(job.key_hash, job.job_id)
+        return Row(index, key_hash, index / 10, facts=Verdict(True, job.ended_s))
+
+    gone, again, other = job_row(0, 1, key="k"), job_row(0, 4, key="k"), job_row(0, 6)
+    kept = [deletion_row(3, "k"), again, verdict_on(again, 5), other, verdict_on(other, 7)]
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(0, [gone, verdict_on(gone, 2), *kept], 7)])
+        with archive._database.transaction():
+            archive._database.execute("PRAGMA application_id = 0")
+        archive._database.settle()
+    with closing(Archive(tmp_path)) as archive:
+        assert all_rows(archive, 0) == kept
 
 
 def test_a_verdict_that_is_deleted_with_its_job_counts_as_long_as_the_job(archive):

@@ -49,7 +49,11 @@ class Leftovers:
             return
         for path, set_aside_at in list(self._paths.items()):
             is_marked = disk.is_only_copy or (path / _ONLY_COPY_FILE).exists()
-            if is_marked or await self._holds_more(path):
+            if (
+                is_marked
+                or await self._holds_more(path)
+                or (is_whole and self._may_hold_more(path))
+            ):
                 # The operator may want what it holds, but no longer than those jobs would be kept.
                 has_expired = time.time() - set_aside_at > replica.means.retention_s
                 is_tainted = disk.archive.oldest_erased_at < set_aside_at
@@ -58,6 +62,15 @@ class Leftovers:
                     continue
             await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
             del self._paths[path]
+
+    def _may_hold_more(self, path: Path) -> bool:
+        """Whether it could be such a copy, in a part that its last jobs say nothing of."""
+        has_jobs = bool(self._last_jobs[path])
+        was_restored = any(shard.forks for shard in self._disk.replica.shards)
+        if path.parent == self._disk.folder.parent:
+            # It had lost its identity, and holds a log too.
+            return was_restored or not has_jobs
+        return was_restored and not has_jobs
 
     async def _holds_more(self, path: Path) -> bool:
         """Whether its newest jobs show it to be of another cluster, or from before a restore."""

@@ -148,9 +148,8 @@ class Database:
 
     def settle(self) -> None:
         """Copies SQLite's log to the main file, unless a backup is still reading an older view."""
-        if not self._damage:
-            with translated_errors(self._folder):
-                self._pages.follow(_log_frames(self._copier), self._commits)
+        with translated_errors(self._folder):
+            self._pages.follow(_log_frames(self._copier), self._commits)
         self._report(is_copying=True)
         with translated_errors(self._folder), suppress(apsw.BusyError):
             self._copier.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
@@ -187,7 +186,7 @@ class Database:
 
     def _read_page(self, size: int, offset: int) -> bytes:
         try:
-            return self._pages.read(size, offset, are_hashes_known=not self._damage)
+            return self._pages.read(size, offset)
         except StalePage as error:
             self._staleness = str(error)
             raise
@@ -209,6 +208,9 @@ class Database:
     def _recover(self, progress: Progress) -> None:
         folder, self._commits = self._folder, self._copier.pragma("user_version")
         self._damage = _check(folder, self._copier, self._pages, progress)
+        if self._damage:
+            # The other pages can still be held to what they are now.
+            self._pages.load(_log_frames(self._copier), progress.commits, finds_damage=True)
         if files.format_of(folder / PROGRESS_FILE) < files.FORMAT_VERSION:
             # Not in place, since the file of an earlier format is shorter. From here on, the
             # release that wrote it refuses this database.

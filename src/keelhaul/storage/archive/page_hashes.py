@@ -47,18 +47,22 @@ class PageHashes:
         # The pages whose newest version may be only in the log, with the hashes of the earlier
         # versions that the main file may hold meanwhile.
         self._logged: dict[int, list[int]] = {}
+        # The pages that were damaged or unreadable when they were hashed.
+        self._unknown: set[int] = set()
         self._salt, self._frames_seen = b"", 0
         # The chunks that were written since they were last checked, oldest first.
         self._written: dict[int, None] = {}
         self._turn = 0
 
-    def load(self, frames: int, commit: int) -> None:
+    def load(self, frames: int, commit: int, *, finds_damage: bool = False) -> None:
         """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
         self.total, self.is_whole, self._frames_seen = 0, True, 0
-        self._hashes, self._logged = array("I"), {}
+        self._hashes, self._logged, self._unknown = array("I"), {}, set()
         for first in self._chunks():
             for number, page in self._read(first, _CHUNK_PAGES):
                 self._take(number, _hash(number, page))
+                if finds_damage and not _passes_checksum(page):
+                    self._unknown.update([number] if page else range(first, first + _CHUNK_PAGES))
         self.follow(frames, commit)
 
     def follow(self, frames: int, commit: int) -> None:
@@ -67,7 +71,7 @@ class PageHashes:
             self._logged.setdefault(number, []).append(self._newest(number))
             self._take(number, value)
 
-    def read(self, size: int, offset: int, *, are_hashes_known: bool) -> bytes:
+    def read(self, size: int, offset: int) -> bytes:
         """A part of one page of the main file. Call it within a transaction that may see that."""
         number, start = divmod(offset, PAGE_BYTES)
         page = os.pread(self._descriptor, PAGE_BYTES, offset - start)
@@ -77,7 +81,7 @@ class PageHashes:
                 raise Damaged(f"page {number + 1} of {self._main} is damaged")
             # In this order, since `follow` may move a hash from the first to the second.
             versions = self._newest(number), *self._logged.get(number, ())
-            if are_hashes_known and _hash(number, page) not in versions:
+            if _hash(number, page) not in versions and number not in self._unknown:
                 raise self._stale()
         return page[start : start + size]
 

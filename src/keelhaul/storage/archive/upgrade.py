@@ -1,6 +1,7 @@
 """Brings the catalog of an earlier disk format up to date. Its rows stay as they are."""
 
 import logging
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -8,12 +9,12 @@ from msgspec.structs import replace
 from keelhaul.jobs.facts import is_of_format_1, with_facts
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import catalog, extras
-from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX
+from keelhaul.storage.archive.catalog import INDEX_BITS, LAST_INDEX, SHARED_KEY_BYTES
 from keelhaul.storage.archive.database import Database
 from keelhaul.storage.archive.early_verdicts import is_unplaced, placed
 from keelhaul.storage.archive.index_buffer import IndexBuffer
 from keelhaul.storage.archive.row_files import decode_addresses, read_rows
-from keelhaul.storage.errors import DamagedRow
+from keelhaul.storage.errors import Damaged, DamagedRow
 
 _log = logging.getLogger(__name__)
 # These bound the memory that grouping and reading take.
@@ -51,6 +52,22 @@ _FIRST_JOB = """
 SELECT file, start, length, checksum, id FROM rows
 WHERE id > ? AND id <= ? AND failed IS NOT NULL ORDER BY id LIMIT 1
 """
+# The verdicts or deletions that came before row `later`, and share its idempotency key.
+_EARLIER = f"""
+SELECT id FROM rows INDEXED BY deletions WHERE failed IS NULL AND id < later.id
+    AND slot >= substr(later.slot, 1, {SHARED_KEY_BYTES})
+    AND slot <= unhex(hex(substr(later.slot, 1, {SHARED_KEY_BYTES})) || '{"ff" * 16}')
+"""
+_WITH_EARLIER = f"""
+SELECT file, start, length, checksum, id FROM rows AS later INDEXED BY deletions
+WHERE failed IS NULL AND EXISTS ({_EARLIER})
+"""
+_DROP_EARLIER = f"""
+DELETE FROM rows WHERE id IN (
+    SELECT value FROM rows AS later, json_each((SELECT json_group_array(id) FROM ({_EARLIER})))
+    WHERE later.id = ?
+)
+"""
 _FORGET = "DELETE FROM unread WHERE id IN (SELECT value FROM json_each(?))"
 
 
@@ -63,8 +80,10 @@ def upgrade_if_needed(database: Database, rows_folder: Path) -> None:
         with database.transaction():
             if is_format_1 := database.execute(catalog.IS_FORMAT_1)[0][0]:
                 _add_spans(database)
-            elif _has_jobs_of_format_1(database, rows_folder):
-                database.execute(_NOTE_VERDICTS)
+            else:
+                _drop_verdicts_of_deleted_jobs(database, rows_folder)
+                if _has_jobs_of_format_1(database, rows_folder):
+                    database.execute(_NOTE_VERDICTS)
             database.execute(_PLAN, is_format_1)
         database.settle()
     for shard, after, is_format_1 in database.query("SELECT * FROM upgrading"):
@@ -112,6 +131,14 @@ def finish(database: Database, folder: Path, recent: IndexBuffer) -> DamagedRow 
                 database.execute("DROP TABLE unread")
         database.settle()
     return damage
+
+
+def _drop_verdicts_of_deleted_jobs(database: Database, folder: Path) -> None:
+    """Format 2 left them, and an archive that is made from this one would count them."""
+    for address in database.execute(_WITH_EARLIER):
+        with suppress(Damaged):
+            if read_rows(folder, [address])[0].is_deletion:
+                database.execute(_DROP_EARLIER, address[-1])
 
 
 def _has_jobs_of_format_1(database: Database, folder: Path) -> bool:
