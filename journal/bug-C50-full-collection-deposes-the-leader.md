@@ -13,7 +13,7 @@ back to the system, and the growth is measured again. In two runs of the same lo
 **Test.** `test_no_full_scan_follows_growth_that_text_explains_or_that_is_free_again` in `tests/runtime/test_garbage.py`. It has a mock
 collector; the run on nodes takes a minute, and was not kept.
 
-**Cost.** More garbage may gather while much text is held. A scan for real garbage still takes as long, and beside such a crowd can still cost an election.
+**Cost.** More garbage may gather while much text is held. A scan for real garbage still takes as long, and beside such a crowd can still cost an election, since CPython cannot scan in slices or let other threads run meanwhile.
 
 **Options.** Putting every scan off while there is a crowd would trade a second's election for memory without bound.
 [The earlier options](garbage-collection.md#options) still do not work.

@@ -13,7 +13,7 @@ If not, it exits with status 1 and writes nothing. A waiting node also checks be
 **Test.** `tests/membership/test_folders_that_change.py`. Its three tests on nodes failed without the fix. The tester's script, with real mounts, passes.
 
 **Cost.** A `stat` for each such call, a thread, and a Python audit hook in each worker, whose CPU was not measured. Removing `lock` ends a running node.
-The check and the call are microseconds apart, and SQLite may open a reader up to 0.1 s after a mount.
+A mount can still fall in the moment between a check and its call.
 
 **Options.** Checks in `storage/files.py` would miss a dozen calls that bypass it. Changing to the folder and using relative paths has no race, but SQLite
 makes paths absolute again, and errors would stop naming the folder. Starting again in place would carry `--vouch` over to another disk.

@@ -10,6 +10,7 @@ import functools
 import os
 import shutil
 import struct
+import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -401,6 +402,8 @@ def _open(path: Path, flags: int, vfs: str = _CHECKSUM_VFS) -> apsw.Connection:
     # Partitions open on several threads, and the extension must be registered only once.
     with _loading:
         _load_checksum_vfs()
+    # Python reports its own opens like this, and a node then checks that its folder is the same.
+    sys.audit("open", path, None, flags)
     connection = apsw.Connection(str(path.absolute()), flags=flags, vfs=vfs)
     connection.set_busy_timeout(_WAIT_FOR_LOCK_MS)
     connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
