@@ -7,12 +7,15 @@ An alert did say that the files differed.
 
 **Cause.** The fix of J1 compared only the lists of servers. A probe takes a 401 for a sign of life.
 
-**Fix.** The leader also sends each model's options, and a digest of its key and id. An executor counts a model as lacked once it has been
-without an option for 6 s. So it does once the servers have only denied it for 6 s, if its digest is not the leader's. A reload that changes its key ends that, and so do ten minutes.
+**Fix.** The leader also sends each model's options, and an executor counts a model as lacked once it has been without one for 6 s.
+An executor reports the models whose servers have only denied it for 6 s, and a digest of its keys and model ids. Those models count against it
+unless all digests are equal. A reload that changes its keys ends that, and so do ten minutes.
 
-**Test.** `tests/executor/test_older_files.py`. Its first three cases failed without the fix, and the others are controls.
+**Test.** `tests/executor/test_older_files.py`. Four cases failed without the fix, and two are controls.
 
-**Cost.** One more field in `Pool`, with a default. If the leader's own key is the old one, its executor keeps any slots that it has.
+**Cost.** Three more fields between leaders and executors, each with a default.
+
+**What went wrong on the way.** At first an executor compared its key with its leader's, which did nothing if the leader had the old one too.
 
 **Options.** Comparing keys alone would idle machines that have keys of their own, or that were reloaded first. Going by denials alone would, after
 an outage of the servers' authentication, leave all the work to the first executor that got through.

@@ -56,8 +56,16 @@ def test_a_key_of_its_own_that_works_costs_it_nothing():
     assert runner.assignment.hold.slots
 
 
-def test_servers_that_refuse_the_leaders_key_too_move_no_slots():
+def test_servers_that_refuse_the_key_that_all_have_move_no_slots():
     partition, _, runner = node_and_runner()
     partition.submit()
     refuse(partition, runner, 20)
     assert runner.assignment.hold.slots
+
+
+def test_a_holder_that_shares_the_leaders_old_key_gives_way_too():
+    partition, node, runner = node_and_runner()
+    node.configure(partition.now, [replace(MODEL, api_key="newer")])
+    partition.submit()
+    refuse(partition, runner, 10)
+    assert node.assignment.hold.slots and not runner.assignment.hold.slots

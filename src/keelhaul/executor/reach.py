@@ -1,10 +1,11 @@
 """Which of its leader's servers an executor cannot use, though another could."""
 
+import hashlib
 import math
 from collections.abc import Iterable, Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.protocol import Access, Pool
+from keelhaul.leader.protocol import Pool
 
 # Machines are reloaded, and notice that a server is back, at moments that differ by less.
 _LASTING_S = 6.0
@@ -21,7 +22,8 @@ class Reach:
         # Since when each has been down here, though another executor reached it.
         self.cut_off: dict[str, float] = {}
         self._pool = Pool({})
-        self._access: dict[str, Access] = {}
+        # A digest of what servers judge this machine by: its keys and model ids.
+        self.access = b""
         # By model: since when this machine's file has lacked one of its options, and since when its
         # servers have only denied this machine.
         self._short_of_options: dict[str, float] = {}
@@ -39,22 +41,25 @@ class Reach:
             for url in urls
             if url not in own.get(name, ())
         }
-        before, self._access = self._access, {model.name: Access.of(model) for model in models}
-        self._denied = {
-            n: at for n, at in self._denied.items() if self._access.get(n) == before.get(n)
-        }
+        options = {model.name: set(model.extra_sampling) for model in models}
         self._short_of_options = {
             name: self._short_of_options.get(name, since)
-            for name, leaders in self._pool.access.items()
-            if not set(leaders.extra_sampling)
-            <= set(self._access.get(name, leaders).extra_sampling)
+            for name, wanted in self._pool.extra_sampling.items()
+            if not options.get(name, set()).issuperset(wanted)
         }
+        named = repr([(model.api_key, model.model) for model in models]).encode()
+        if self.access != (access := hashlib.sha256(named).digest()[:8]):
+            self.access, self._denied = access, {}
 
     def note_denied(self, now: float, model: str) -> None:
         self._denied.setdefault(model, now)
 
     def note_served(self, model: str) -> None:
         self._denied.pop(model, None)
+
+    def denied_models(self, now: float) -> int:
+        self._denied = {name: at for name, at in self._denied.items() if now - at < _CUT_OFF_S}
+        return sum(now - at > _LASTING_S for at in self._denied.values())
 
     def note_cut_off(self, now: float, urls: Iterable[str]) -> None:
         self.cut_off = dict.fromkeys(urls, now) | self.cut_off
@@ -66,16 +71,8 @@ class Reach:
 
     def lacked_models(self, now: float) -> int:
         lasting = self.lasting(now)
-        self._denied = {name: at for name, at in self._denied.items() if now - at < _CUT_OFF_S}
-        # Servers that deny what the leader would send too are no better for another executor.
-        denied = {name: at for name, at in self._denied.items() if self._asks_otherwise(name)}
-        outdated = denied | self._short_of_options
         return sum(
             len(lasting.intersection(urls)) > _MOST_LACKED * len(urls)
-            or now - outdated.get(name, now) > _LASTING_S
+            or now - self._short_of_options.get(name, now) > _LASTING_S
             for name, urls in self._pool.servers.items()
         )
-
-    def _asks_otherwise(self, model: str) -> bool:
-        own, leaders = self._access.get(model), self._pool.access.get(model)
-        return own is not None and leaders is not None and own.digest != leaders.digest
