@@ -17,6 +17,7 @@ Both failed before the fix.
 
 **Cost.** Behind a proxy, a real hang-up cancels 2 s later, or up to 5 s after a repeat. A repeat that takes over 2
 s to reach the leader still finds the job cancelled.
+No fix can lift that, since until the repeat comes, nothing tells it from a real hang-up.
 
 **Tried.** At first this was held to have no fix. By reasoning only: the repeat could start a second job, but that
 would undo a real cancel, and a chat is one job. A claim that never lapses would keep a job running after its

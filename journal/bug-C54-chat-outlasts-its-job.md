@@ -17,3 +17,6 @@ read may. It then tries again, as it must through a fail-over.
 **Tried.** Allowing only 2.5 s of further tries after a read that timed out still gave 13.5 s in one run, and would
 fail more chats in a slow fail-over, so it was undone. By reasoning: answering from the node's own copy could serve
 a job over 5 s after its deletion.
+
+Failing a chat's reads as soon as its node is 5 s behind should meet the 10 s. It was not built: any lag of 10 s,
+as after a pause or on full cores, would then fail every chat at that node, where most now get their answers.

@@ -153,3 +153,19 @@ def test_a_flood_of_small_tenants_is_held_too():
 
 def test_a_worker_that_is_late_whatever_it_does_still_runs_some_jobs():
     assert min(Worker().run(60, {"a": 5}, late_s=0.1)[1][-200:]) >= 8
+
+
+@pytest.mark.parametrize(
+    "jobs",
+    [50, pytest.param(200, marks=pytest.mark.xfail(strict=True, reason="reads are never shed"))],
+)
+def test_small_jobs_are_not_refused_for_lateness_that_they_do_not_cause(jobs):
+    worker = Worker()
+    worker.hold("steady", jobs)
+    worker.account.add("large", 8 << 20)
+    for _ in range(200):
+        worker.tick(0.2)
+    assert (worker.refuses("steady"), worker.refuses("large")) == (False, False)
+    for _ in range(4):
+        worker.account.add("large", 8 << 20)
+    assert (worker.refuses("steady"), worker.refuses("large")) == (False, True)

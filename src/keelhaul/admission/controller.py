@@ -41,6 +41,9 @@ _REPLACED_POWER = 0.5
 _FASTEST_CHANGE = 0.6
 # This few jobs in flight cannot be the cause of a process's lateness.
 _FEW_JOBS = 8
+# Nor can this many small ones. Refusing them would not relieve a process that is late for other
+# work, such as another tenant's reads or large jobs.
+_FEW_SMALL_JOBS, _SMALL_TEXT_BYTES = 64, 1 << 20
 
 # How many submissions the receiving processes should forward for each job that is admitted. Routers
 # do best when they can choose among several, but each costs CPU at the leader and at an executor.
@@ -140,6 +143,8 @@ class Controller:
     def _cpu_refusal(self, tenant: str) -> Refusal | None:
         account, limit = self._account, self._most_jobs
         if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
+            return None
+        if account.total_jobs < _FEW_SMALL_JOBS and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
             return None
         cause = "The scheduler has all the jobs it can run."
         return Refusal(cause, 2.0, account.is_over_share(tenant))
