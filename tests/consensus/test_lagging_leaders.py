@@ -137,3 +137,19 @@ def test_a_leader_is_replaced_though_long_messages_are_always_on_their_way():
             leader.settle()
         cluster.wait(0.25)
     assert cluster.replica(1).leader_of(0) in (1, 2)
+
+
+def test_a_network_that_small_jobs_keep_full_moves_nothing():
+    cluster = Script(3, shards=1)
+    for link in cluster.links_between(cluster.nodes, cluster.nodes):
+        link.bytes_per_s = 1_000_000
+    leader = cluster.nodes[0].process
+    shard = leader.replica.shards[0]
+    for number in range(1000):
+        assert leader.replica.serves(0)
+        if shard.log.last_index - shard.commit < 50:
+            job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(20_000))
+            leader.replica.propose(leader.now, 0, job)
+            leader.settle()
+        cluster.wait(0.01)
+    assert cluster.moves == 1

@@ -16,6 +16,8 @@ from keelhaul.consensus.messages import Heartbeat
 # A laggard's round trips take this many times as long as a quorum's.
 _FACTOR = 3
 _MOST_DOUBLINGS = 4
+# Entries of this size within one run of late echoes may be what fills the link.
+_BULK_BYTES = 512 << 10
 
 
 @dataclass(slots=True)
@@ -23,6 +25,7 @@ class _Record:
     # When its present run of late echoes began, and whether that has lasted. Times are real ones.
     late_since: float = math.inf
     lags: bool = False
+    entry_bytes: int = 0
     # One that lagged as leader is named until then, since it may look sound without that load.
     named_until: float = -math.inf
     relapses: int = 0
@@ -34,17 +37,23 @@ class Laggards:
         self._detector = detector
         self._limits = limits
 
-    def observe(self, now: float, node: int, heartbeat: Heartbeat, *, leads: bool) -> None:
-        """Call with each heartbeat whose echo has moved on."""
+    def observe(self, now: float, node: int, heartbeat: Heartbeat, *, is_new_echo: bool) -> None:
         detector, limits, record = self._detector, self._limits, self._records[node]
+        if record.late_since < math.inf:
+            record.entry_bytes += sum(e.size for each in heartbeat.appends for e in each.entries)
+        if not is_new_echo:
+            return
         # A backlog of work or bytes would follow the lead, so it must be far worse to count.
-        is_loaded = heartbeat.means.is_busy or heartbeat.receiving or detector.receiving()
-        allowed_s = limits.loaded_lag_s if is_loaded else limits.lag_s
+        is_bulky = record.entry_bytes > _BULK_BYTES or heartbeat.receiving or detector.receiving()
+        allowed_s = limits.loaded_lag_s if is_bulky or heartbeat.means.is_busy else limits.lag_s
         round_trip_s = now - heartbeat.heard[detector.me]
         is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
-        record.late_since = min(record.late_since, now) if is_late else math.inf
+        if is_late:
+            record.late_since = min(record.late_since, now)
+        else:
+            record.late_since, record.entry_bytes = math.inf, 0
         lagged, record.lags = record.lags, now - record.late_since >= limits.lasting_lag_s
-        if record.lags and leads:
+        if record.lags and heartbeat.appends:
             if not lagged and now > record.named_until:
                 is_soon = now < record.named_until + self._memory_s(record)
                 record.relapses = min(record.relapses + 1, _MOST_DOUBLINGS) if is_soon else 0
