@@ -9,16 +9,14 @@ each other apart, and every submit got 503.
 **Cause.** The copies called the third node at its saved address. It had committed nothing past their fork, so it believed the forks and the
 membership in their greeting, before it refused them as twins of its peers. It then announced both to its peers.
 
-**Fix.** A caller under a member's name that brings a later epoch is heard only once the same process has answered at that member's address.
-And a node that is up takes no later epoch by hearsay while it has a quorum whose logs never took it, which covers callers under new names.
+**Fix.** A node takes a later epoch, in a greeting, a heartbeat or an announcement, only from a process that has answered at a member's address.
+A sole voter still believes any caller, since it would otherwise serve an old disk.
 
-**Test.** `test_a_rehearsed_restore_costs_an_idle_cluster_nothing` in `tests/consensus/test_restored_clusters.py`. All three cases failed
-without the fix.
+**Test.** `test_a_rehearsed_restore_costs_an_idle_cluster_nothing` in `tests/consensus/test_restored_clusters.py`, which failed without the fix.
 
-**Cost.** After a vouch, a node that was away may take one more redial, 0.15 s, to accept its peers.
+**Cost.** After a vouch, a node that was away may take one more redial, 0.15 s, to accept its peers. A node that missed both a vouch and the
+replacement of all its peers waits until it is started with the new file.
 
-**Option.** Believing nothing from a twin is not enough. A node that has just started has no peer to compare a caller with, and a node that
-the rehearsal adds is nobody's twin.
-
-**What remains.** A live node that starts, or has no majority, while a rehearsal with a new name is calling it sees just what a real restore
-would show, if the cluster has committed nothing since the backup. Another secret prevents that.
+**What went wrong on the way.** Believing nothing from a twin is not enough: a node that has just started has no peer to compare a caller with,
+and a node that the rehearsal adds is nobody's twin. The first fix checked only greetings under a member's name, and had a node that is up with
+a quorum ignore other callers. A node that restarted while a new name was calling was still removed.

@@ -61,6 +61,10 @@ def lose_log(m, machine):
         manifest.write_bytes(b"spoilt")
 
 
+def take_overs(m):
+    return sum(m.log(machine).count("took over") for machine in m.founders)
+
+
 def open_jobs(m, machine, count):
     return {n: {"id": m.submit(machine, open=True)} for n in range(count)}
 
@@ -402,21 +406,25 @@ def test_a_machine_does_not_pass_for_the_node_that_got_its_id_after_a_restore(tm
 
 @pytest.mark.heavy
 @pytest.mark.parametrize(
-    ("rehearsed", "restarts"),
-    [(["n1", "n2"], False), (["n1", "n2"], True), (["n1", "n2", "n4"], False)],
-    ids=["shrinks", "beside a restart", "replaces a node"],
+    ("rehearsed", "fault"),
+    [("n1 n2", "none"), ("n1 n2 n4", "n3 restarts"), ("n1 n2", "a follower is down")],
 )
-def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, restarts):
+def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, fault):
     """The copies call n3 at the address that they have saved, and it has committed nothing new."""
     with machines_in(tmp_path, 3) as m:
         back_up(m, "n1", "n2")
-        copies = {name: f"copy-{name}" for name in rehearsed}
+        copies = {name: f"copy-{name}" for name in rehearsed.split()}
+        if fault == "a follower is down":
+            # So that no process is connected to n3 under its name.
+            m.kill(down := "n2" if m.leader() == "n1" else "n1")
+        elections = take_overs(m)
         for name in "n1", "n2":
             restore(m, copies[name], name)
             m.start(copies[name], name=name, file=m.file(copies, "rehearsal"), vouch=True)
         m.wait_ready("copy-n1", "copy-n2")
+        rehearsals = m.completed("copy-n1", 1, "rehearsal")
         change_to(m, copies, "copy-n1", title="rehearsal")
-        if restarts:
+        if fault == "n3 restarts":
             # So that it hears the copies before its own peers.
             m.kill("n3")
             m.pause("n1", "n2")
@@ -424,7 +432,11 @@ def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, 
             assert within(20, lambda: "recovering" in why_unready(m, "n3"))
             m.resume("n1", "n2")
         assert not within(2, lambda: not m.alive("n3"))
+        assert fault == "n3 restarts" or take_overs(m) == elections
         m.kill(*copies.values())
+        if fault == "a follower is down":
+            m.start(down)
         jobs = m.completed("n1", 3)
         m.wait_ready(*ALL, timeout_s=15)
         assert statuses(m, "n3", jobs) == {200}
+        assert statuses(m, "n3", rehearsals) == {404}

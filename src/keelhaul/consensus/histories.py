@@ -58,19 +58,6 @@ class Histories:
         if self._shards[0].history.believes(forks) and not self._joined().is_cut_by(forks):
             self.learn(membership, forks)
 
-    def goes_on_without(self, forks: Forks) -> bool:
-        """Whether this node and the peers that are up make a quorum that never took that epoch.
-
-        A real restore takes over a majority. So these forks are those of copies that run beside
-        the cluster, as in a rehearsal, however little it has committed since they were made.
-        """
-        epoch = newest_epoch(forks)
-        if epoch <= newest_epoch(self._shards[0].forks):
-            return False
-        peers = self._detector.up_peers().items()
-        rest = {n for n, beat in peers if newest_epoch(beat.copies[0].history.forks) < epoch}
-        return bool(rest) and self._detector.membership.is_quorum({self._detector.me, *rest})
-
     def learn(self, membership: Membership, forks: Forks | None = None) -> None:
         """With no `forks`, it is taken to hold in this log's own history.
 
