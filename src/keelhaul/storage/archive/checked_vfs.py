@@ -4,7 +4,7 @@ apsw holds the GIL in the methods that are inherited, so each one that can wait 
 """
 
 import os
-import time
+import threading
 import uuid
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -33,7 +33,8 @@ class CheckedVfs(apsw.VFS):
         return _MainFile(self._base, name, flags, self._read)
 
     def xSleep(self, microseconds: int) -> int:
-        time.sleep(microseconds / 1e6)
+        # Not `time.sleep`, which fails under libfaketime, and would fail the statement.
+        threading.Event().wait(microseconds / 1e6)
         return microseconds
 
 

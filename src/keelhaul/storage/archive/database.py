@@ -331,7 +331,8 @@ def _check(folder: Path, connection: apsw.Connection, pages: PageHashes, progres
     _require_last_commit(folder, connection.pragma("user_version"), frames, progress)
     is_known = progress.total != _UNKNOWN
     for pause_s in _PAUSES_S:
-        time.sleep(pause_s)
+        if pause_s:
+            time.sleep(pause_s)
         pages.load(frames, progress.commits)
         if pages.is_whole and (
             pages.total == progress.total if is_known else _is_consistent(connection)
