@@ -12,3 +12,6 @@ change was called off. A runner that waits for its cluster starts its workers in
 **Test.** `test_a_file_that_was_refused_while_they_waited_ends_no_node_or_runner` in `tests/membership/test_joining_again.py`, which failed without the fix.
 
 **Cost.** None. Certificates are still read by each worker, so one that is broken at that moment ends the node, with an error that names it.
+
+**What went wrong on the way.** They were first passed through `os.memfd_create`. A tester of the fixes (a model) found that conda-forge's Python 3.11
+lacks it, so no node with two workers could start. They now go through a pipe.

@@ -10,9 +10,10 @@ from support.machines import Machines, machines_in
 from support.reconfiguring import change_to, statuses, voters, why_unready
 from support.waiting import repeating, within
 
-from keelhaul.config.schema import Cluster
+from keelhaul.config.schema import Cluster, Workflow
 from keelhaul.consensus.epochs import Fork, History
 from keelhaul.consensus.membership import Member, Membership
+from keelhaul.jobs.request import StepRequest
 from keelhaul.membership.formation import _best_supported
 from keelhaul.membership.identity import DISK_FORMAT, Identity, read_identity
 
@@ -137,7 +138,9 @@ def test_a_reload_corrects_the_nodes_of_a_cluster_that_has_not_formed(tmp_path):
 
 
 def test_a_file_that_was_refused_while_they_waited_ends_no_node_or_runner(tmp_path):
-    with Machines(tmp_path, cluster=Cluster(workers=2, partitions=2)) as m:
+    # Settings that are larger than a pipe holds.
+    workflows = (Workflow("long", (StepRequest("Say it. " * 20_000),)),)
+    with Machines(tmp_path, cluster=Cluster(workers=2, partitions=2), workflows=workflows) as m:
         edited = m.file(["n1", "n2"], "edited")
         m.start("n1", file=edited)
         m.start_runner("r1", edited)

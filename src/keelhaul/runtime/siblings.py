@@ -42,18 +42,18 @@ class Siblings:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
+        reader, writer = os.pipe()
+        on_own_thread(lambda: _send(settings, writer))
         # The event loop's own way to start a process would reset the signals.
-        with open(os.memfd_create("settings"), "wb") as saved, signals.held_back():
-            pickle.dump(settings, saved)
-            saved.seek(0)
+        with open(reader, "rb"), signals.held_back():
             process = subprocess.Popen(
                 # With -P, no file in the working directory can stand in for a module.
                 [sys.executable, "-P", "-m", "keelhaul", *arguments],
                 stdin=subprocess.PIPE,
-                pass_fds=[*self._barriers, *self.shared, saved.fileno()],
+                pass_fds=[*self._barriers, *self.shared, reader],
                 env=os.environ
                 | {_BARRIERS: " ".join(map(str, self._barriers)), _PARENT: str(os.getpid())}
-                | {_SETTINGS: str(saved.fileno())},
+                | {_SETTINGS: str(reader)},
             )
         self._processes.append(process)
         code = await asyncio.wrap_future(on_own_thread(process.wait))
@@ -94,6 +94,12 @@ class Siblings:
             if process.returncode is None:
                 _log.error("a worker did not stop in time, and is killed")
                 process.kill()
+
+
+def _send(settings: Config, pipe: int) -> None:
+    """This blocks if they are large, until the worker reads them or dies."""
+    with suppress(BrokenPipeError), open(pipe, "wb") as sent:
+        pickle.dump(settings, sent)
 
 
 def inherited_settings() -> Config:
