@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from support.machines import machines_in
+from support.waiting import within
 
 from keelhaul.membership.data_folder import require_own_or_empty
 from keelhaul.membership.identity import CannotStart
@@ -50,6 +51,19 @@ def test_root_restores_into_the_services_folder_for_the_service(m):
     os.chown(data, SERVICE, SERVICE)
     assert m.run("restore", "--from", m.root / "saved", "--data", data).returncode == 0
     assert owners(data) == {SERVICE}
+
+
+def test_a_node_that_runs_as_root_in_another_users_folder_starts_on_what_root_restored(m):
+    (data := m.root / "restored").mkdir()
+    os.chown(data, SERVICE, SERVICE)
+    assert m.run("restore", "--from", m.root / "saved", "--data", data).returncode == 0
+    for _ in range(2):
+        m.start("n1", data=data, vouch=True)
+        assert within(30, lambda: m.is_ready("n1") or not m.alive("n1"))
+        assert m.stop("n1") == [0]
+    assert m.run("repartition", "--data", data, "--partitions", 2).returncode == 0
+    with as_the_service(), pytest.raises(CannotStart, match="chown"):
+        require_own_or_empty(data)
 
 
 def test_root_cannot_run_a_node_on_the_services_folder(m):

@@ -8,7 +8,7 @@ import click
 from keelhaul.config.rules import MAX_WORKERS
 from keelhaul.runtime.repartition import repartition
 from keelhaul.storage.errors import StorageError
-from keelhaul.storage.files import lock_folder
+from keelhaul.storage.files import LOCK_NAME, lock_folder
 
 
 @click.command()
@@ -41,7 +41,9 @@ def command(data: Path, partitions: int) -> None:
 
 def _become_owner(data: Path) -> None:
     """The node could not read the private files that root would leave."""
-    if os.geteuid() == 0 and (folder := data.stat()).st_uid != 0:
+    # The node made the lock, but someone else may have made the folder.
+    made = (lock if (lock := data / LOCK_NAME).exists() else data).stat()
+    if os.geteuid() == 0 and made.st_uid != 0:
         os.setgroups([])
-        os.setgid(folder.st_gid)
-        os.setuid(folder.st_uid)
+        os.setgid(made.st_gid)
+        os.setuid(made.st_uid)

@@ -9,6 +9,7 @@ import click
 from keelhaul.cli._copying import all_or_nothing
 from keelhaul.disk.copies import check_restored
 from keelhaul.storage.backup import restore
+from keelhaul.storage.files import LOCK_NAME
 
 
 @click.command()
@@ -42,6 +43,8 @@ def command(backup: Path, data: Path) -> None:
 def _give_to_owner(data: Path) -> None:
     """The node could not read the private files that root would leave in its folder."""
     if os.geteuid() == 0 and (top := data.stat()).st_uid != 0:
+        # Whoever first runs the node makes it again, which shows whose the folder really is.
+        (data / LOCK_NAME).unlink()
         for _, folders, files, parent in os.fwalk(data):
             for name in {*folders, *files} - {"lost+found"}:
                 os.chown(name, top.st_uid, top.st_gid, dir_fd=parent, follow_symlinks=False)

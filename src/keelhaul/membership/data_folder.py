@@ -59,18 +59,19 @@ def require_own_or_empty(data: Path) -> None:
 
 def _require_same_user(data: Path) -> None:
     """Files that this user may not read would pass for damaged, and root would leave such files."""
-    user, paths = os.geteuid(), [data / "identity", *data.glob("worker-*")]
-    for worker in paths[1:]:
+    user, lock, workers = os.geteuid(), data / files.LOCK_NAME, list(data.glob("worker-*"))
+    paths = [lock, data / "identity", *workers]
+    for worker in workers:
         paths += [Path(at, n) for at, folders, names in os.walk(worker) for n in folders + names]
     for path in paths:
         # One that is gone or cannot be looked at is dealt with where it is opened.
         with suppress(OSError):
             if (owner := path.stat().st_uid) == user:
                 continue
-            if user == 0 and path == data / "identity":
+            if user == 0 and path == lock:
                 raise CannotStart(
-                    f"{path} is not root's, and its owner could not read what root writes. "
-                    f"Run the node as user {owner}"
+                    f"{data} is in another user's hands, who could not read what root writes. Run "
+                    f"the node as user {owner}, or `chown -R 0` the folder to stay with root"
                 )
             if not os.access(path, os.R_OK | os.W_OK, effective_ids=True):
                 raise CannotStart(
