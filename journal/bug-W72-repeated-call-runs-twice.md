@@ -14,8 +14,12 @@ with an id of its own, or whole and without an id like the first. A lone `{}` gi
 follow it in the same call.
 
 **Test.** `test_a_call_that_is_sent_again_or_begins_empty_is_one_call` in
-`tests/backends/test_agent_calls.py`. Eight of its nine cases failed before.
+`tests/backends/test_agent_calls.py`. It failed before.
 `test_a_model_may_make_the_same_call_twice` is the control.
 
 **Cost.** A server that gives every call one id cannot make the very same call twice in one answer. Nothing in
 its stream tells that from a repeat.
+
+The next tester found repeats that the first version missed: with sorted members, a final newline, or the header
+sent again. It also merged two real calls whose id was the tool's name, and lost a real `{}` call. Those cases
+are in the tests now. `{}` gives way to a named fragment only if that has the same id, or the tool needs arguments.

@@ -18,3 +18,6 @@ cases failed before.
 
 A line with backticks on both sides of the tag still counts as quoted, even if each only mentions a fence. It
 cannot be told from inline code, and the contract calls that text.
+
+The first version took any mark after a digit for inches, and so cut `u8"</think>"`. The next tester found that. A
+space or punctuation must now follow the mark.

@@ -6,17 +6,20 @@
 `matched_stop`, half of the thoughts became the job's output.
 
 **Cause.** The fix of W6 needed the server's word. Without it, stopped reasoning and an answer without
-reasoning look the same.
+reasoning are the same bytes.
 
-**Fix.** In just that case, `backends/stops.py` sends the request again without `stop`. The first output is
-committed only if the second shows that the model writes no unopened block.
+**Fix.** From such a server, a step with `stop` takes no output that lacks both the closing tag and a
+reasoning field. That was already the rule at `max_tokens`, and at a named stop.
 
-**Test.** `test_a_server_that_names_no_stop_string_is_asked_whether_it_reasons` in
-`tests/backends/test_output_check.py`, which failed before, and its control
-`test_an_answer_that_is_not_in_doubt_takes_one_request`.
+**Test.** `test_text_that_a_stop_may_have_ended_is_no_answer_if_the_server_does_not_say` in
+`tests/backends/test_output_check.py`, and its control `test_an_answer_that_is_not_in_doubt_is_committed`.
 
-**Cost.** A second request, which usage does not count, for a step with `stop` that gets no tag from such a
-server and a model with a `reasoning_tag`. If that request runs to its limit, the output is retried.
+**Cost.** Availability. A model that has a `reasoning_tag` but answers without thinking cannot run a step with
+`stop` on such a server. The job goes to another model, or fails with that reason.
 
-Two simpler rules were dropped. Refusing every such output fails sound jobs on models that have thinking
-switched off. Applying `stop` ourselves would commit text that is no request's whole output.
+The first fix sent the request again without `stop`, to see whether the model writes an unopened block. The
+next tester broke it five ways. The second request often passed `max_tokens`, which is why one sets `stop`. It
+timed out on long text, ran outside the server's slots, and held a step on a paused server. And a hybrid
+model's second sample says nothing sure about its first. It was removed.
+
+Applying `stop` ourselves would commit text that is no request's whole output.

@@ -17,3 +17,5 @@ retried elsewhere. Forms of `tool_choice` that name no one function are left to 
 that reason.
 
 The simulated servers never called tools, so they now call one where `tool_choice` demands it.
+
+The next tester found that a cut at `max_tokens` excused a whole call of another tool. It now excuses only the start of the right name.

@@ -145,7 +145,9 @@ STREAMED = [call("add", "", index=0, id="a"), *(call(None, t, index=0) for t in 
         [call("add", text, index=0) for text in ('{"x"', ": 1}", '{"x": 1}')],
         [call("add", '{"x": 1}', index=0, id="a"), call("add", '{"x": 1}', index=0)],
         [call("add", "{}", index=0, id="a"), *STREAMED[1:]],
-        [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0)],
+        [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0, id="a")],
+        [*STREAMED, call("add", '{"x": 1}\n', index=0, id="a")],
+        [*STREAMED, *STREAMED],
     ],
 )
 async def test_a_call_that_is_sent_again_or_begins_empty_is_one_call(harness, events):
@@ -160,6 +162,7 @@ async def test_a_call_that_is_sent_again_or_begins_empty_is_one_call(harness, ev
     [
         [{"index": 0, "id": "a"}, {"index": 1, "id": "b"}],
         [{"index": 0, "id": "a"}, {"index": 0, "id": "b"}],
+        [{"index": 0, "id": "add"}, {"index": 1, "id": "add"}],
         [{"index": 0}, {"index": 1}],
         [{"index": 0}, {"index": 0}],
         [{}, {}],
@@ -172,6 +175,20 @@ async def test_a_model_may_make_the_same_call_twice(harness, labels, arguments):
         streamed(*events, finish("tool_calls"), DONE), task=task(tools=TOOLS)
     )
     assert [each.function.arguments for each in outcome.tool_calls] == [arguments] * 2
+
+
+async def test_a_call_is_known_again_with_its_members_in_another_order(harness):
+    events = [call("add", text, index=0, id="a") for text in ('{"y": 2, "x": 1}', '{"x":1,"y":2}')]
+    outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=TOOLS))
+    assert len(outcome.tool_calls) == 1
+
+
+@pytest.mark.parametrize(("required", "count"), [([], 2), (["x"], 1)])
+async def test_empty_arguments_are_a_call_if_the_tool_needs_none(harness, required, count):
+    tool = {"type": "function", "function": {"name": "add", "parameters": {"required": required}}}
+    events = [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0)]
+    outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=(tool,)))
+    assert len(outcome.tool_calls) == count
 
 
 ADD = {"type": "function", "function": {"name": "add"}}
@@ -207,6 +224,12 @@ async def test_a_step_that_its_own_limit_cut_need_not_reach_its_tool(harness, ca
     script = streamed(delta("Well."), *calls, finish("length"), DONE)
     outcome = await harness.play(script, task=task(tools=TOOLS, tool_choice=ADD, max_tokens=100))
     assert outcome.finish_reason == "length"
+
+
+async def test_a_cut_excuses_no_call_of_another_tool(harness):
+    script = streamed(call("now", "{}", index=0), finish("length"), DONE)
+    outcome = await harness.play(script, task=task(tools=TOOLS, tool_choice=ADD, max_tokens=100))
+    assert outcome[0] is Fault.UNUSABLE
 
 
 async def test_a_call_that_its_own_limit_cut_is_given_no_arguments(harness):

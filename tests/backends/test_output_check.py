@@ -193,6 +193,11 @@ def test_any_passage_is_caught_once_it_has_repeated_enough():
         ("Fence it with ```.</think>Use `x`.", "Use `x`."),
         ('A 5" nail.</think>Say "yes".', 'Say "yes".'),
         ('It is 5" long.</think>The rod is 5" long.', 'The rod is 5" long.'),
+        ('It is ½" long.</think>It is ½" long.', 'It is ½" long.'),
+        ('A 5" rod, or "bar".</think>It is 5" long.', 'It is 5" long.'),
+        ('auto end = u8"</think>";', None),
+        ('echo $1"</think>" >> log', None),
+        ("On ``` marks:\n```\nx\n```\nOK.</think>End with:```\nDone.", "End with:```\nDone."),
         ('Split at "step 1" or "</think>".', None),
         ('Split at "</think>1" there.', None),
         ("Like so:\n```\nHm.</think>Yes```\nThat is all.", None),
@@ -250,26 +255,10 @@ async def test_reasoning_that_a_stop_string_ended_is_no_answer(
     assert outcome.text == answer if answer else "all reasoning" in outcome[1]
 
 
-@pytest.mark.parametrize(
-    ("without_stop", "is_answer"),
-    [
-        (said("Hm, end with Question: so.\n</think>\nYes"), False),
-        (said("Hm, end with Question: so", "length"), False),
-        (reply(500, "down"), False),
-        (said("Yes. Question: why?"), True),
-        (said("<think>Hm.</think>Yes"), True),
-    ],
-)
-async def test_a_server_that_names_no_stop_string_is_asked_whether_it_reasons(
-    harness, without_stop, is_answer
-):
-    async with ScriptedServer(said("Hm, end with "), without_stop) as server:
-        asked = task(sampling={"stop": ["Question:"], "seed": 1})
-        outcome = await harness.run(server.url, asked, reasoning_tag="think")
-    assert outcome.text == "Hm, end with " if is_answer else isinstance(outcome[0], Fault)
-    first, second = (request.body for request in server.requests)
-    assert first == second | {"stop": ["Question:"]}
-    assert "stop" not in second
+async def test_text_that_a_stop_may_have_ended_is_no_answer_if_the_server_does_not_say(harness):
+    asked = task(sampling={"stop": ["Question:"]})
+    fault, cause = await harness.play(said("Hm, end with "), task=asked, reasoning_tag="think")
+    assert fault is Fault.UNUSABLE and "stop may have ended it before any </think>" in cause
 
 
 @pytest.mark.parametrize(
@@ -282,7 +271,7 @@ async def test_a_server_that_names_no_stop_string_is_asked_whether_it_reasons(
         (said("Yes"), ["Q:"], None),
     ],
 )
-async def test_an_answer_that_is_not_in_doubt_takes_one_request(harness, script, stop, tag):
+async def test_an_answer_that_is_not_in_doubt_is_committed(harness, script, stop, tag):
     async with ScriptedServer(script) as server:
         outcome = await harness.run(server.url, task(sampling={"stop": stop}), reasoning_tag=tag)
     assert (outcome.text, len(server.requests)) == ("Yes", 1)

@@ -19,7 +19,6 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
-from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
@@ -81,19 +80,6 @@ class Answer:
     @property
     def has_text(self) -> bool:
         return bool(self._pieces)
-
-    @property
-    def content(self) -> str:
-        return "".join(self._pieces)
-
-    @property
-    def may_be_stopped_reasoning(self) -> bool:
-        """Whether nothing in the stream shows that the step's `stop` did not end its reasoning."""
-        tag = self._model.reasoning_tag
-        if tag is None or self._reasoning or self._calls or self._names_stops:
-            return False
-        has_stop = (self._prompt.step.sampling or {}).get("stop")
-        return bool(has_stop) and after_reasoning(self.content, tag) is None
 
     def read(self, buffer: bytearray, *, stop_loops: bool = False) -> None:
         """Consume the whole events in `buffer`. Raises AttemptError."""
@@ -281,7 +267,7 @@ class Answer:
         return counted >= self._prompt.max_tokens or fills_context
 
     def _checked_text(self, *, is_cut: bool) -> str:
-        text = self.content
+        text = "".join(self._pieces)
         if not text.isascii():
             text = storable(text)
             self._check_size(len(text.encode()))
@@ -290,8 +276,12 @@ class Answer:
             if not self._prompt.has_own_limit:
                 return text  # the router will discard it and look for more room
         tag, reasoned = self._model.reasoning_tag, bool(self._reasoning)
-        has_stop = self._stop_string is not None and "stop" in (self._prompt.step.sampling or ())
-        cut_by = "max_tokens" if is_cut else "stop" if has_stop else None
+        cut_by = "max_tokens ended" if is_cut else None
+        if not is_cut and (self._prompt.step.sampling or {}).get("stop"):
+            if self._stop_string is not None:
+                cut_by = "stop ended"
+            elif not self._names_stops and self._calls is None:
+                cut_by = "stop may have ended"
         return checks.answer_in(
             text, tag, reasoned=reasoned, cut_by=cut_by, calls_tools=self._calls is not None
         )

@@ -57,13 +57,15 @@ def require_chosen_tools(step: StepRequest, calls: Sequence[ToolCall], *, is_cut
     choice = step.tool_choice
     function = choice.get("function") if isinstance(choice, dict) else None
     name = function.get("name") if isinstance(function, dict) else None
+    names = [call.function.name for call in calls]
     # The step's own limit may come before the call, or in its name.
-    whole = calls[:-1] if is_cut else calls
+    if is_cut and names and str(name).startswith(names[-1]):
+        names.pop()
     if calls and choice == "none":
         cause = "called a tool, which `tool_choice` forbids"
     elif not (calls or is_cut) and (name or choice == "required"):
         cause = "called no tool, though `tool_choice` requires one"
-    elif name and any(call.function.name != name for call in whole):
+    elif name and any(each != name for each in names):
         cause = "called another tool than `tool_choice` names"
     elif len(calls) > 1 and step.parallel_tool_calls is False:
         cause = "made several tool calls, which `parallel_tool_calls` forbids"
@@ -92,8 +94,8 @@ def answer_in(
 ) -> str:
     """The content after any reasoning. Raises AttemptError if that is blank and calls no tool.
 
-    `reasoned` says that reasoning came in a field of its own. `cut_by` names the step's option that
-    ended the text, if one did.
+    `reasoned` says that reasoning came in a field of its own. `cut_by` says which of the step's
+    options ended the text, if one did or may have.
     """
     if reasoning_tag is not None:
         answer = after_reasoning(content, reasoning_tag)
@@ -101,10 +103,15 @@ def answer_in(
             content, reasoned = answer, True
         elif cut_by and not reasoned:
             # With the opening tag in the prompt, only the closing tag shows that an answer began.
+            if not (calls_tools or is_blank(content)):
+                cause = f"the step's {cut_by} it before any </{reasoning_tag}>"
+                raise AttemptError(
+                    Fault.UNUSABLE, f"the output counts as all reasoning, as {cause}"
+                )
             content, reasoned = "", True
     if calls_tools or not is_blank(content):
         return content
     if reasoned:
-        advice = f", which the step's {cut_by} ended" if cut_by else ""
+        advice = f", which the step's {cut_by}" if cut_by else ""
         raise AttemptError(Fault.UNUSABLE, f"the output was all reasoning{advice}")
     raise AttemptError(Fault.UNUSABLE, "the output was blank")

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from keelhaul.admission.turns import Turns
-from keelhaul.backends import ollama, stops
+from keelhaul.backends import ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
@@ -126,8 +126,7 @@ class ModelClient:
         if stream.dialect is not USUAL:
             self._remember_dialect(stream)
         has_format = stream.prompt.step.response_format is not None
-        is_in_doubt = stream.fingerprint == OLLAMA_FINGERPRINT or stream.may_be_stopped_reasoning
-        if has_format or is_in_doubt or model.quality == "url":
+        if has_format or stream.fingerprint == OLLAMA_FINGERPRINT or model.quality == "url":
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -172,8 +171,6 @@ class ModelClient:
             if stream.fingerprint == OLLAMA_FINGERPRINT:
                 await ollama.require_whole_prompt(self._pool, stream, completion)
             attempt.is_being_judged = True
-            if completion.finish_reason == "stop" and stream.may_be_stopped_reasoning:
-                await stops.require_no_stopped_reasoning(self._pool, stream)
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 if completion.tool_calls is None:
                     wanted = prompt.step.response_format

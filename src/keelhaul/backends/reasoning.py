@@ -8,8 +8,9 @@ from collections import Counter
 _MOST_MENTIONS = 64
 _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
-# A quotation, or else the mark of a measure such as 5".
-_QUOTATION_OR_INCHES = re.compile(r'("[^"]*")|(?<=[0-9])"')
+_LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
+# The mark of a measure such as 5", or else a quotation, which may end in a digit too.
+_INCHES_OR_QUOTATION = re.compile(r'(?<=\w)(?<![A-Za-z])"(?=[ .,;)])|("[^"]*")')
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
@@ -62,7 +63,8 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         fence = text.find("```", end)
         line_start = text.rfind("\n", 0, fence)
         is_bare = line_start >= end and not text[line_start:fence].strip()
-        follows_code = not text[fence - 1].isspace() and _opens_a_line(text, start)
+        is_in_code = len(_LEADING_FENCE.findall(text, 0, start)) % 2
+        follows_code = is_in_code and not text[fence - 1].isspace()
         if (is_bare or follows_code) and _FENCE_END.match(text, fence):
             return True
     limit = _quote_limit(text, start, end)
@@ -72,13 +74,8 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         return True
     if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
         return True
-    opened = _unpaired(_QUOTATION_OR_INCHES.sub(r"\1", before))
+    opened = _unpaired(_INCHES_OR_QUOTATION.sub(r"\1", before))
     return not opened.isdisjoint(_unpaired(after))
-
-
-def _opens_a_line(text: str, before: int) -> bool:
-    """Whether the last fence before this place begins its line, as one that opens code does."""
-    return not text[: text.rfind("```", 0, before)].rpartition("\n")[2].strip(" \t`")
 
 
 def _quote_limit(text: str, start: int, end: int) -> int:

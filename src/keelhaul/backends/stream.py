@@ -73,10 +73,6 @@ class Stream(Exchange):
     def fingerprint(self) -> object:
         return self._answer.fingerprint
 
-    @property
-    def may_be_stopped_reasoning(self) -> bool:
-        return self._answer.may_be_stopped_reasoning
-
     def watch(self, draft: DraftStream, turns: Turns) -> None:
         """From now on, read each token as it comes."""
         self.draft, self.turns = draft, turns

@@ -36,7 +36,7 @@ class _Call:
     def is_repeated_by(self, call_id: str, name: str, arguments: str) -> bool:
         """A server may end a call by sending all of it again, perhaps with other spacing."""
         # The test of size keeps a long call's small pieces from being compared with all of it.
-        if not arguments.endswith("}") or self.size > _MOST_RESPACING * len(arguments):
+        if not arguments.rstrip().endswith("}") or self.size > _MOST_RESPACING * len(arguments):
             return False
         if name and call_id:
             is_same_call = (call_id, name) == (self.id, self.name)
@@ -45,15 +45,8 @@ class _Call:
             is_same_call = name == self.name and (bool(self.id) or len(self.arguments) > 1)
         else:
             is_same_call = not self.is_named_again
-        return is_same_call and _are_equal(arguments, "".join(self.arguments))
-
-    def is_filled_in_by(self, call_id: str, name: str, arguments: str) -> bool:
-        """A server may begin a call with `{}` in place of the arguments that are yet to come."""
-        if self.arguments != ["{}"] or not arguments.lstrip().startswith("{"):
-            return False
-        if not name:
-            return not self.is_named_again
-        return name == self.name and bool(self.id) and not call_id
+        is_whole = is_same_call and self.has_whole_arguments
+        return is_whole and _plain(arguments) == _plain("".join(self.arguments))
 
 
 class ToolCalls:
@@ -62,7 +55,6 @@ class ToolCalls:
         self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
-        self._latest_by_id: dict[str, _Call] = {}
 
     def add(self, fragment: CallFragment) -> int:
         """Returns how many characters it held. Raises AttemptError."""
@@ -72,19 +64,17 @@ class ToolCalls:
         if not isinstance(arguments, str):
             arguments = "" if arguments is None else json.dumps(arguments)
         call_id = fragment.id or ""
-        earlier = call or self._latest_by_id.get(call_id)
-        if earlier and earlier.is_repeated_by(call_id, name, arguments):
+        if call and call.is_repeated_by(call_id, name, arguments):
             return len(arguments)
-        if call and call.is_filled_in_by(call_id, name, arguments):
+        if call and self._fills_in(call, call_id, name, arguments):
             call.arguments.clear()
         elif call is None or self._starts_another(call, fragment, name, arguments):
             if len(self._calls) >= MAX_CALLS:
                 raise AttemptError(Fault.UNUSABLE, f"the output passed {MAX_CALLS} tool calls")
-            call = _Call(name=call.name if call and not name else "")
+            call = _Call(call_id or call.id, call.name) if call and not name else _Call()
             self._latest_by_index[fragment.index] = call
             self._calls.append(call)
-        if call_id and not call.id:
-            call.id, self._latest_by_id[call_id] = call_id, call
+        call.id = call.id or call_id
         if name != call.name:  # some servers repeat the name in every fragment
             call.name += name
         if arguments:
@@ -92,6 +82,17 @@ class ToolCalls:
             call.size += len(arguments)
         call.is_named_again = not arguments and (call.is_named_again or bool(name))
         return len(call_id) + len(name) + len(arguments)
+
+    def _fills_in(self, call: _Call, call_id: str, name: str, text: str) -> bool:
+        """A server may begin a call with `{}` in place of the arguments that are yet to come."""
+        if call.arguments != ["{}"] or call.is_named_again or not text.lstrip().startswith("{"):
+            return False
+        is_same_call = call_id == call.id if call_id else self._needs_arguments(name)
+        return not name or (name == call.name and is_same_call)
+
+    def _needs_arguments(self, name: str) -> bool:
+        parameters = self._declared.get(name, {}).get("parameters")
+        return isinstance(parameters, dict) and bool(parameters.get("required"))
 
     def _starts_another(self, call: _Call, fragment: CallFragment, name: str, text: str) -> bool:
         """Some servers give every call the same index, or none, and the same id, or none."""
@@ -112,7 +113,7 @@ class ToolCalls:
     def finished(self, id_prefix: str, *, is_cut: bool) -> tuple[ToolCall, ...]:
         """Raises AttemptError. With `is_cut`, the step's own limit ended the last call."""
         calls: dict[str, ToolCall] = {}
-        for number, call in enumerate(self._calls):
+        for number, call in enumerate(self._without_repeats()):
             if not call.name:
                 raise AttemptError(Fault.UNUSABLE, "a tool call had no name")
             # A client answers a call by its id, so each needs one of its own that a step can hold.
@@ -126,10 +127,18 @@ class ToolCalls:
             calls[call_id] = ToolCall(call_id, "function", function)
         return tuple(calls.values())
 
+    def _without_repeats(self) -> list[_Call]:
+        """A call may come again under another index. An id that is only the name proves nothing."""
+        calls: dict[object, _Call] = {}
+        for number, call in enumerate(self._calls):
+            has_id = call.id not in ("", call.name)
+            key = (call.id, call.name, _plain("".join(call.arguments))) if has_id else number
+            calls.setdefault(key, call)
+        return list(calls.values())
+
     def _whole_arguments(self, name: str, arguments: str) -> str:
         """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
-        parameters = self._declared.get(name, {}).get("parameters")
-        needs_some = isinstance(parameters, dict) and parameters.get("required")
+        needs_some = self._needs_arguments(name)
         is_half_a_name = name not in self._declared and any(
             each.startswith(name) for each in self._declared
         )
@@ -138,12 +147,12 @@ class ToolCalls:
         return arguments or "{}"
 
 
-def _are_equal(one: str, other: str) -> bool:
-    """Whether both are the same JSON, however they are spaced."""
+def _plain(arguments: str) -> str:
+    """One spelling of the JSON, whatever its spaces and the order of its members."""
     try:
-        return json.dumps(json.loads(one)) == json.dumps(json.loads(other))
+        return json.dumps(json.loads(arguments), sort_keys=True)
     except (ValueError, RecursionError):
-        return False
+        return arguments
 
 
 def _breaks_off(arguments: str) -> bool:
