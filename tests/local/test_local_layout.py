@@ -19,7 +19,8 @@ def test_a_written_config_loads_unchanged_and_no_ports_overlap(tmp_path):
 
 
 def test_ports_that_were_just_offered_are_not_offered_again():
-    offers = [free_ports(300) for _ in range(8)]
+    # Tests that run beside this one leave few such long runs on the usual address.
+    offers = [free_ports(300, "127.0.0.2") for _ in range(8)]
     assert len(set().union(*offers)) == 8 * 300
 
 
