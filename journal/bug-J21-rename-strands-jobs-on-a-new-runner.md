@@ -15,9 +15,11 @@ name may have come back.
 **Test.** The last four tests in `tests/routing/server_choice/test_step_bounds.py`. The one with a runner failed
 before the fix. The finder's test on real processes passes.
 
-**Cost.** A few more bytes in `learned`, and a small message a second from each executor once a model has been
-removed. The list is saved every 30 s and at a stop. So if every node is killed within 30 s of a model's first use,
-and restarted without it, its jobs still wait for their time-out.
+**Cost.** A write of `learned` at each start and whenever the models' names change, and a small message a second from each executor
+once a model has been removed.
+
+**What failed.** At first the list was saved only every 30 s, so a crash before that and a restart with a new name still stranded jobs.
+`test_a_job_follows_its_model_through_a_crash_and_a_rename` in `tests/operations/test_jobs_beside_trouble.py` showed it.
 
 **Options.** Failing after a while would also fail every job during a forgotten reload. Storing with each job the
 models that it allowed would not tell a rename from a removal. Comparing a runner's list with its leader's would

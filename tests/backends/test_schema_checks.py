@@ -237,6 +237,16 @@ async def test_one_tenants_slow_checks_do_not_hold_up_anothers(checker):
         task.cancel()
 
 
+async def test_many_tenants_long_checks_leave_a_process_for_a_short_one(checker):
+    text = json.dumps({"answer": "x" * 900_000})
+    slow = [asyncio.create_task(cause(checker, text, forking(), str(n))) for n in range(8)]
+    await asyncio.sleep(0)
+    assert await cause(checker, "1", {}, "zenith") is None
+    assert not any(task.done() for task in slow)
+    for task in slow:
+        task.cancel()
+
+
 async def test_a_checker_that_is_killed_costs_no_answer(checker):
     assert await cause(checker, "1", {}) is None
     (process,) = checker_processes()

@@ -7,6 +7,7 @@ import time
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 from support.machines import job, machines_in, unique_answer
 from support.scripted_server import DONE, END, HANG, HEAD, delta, finish, framed
 from support.waiting import repeating, within
@@ -179,3 +180,16 @@ def test_a_normal_job_takes_a_slot_that_another_partitions_background_job_fills(
             m.submit("n1", "Take 60 s.", priority="background")
         assert within(10, lambda: len(chats(m.servers["only"])) >= 2)
         m.completed("n1", 6, timeout_s=15)
+
+
+def test_a_job_follows_its_model_through_a_crash_and_a_rename(tmp_path):
+    with machines_in(tmp_path, 1, models={"small": {}, "large": {}}) as m:
+        steps = [{"min_model": "large"}] * 2
+        job_id = m.call("n1", "/v1/jobs", {"input": "Take 2 s.", "steps": steps})[1]["id"]
+        assert within(10, lambda: len(chats(m.servers["large"])) == 2)
+        m.kill("n1")
+        small, large = m.models
+        m.file(m.founders, models=(small, replace(large, name="big", model="large")))
+        m.start("n1")
+        m.wait_ready("n1")
+        assert m.call("n1", f"/v1/jobs/{job_id}?wait=10")[1]["steps"][1].get("model") == "big"

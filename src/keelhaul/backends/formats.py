@@ -22,9 +22,12 @@ from keelhaul.backends.schema_limits import (
     BATCH_CHARS,
     CHECKER_FAILED,
     IDLE_S,
+    LONG_CHECK_S,
+    MOST_LONG_CHECKS,
     MOST_PROCESSES,
     TOO_SLOW,
     UNCHECKED,
+    allowed_s,
 )
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Failure, Fault
@@ -47,6 +50,10 @@ class _Check:
     cause: asyncio.Future[str | None]
     mishaps: int = 0
 
+    @property
+    def is_long(self) -> bool:
+        return allowed_s(self.text, self.schema) > LONG_CHECK_S
+
     def settle(self, cause: str | None) -> None:
         if not self.cause.done():
             self.cause.set_result(cause)
@@ -56,6 +63,7 @@ class FormatChecker:
     def __init__(self) -> None:
         self._waiting: dict[str | None, deque[_Check]] = {}
         self._turns = asyncio.Semaphore(MOST_PROCESSES)
+        self._long_turns = asyncio.Semaphore(MOST_LONG_CHECKS)
         self._idle: dict[asyncio.subprocess.Process, asyncio.Task[None]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -99,8 +107,9 @@ class FormatChecker:
     async def _serve(self, tenant: str | None) -> None:
         waiting = self._waiting[tenant]
         while waiting:
-            async with self._turns:
-                batch = _take_batch(waiting)
+            is_long = waiting[0].is_long
+            async with self._long_turns if is_long else contextlib.nullcontext(), self._turns:
+                batch = _take_batch(waiting, with_long=is_long)
                 try:
                     if batch:
                         async with self._process() as process:
@@ -135,10 +144,10 @@ class FormatChecker:
         await _end(process)
 
 
-def _take_batch(waiting: deque[_Check]) -> deque[_Check]:
+def _take_batch(waiting: deque[_Check], *, with_long: bool) -> deque[_Check]:
     batch: deque[_Check] = deque()
     chars = 0
-    while waiting and chars < BATCH_CHARS:
+    while waiting and chars < BATCH_CHARS and (with_long or not waiting[0].is_long):
         if not (check := waiting.popleft()).cause.done():
             batch.append(check)
             chars += len(check.text) + len(check.schema)

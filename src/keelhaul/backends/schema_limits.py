@@ -22,4 +22,10 @@ BATCH_CHARS = 256 << 10
 
 # Each works for one tenant at a time, and no tenant has two.
 MOST_PROCESSES = 8
+# Checks that may take longer than this leave some of them to the others.
+LONG_CHECK_S, MOST_LONG_CHECKS = 1.0, 6
 IDLE_S = 30.0
+
+
+def allowed_s(text: str, schema: str) -> float:
+    return CHECK_S + CHECK_S_PER_CHAR * len(text) + CHECK_S_PER_SCHEMA_CHAR * len(schema)

@@ -31,9 +31,7 @@ def main() -> None:
     for line in sys.stdin.buffer:
         ends_at = time.process_time() + limits.BATCH_S
         for text, schema in json.loads(line):
-            cpu_s = limits.CHECK_S + limits.CHECK_S_PER_CHAR * len(text)
-            cpu_s += limits.CHECK_S_PER_SCHEMA_CHAR * len(schema)
-            signal.setitimer(signal.ITIMER_PROF, cpu_s)
+            signal.setitimer(signal.ITIMER_PROF, limits.allowed_s(text, schema))
             cause = _cause(text, schema)
             signal.setitimer(signal.ITIMER_PROF, 0)
             print(json.dumps(cause), flush=True)

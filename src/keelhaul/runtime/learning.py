@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
 import msgspec
 
+from keelhaul.config.schema import Model
 from keelhaul.eventloop.ticks import next_tick
 from keelhaul.executor.executor import Executor
 from keelhaul.jobs.problem import Problem
@@ -62,6 +63,7 @@ class Learning:
         self._has_slow_disks = has_slow_disks
         self._router = b""
         self._ids_revision = 0
+        self._models: Sequence[Model] = ()
 
     def restore(self, data: bytes | None) -> None:
         if not data:
@@ -79,15 +81,23 @@ class Learning:
         while True:
             for _ in range(round(_ROUTER_SAVED_S / _IDS_SAVED_S)):
                 await asyncio.sleep(_IDS_SAVED_S)
-                if self._has_new_ids():
+                if self._has_new_models():
+                    await self.save_all()
+                elif self._has_new_ids():
                     await self._save()
             await self.save_all()
 
     async def save_all(self) -> None:
         """The router's state can be learned again, so it does not add to a slow disk's work."""
-        if self._has_new_ids() or not self._has_slow_disks():
+        if self._has_new_ids() or self._has_new_models() or not self._has_slow_disks():
+            self._models = self._executor.assignment.models
             self._router = self._executor.save() or self._router
             await self._save()
+
+    def _has_new_models(self) -> bool:
+        """The next start can tell that a model was removed only if it was saved as configured."""
+        models = self._executor.assignment.models
+        return [model.name for model in models] != [model.name for model in self._models]
 
     def _has_new_ids(self) -> bool:
         return self._ids_revision != self._executor.model_ids.revision
