@@ -5,7 +5,8 @@ from support.machines import machines_in
 from support.reconfiguring import change_to, statuses
 from support.waiting import within
 
-from keelhaul.membership.address_book import AddressBook, prevailing_epoch
+from keelhaul.membership.address_book import AddressBook
+from keelhaul.membership.sides import strays
 
 
 def test_a_runner_answers_only_from_the_restored_side(tmp_path):
@@ -37,20 +38,33 @@ def test_a_runner_answers_only_from_the_restored_side(tmp_path):
         assert "another history" in m.log("r1")
 
 
+def said(names, members, *epochs):
+    book = AddressBook((max(epochs, default=0), 0), dict.fromkeys(members, ""), epochs=epochs)
+    return dict.fromkeys(names, book)
+
+
+RESTORED = said("ab", "abc", 5)
+
+
 @pytest.mark.parametrize(
-    ("told", "epoch"),
+    ("books", "in_reach", "listed", "ignored"),
     [
-        ({"a": (5, "abc"), "b": (5, "abc"), "c": (0, "c")}, 5),
+        # The restore descends from the other side, so it prevails even while it is down.
+        (RESTORED | said("c", "c"), "c", "c", "c"),
+        (said("ab", "abc", 3, 5) | said("c", "c", 3), "c", "c", "c"),
         # One machine of an earlier restore, which drew a higher epoch.
-        ({"a": (5, "abc"), "b": (5, "abc"), "c": (9, "abc")}, 5),
+        (RESTORED | said("c", "abc", 9), "abc", "abc", "c"),
+        # The other side was vouched for after the backup, so the file decides.
+        (RESTORED | said("c", "c", 9), "abc", "abc", "c"),
+        (RESTORED | said("c", "c", 9), "c", "abc", "c"),
+        (RESTORED | said("c", "c", 2), "abc", "c", "ab"),
+        # The file has neither side's nodes.
+        (RESTORED | said("cde", "cde", 9), "ab", "a", "cde"),
+        (RESTORED | said("cde", "cde", 9), "abcde", "a", "abcde"),
         # The operator has emptied the restored nodes, and added them to the other side.
-        ({"a": (0, "abc"), "b": (0, "abc"), "c": (0, "abc")}, 0),
-        ({"a": (5, "abc")}, None),
+        (said("abc", "abc"), "abc", "abc", ""),
+        (said("a", "abc", 5), "a", "abc", ""),
     ],
 )
-def test_the_latest_epoch_with_a_majority_prevails(told, epoch):
-    books = {
-        name: AddressBook((said, 0), dict.fromkeys(members, ""))
-        for name, (said, members) in told.items()
-    }
-    assert prevailing_epoch(books) == epoch
+def test_which_nodes_a_runner_ignores(books, in_reach, listed, ignored):
+    assert strays(books, in_reach, listed) == set(ignored)

@@ -1,11 +1,12 @@
 """Where a machine reaches each member of the cluster."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Self
 
 import msgspec
 
 from keelhaul.config.schema import Config, split_address
+from keelhaul.consensus.epochs import epoch_of
 from keelhaul.membership.identity import Identity
 
 
@@ -18,6 +19,8 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
     peers: dict[str, str] = {}
     # The names that have left the cluster and been added again, perhaps on another machine.
     returned: frozenset[str] = frozenset()
+    # Those of its history's forks.
+    epochs: tuple[int, ...] = ()
 
     @classmethod
     def of(cls, identity: Identity, config: Config) -> Self:
@@ -26,7 +29,7 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
             name: recorded if name in returned else listed.get(name, recorded)
             for name, recorded in identity.peers.items()
         }
-        return cls(identity.age, peers, returned)
+        return cls(identity.age, peers, returned, tuple(epoch_of(f.term) for f in identity.forks))
 
     @property
     def epoch(self) -> int:
@@ -48,20 +51,3 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
 
 def at_partition(addresses: Sequence[str], partition: int) -> tuple[tuple[str, int], ...]:
     return tuple((host, port + partition) for host, port in map(split_address, addresses))
-
-
-def prevailing_epoch(books: Mapping[str, AddressBook]) -> int | None:
-    """Given each node's book, the latest epoch in which a majority of the members are.
-
-    After a restore, the machines that it gave up may have a majority of their own. Without one, a
-    later epoch may be that of a stray machine from an earlier restore.
-    """
-    epochs = {name: book.epoch for name, book in books.items()}
-    return max(
-        (
-            book.epoch
-            for book in books.values()
-            if 2 * sum(epochs.get(name) == book.epoch for name in book.peers) > len(book.peers)
-        ),
-        default=None,
-    )

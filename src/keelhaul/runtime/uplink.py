@@ -13,8 +13,9 @@ from keelhaul.config.schema import Config
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Orders
-from keelhaul.membership.address_book import AddressBook, at_partition, prevailing_epoch
+from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
+from keelhaul.membership.sides import sides, strays
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
@@ -160,8 +161,8 @@ class Uplink:
             self._executor.disconnected(name)
 
     def _keep_to_one_history(self) -> None:
-        before, epoch = self._strays, prevailing_epoch(self._books)
-        self._strays = {n for n, book in self._books.items() if epoch not in (None, book.epoch)}
+        listed = [node.name for node in self._config().nodes]
+        before, self._strays = self._strays, strays(self._books, self._told, listed)
         for name in self._strays - before:
             facts = {"peer": name, "partition": self._guest.partition}
             _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
@@ -180,6 +181,8 @@ class Uplink:
         return {n: link for n, link in links if (names[n] == self._machine) == is_own}
 
     def _addresses(self) -> dict[int, Addresses]:
+        # The mesh asks every round, so a reload or a lost link takes effect here.
+        self._keep_to_one_history()
         addresses = {}
         for name, peers in self._nodes().items():
             if name not in self._names:
@@ -200,6 +203,10 @@ class Uplink:
                 nodes |= listed
             # The newest ever heard may be of a history that the operator has since given up.
             in_reach = max((m.book for m in self._told.values()), key=lambda b: b.age, default=None)
+            # Nor is the higher epoch always the side that a runner keeps to.
+            if len({book.epoch for book in self._books.values()}) > 1:
+                for book in sides(self._books):
+                    nodes |= book.addresses(config)
             nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:
