@@ -23,5 +23,11 @@ ignored a recovering peer that was apart from one that is up. That left four way
 hearing only the stray for a second; a stray that was never stopped, and so is up; a node on a backup; and the stray's
 higher term, which passed through the node and made the live cluster begin another epoch.
 
+The fix then counted every planned stop that a peer had seen, so a stray that saw the others stop for the restore was enough alone, as the
+tester of this fix (a model) showed. A stop now counts only after a second of listening, for a node that was not heard, and from
+witnesses that make a quorum with the empty node.
+
 **What cannot be fixed.** If a restore gave up a change of nodes, and a node on a backup hears only machines of that change, it
 sees just what it would if the change had stood and its own backup were old.
+Likewise, if a restored node of three is emptied again and hears only a stray that saw the other stop for the restore, it sees just
+what it would during that node's maintenance.

@@ -19,7 +19,8 @@ If load makes any leader lag by more, the lead goes round the nodes once. Each i
 relapse, up to 16 minutes.
 
 **What went wrong on the way.** At first only long messages counted as load. With every link at 2 MB/s and full of 20 KB jobs, the lead
-then moved twice for nothing.
+then moved twice for nothing. And a third slow leader within a minute found nobody to replace it, as the tester of this fix (a model)
+showed. If its round trips exceed 3 s, an earlier laggard now does, after a wait that doubles with each relapse.
 
 **Options**, only reasoned. A lower `late_s` would count a slow follower as down, and stop a bare majority that needs it. A leader that
 hands over by itself must first get its message through the very queue that is the trouble. A follower that simply stops following

@@ -20,3 +20,6 @@ replacement of all its peers waits until it is started with the new file.
 **What went wrong on the way.** Believing nothing from a twin is not enough: a node that has just started has no peer to compare a caller with,
 and a node that the rehearsal adds is nobody's twin. The first fix checked only greetings under a member's name, and had a node that is up with
 a quorum ignore other callers. A node that restarted while a new name was calling was still removed.
+The second let a copy be heard before it had begun its epoch, in the place of a node that was down. Its crash vector then sent a live node of a
+bare majority back into recovery, as the tester of this fix (a model) showed. So a caller that is recovering must have answered too
+(`test_a_rehearsed_restore_restarts_no_node_of_a_bare_majority`).

@@ -153,3 +153,13 @@ def test_a_network_that_small_jobs_keep_full_moves_nothing():
             leader.settle()
         cluster.wait(0.01)
     assert cluster.moves == 1
+
+
+def test_a_very_slow_leader_is_replaced_though_the_others_were_slow_leaders_lately():
+    cluster = Script(3, shards=1, partitions=1)
+    for _ in range(3):
+        slow = cluster.leader()
+        slow_down(cluster, [slow], 4)
+        assert cluster.within(6, lambda n=slow: cluster.replica(n - 1).leader_of(0) != n)
+        mend(cluster)
+        cluster.wait(5)

@@ -434,9 +434,24 @@ def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, 
         assert not within(2, lambda: not m.alive("n3"))
         assert fault == "n3 restarts" or take_overs(m) == elections
         m.kill(*copies.values())
+        jobs = m.completed("n3", 3)
         if fault == "a follower is down":
             m.start(down)
-        jobs = m.completed("n1", 3)
         m.wait_ready(*ALL, timeout_s=15)
         assert statuses(m, "n3", jobs) == {200}
         assert statuses(m, "n3", rehearsals) == {404}
+
+
+@pytest.mark.heavy
+def test_a_rehearsed_restore_restarts_no_node_of_a_bare_majority(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        m.stop("n1")
+        back_up(m, "n1", "n2")
+        jobs, copies = m.completed("n2", 3), {"n1": "copy-n1", "n2": "copy-n2"}
+        for name, copy in copies.items():
+            restore(m, copy, name)
+        for name, copy in copies.items():
+            m.start(copy, name=name, file=m.file(copies, "rehearsal"), vouch=True)
+        m.wait_ready(*copies.values())
+        assert not within(3, lambda: not m.is_ready("n2", "n3"))
+        assert statuses(m, "n2", jobs) == {200}

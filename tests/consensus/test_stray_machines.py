@@ -30,7 +30,7 @@ def restore_a_majority(cluster, backups):
     write(cluster)
 
 
-def beside_a_stray(size, seed, *, restores, stray_is_up):
+def beside_a_stray(size, seed, *, restores, stray_is_up, stops=False):
     """The last node has the history that the last restore gave up. Returns the backups too."""
     cluster = Script(size, shards=1, seed=seed)
     cluster.checks, stray = Unchecked(), cluster.nodes[-1]
@@ -45,6 +45,8 @@ def beside_a_stray(size, seed, *, restores, stray_is_up):
         cluster.start(node)
     assert cluster.within(5, lambda: all(node.up for node in cluster.nodes))
     write(cluster, 20)
+    for number in range(size - 1) if stops else ():
+        cluster.stop(number)
     for node in cluster.nodes[cluster.quorum : -1]:
         cluster.kill(node)
     mend = cluster.cut([stray.number], range(size))
@@ -88,3 +90,17 @@ def test_an_empty_disk_between_two_histories_waits_until_one_has_enough_nodes(st
     waiting = cluster.replica(1)
     assert "differ since a restore" in waiting.recovery.waiting_for
     assert waiting.shards[0].log.last_index == 0
+
+
+@pytest.mark.parametrize(("size", "alone_s"), [(5, 3), (3, 0.3)])
+def test_a_stray_does_not_speak_for_the_nodes_that_stopped_for_the_restore(size, alone_s):
+    cluster, _ = beside_a_stray(size, 0, restores=1, stray_is_up=True, stops=True)
+    empty = size - 2
+    mend = cluster.cut([empty], range(empty))
+    cluster.wipe(empty)
+    cluster.wait(alone_s)
+    mend()
+    cluster.wait(5)
+    assert not cluster.replica(empty).history.is_apart_from(cluster.replica(0).history)
+    # Of three, one live node is too few to recover from.
+    assert cluster.nodes[empty].up == (size == 5)

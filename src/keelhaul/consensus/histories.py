@@ -37,10 +37,10 @@ class Histories:
         self.apart.discard(node)
         return True
 
-    def review(self, *, is_recovering: bool) -> None:
+    def review(self, *, is_recovering: bool, has_listened: bool) -> None:
         """Judge the peers again, since this node's history may have grown, and read its logs."""
         is_guided = is_recovering and not self.is_vouched
-        self._guides = (self._find_guides() or self._guides) if is_guided else []
+        self._guides = (self._find_guides(has_listened) or self._guides) if is_guided else []
         if self.is_undecided and self._guides:
             self.is_undecided = False
             # Their heartbeats were read only in part, so none of those may count as a report.
@@ -88,7 +88,7 @@ class Histories:
             for shard, theirs in zip(self._shards, histories, strict=True)
         )
 
-    def _find_guides(self) -> list[Heartbeat]:
+    def _find_guides(self, has_listened: bool) -> list[Heartbeat]:
         """The peers that share a history and are enough to recover from, if just one such set is.
 
         A restore takes a majority, so the machines that it left out are never enough.
@@ -108,9 +108,20 @@ class Histories:
             [heartbeats[node] for node in side]
             for side in sides
             if not any(pair <= side for pair in feuds)
-            and self._are_enough(side.union(*(heartbeats[node].stops for node in side)))
+            and self._are_enough(side | self._stopped(side) if has_listened else side)
         ]
         return found[0] if len(found) == 1 else []
+
+    def _stopped(self, side: frozenset[int]) -> set[int]:
+        """The silent nodes in whose place these peers may report, having seen them stop.
+
+        A stray may have seen the others stop for the very restore that left it out.
+        """
+        detector = self._detector
+        if not detector.membership.is_quorum({detector.me, *side}):
+            return set()
+        heard = detector.last_heartbeats()
+        return {node for each in side for node in heard[each].stops} - heard.keys() - {detector.me}
 
     def _are_enough(self, nodes: frozenset[int]) -> bool:
         """In a change either set of voters will do, since the log may be at another stage."""

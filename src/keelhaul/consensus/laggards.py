@@ -54,7 +54,7 @@ class Laggards:
             record.late_since, record.entry_bytes = math.inf, 0
         lagged, record.lags = record.lags, now - record.late_since >= limits.lasting_lag_s
         if record.lags and heartbeat.appends:
-            if not lagged and now > record.named_until:
+            if not lagged:
                 is_soon = now < record.named_until + self._memory_s(record)
                 record.relapses = min(record.relapses + 1, _MOST_DOUBLINGS) if is_soon else 0
             record.named_until = now + self._memory_s(record)
@@ -62,6 +62,17 @@ class Laggards:
     def named(self, now: float) -> list[int]:
         """By this node."""
         return [n for n, record in self._records.items() if record.lags or now < record.named_until]
+
+    def lagging(self) -> set[int]:
+        """Those that lag now, as opposed to lately."""
+        return {node for node, record in self._records.items() if record.lags}
+
+    def is_hopeless(self, now: float, node: int) -> bool:
+        """Whether it has long been so late that even an earlier laggard is worth a try."""
+        record, limits = self._records[node], self._limits
+        patience_s = limits.lasting_lag_s * (2 << record.relapses)
+        is_very_late = self._detector.peers[node].round_trip_s > limits.loaded_lag_s
+        return is_very_late and now - record.late_since >= patience_s
 
     def agreed(self, now: float, peers: Mapping[int, Heartbeat]) -> dict[int, set[int]]:
         """The nodes that a quorum names, each with those who do. This node may be among them."""
