@@ -17,5 +17,7 @@ go tries the server, one at a time, and its answer ends the pause.
 **Cost.** A server that is really at its limit may get one request from a second tenant during the pause. A
 tenant's own oversized job can still pause a lone server for that tenant, once.
 
-**What failed.** In the first version no step throttled twice. By reading, under a lasting limit every step that
+**What failed.** A later tester showed that three oversized jobs of a tenant's own, or of two tenants, still throttled every server. So a step that is
+under 80% of the smallest refused request may try too (`test_oversized_jobs_do_not_keep_servers_throttled_for_small_ones`, which failed before).
+ In the first version no step throttled twice. By reading, under a lasting limit every step that
 had once been refused would then ask again in each period.

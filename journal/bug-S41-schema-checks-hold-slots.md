@@ -31,3 +31,6 @@ its check now gives up its slot, and the wait is not learned as the model's time
 Past that its steps with a format wait, and once as many wait, its jobs with a format get `busy`. A check that reaches no verdict is no
 longer a strike against the server. `tests/routing/attempts/test_slow_checks.py` shows each part, and failed before; so did the finder's case in
 `tests/operations/test_jobs_beside_trouble.py`. A tenant can now hold about twice as many outputs in memory as there are slots.
+
+At first an output that was only being scored gave up its slot too, and a later tester got a false `busy` beside a scorer that took 7 s.
+The check now has its own flag (`test_an_output_that_is_only_being_scored_keeps_its_slot`, which failed before).

@@ -183,6 +183,7 @@ class Storm:
         attempt.first_heard_at = attempt.first_heard_at or self.now
         attempt.last_heard_at = self.now
         attempt.is_being_judged |= self.is_mixed and self.rng.random() < 0.3
+        attempt.is_being_checked = attempt.is_being_judged
         if (task := attempt.task).is_live and not attempt.is_side and task.streaming is None:
             task.streaming = attempt
 

@@ -187,7 +187,8 @@ class ScriptedPool:
                 completion = Completion(text, reason, tokens, stream.prompt_tokens, score)
                 step = attempt.task.request.steps[-1]
                 if self.checking is not None and step.response_format is not None:
-                    attempt.is_being_judged, self.checking[attempt] = True, completion
+                    attempt.is_being_judged = attempt.is_being_checked = True
+                    self.checking[attempt] = completion
                 else:
                     self.router.finished(self.now, attempt, completion)
         self.perform()

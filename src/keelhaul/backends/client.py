@@ -174,7 +174,9 @@ class ModelClient:
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 if completion.tool_calls is None:
                     wanted = prompt.step.response_format
+                    attempt.is_being_checked = True
                     await self._formats.require(completion.text, wanted, prompt.request.tenant)
+                    attempt.is_being_checked = False
                 outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)

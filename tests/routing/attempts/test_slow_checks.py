@@ -65,3 +65,12 @@ def test_a_check_that_runs_out_of_time_is_no_strike_against_the_server():
             pool.perform()
             assert (pool.load("only-0").state, pool.load("only-0").cause) == ("up", "")
     assert [pool.failures[task] for task in slow] == ["unusable_output"] * 4
+
+
+def test_an_output_that_is_only_being_scored_keeps_its_slot():
+    pool, _ = pool_with_checks(100, deadline_s=3000)
+    for _ in range(300):
+        pool.run(0.1)
+        for attempt in pool.checking:
+            attempt.is_being_checked = False
+    assert len(pool.checking) == pool.load("only-0").running == 4

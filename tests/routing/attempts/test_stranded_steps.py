@@ -261,3 +261,16 @@ def test_hurried_steps_do_not_wait_for_a_faster_server_when_all_are_slow():
         pool.run(0.1, 10, deadline_s=10)
         (load,) = pool.router.model_loads(pool.now)
         assert not load.waiting or load.running > load.slots - 4
+
+
+@pytest.mark.parametrize("owners", [["birch"] * 3, ["acme", "cedar"] * 3])
+def test_oversized_jobs_do_not_keep_servers_throttled_for_small_ones(owners):
+    pool, small = one_model(3), []
+    refuse_bad_jobs_for_20_s(pool)
+    for tenant in owners:
+        pool.submit(text="bad", step=StepRequest(max_tokens=30_000), tenant=tenant)
+    for _ in range(70):
+        small.append(pool.submit(tenant="birch"))
+        pool.run(1)
+    pool.run(3)
+    assert max(pool.ended_at.get(task, pool.now + 9) - task.accepted_at for task in small) < 3

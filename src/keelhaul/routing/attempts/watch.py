@@ -165,7 +165,7 @@ class Watchdog:
         for run in quiet:
             if run.live and not run.is_being_judged:
                 self._inspect_silence(now, run)
-            elif run.live and run.step.request.response_format is not None:
+            elif run.live and run.is_being_checked:
                 requests.await_check(self._state, now, run)
 
     def _inspect_silence(self, now: float, run: Run) -> None:

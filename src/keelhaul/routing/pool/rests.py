@@ -3,14 +3,14 @@
 from collections.abc import Iterable
 
 from keelhaul.routing.interface import Failure, Fault
-from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.server import Refused, Server
 
 # A holder repeats its news every second, and its slots move within a few of its last word.
 _BELIEVED_S = 15.0
 _THROTTLED = Failure(Fault.OVERLOADED, "it sent Retry-After")
 
-# For how much longer a server is throttled, and for which tenants, and how much longer degraded.
-_Rest = tuple[float, tuple[str, ...], float]
+# For how much longer a server is throttled, and for which requests, and how much longer degraded.
+_Rest = tuple[float, Refused, float]
 RestNews = dict[str, _Rest]
 
 
@@ -18,7 +18,7 @@ def news(now: float, servers: Iterable[Server]) -> RestNews:
     return {
         server.url: (
             (server.throttled_until or now) - now,
-            server.throttled_for,
+            server.refused,
             (server.degraded_until or now) - now,
         )
         for server in servers
@@ -39,8 +39,8 @@ class Rests:
         """The router has just been given slots on the server."""
         if (heard := self._heard.pop(server.url, None)) is None or now - heard[0] >= _BELIEVED_S:
             return
-        at, (throttled_s, tenants, degraded_s) = heard
+        at, (throttled_s, refused, degraded_s) = heard
         if at + throttled_s > now:
-            server.throttle(now, at + throttled_s, _THROTTLED, tenants)
+            server.throttle(now, at + throttled_s, _THROTTLED, refused)
         if at + degraded_s > now:
             server.degrade(at + degraded_s)

@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 from random import Random
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from keelhaul.routing.interface import Failure, Fault
 from keelhaul.routing.pool.breaker import Breaker
@@ -22,6 +21,15 @@ MOST_SLOWNESS = 10.0
 DYING_S = 0.6
 # Longer than a live server goes between probes, and under the promised 5 s.
 LIFELESS_S = 4.5
+# A request of this part of the size may pass where another was told to wait.
+SMALLER = 0.8
+
+
+class Refused(NamedTuple):
+    """Of the requests that were sent a Retry-After: the first two tenants, and the least size."""
+
+    tenants: tuple[str, ...] = ()
+    tokens: float = math.inf
 
 
 @dataclass(slots=True, eq=False)
@@ -61,9 +69,9 @@ class Server:
     breaker: Breaker = field(default_factory=Breaker)
     # Set while it is left alone because it sent a Retry-After.
     throttled_until: float | None = None
-    # Since when, and the first two tenants that were sent one.
+    # Since when, and for which requests.
     throttled_at: float = math.inf
-    throttled_for: tuple[str, ...] = ()
+    refused: Refused = field(default_factory=Refused)
     # Until when it told each of the last few steps to wait.
     waits: list[float] = field(default_factory=list)
     # The evidence that its answers are worse than its model's, and until when that keeps it out.
@@ -184,20 +192,21 @@ class Server:
         self.breaker.forgive(job.tenant, job.task.id)
         self._restore()
 
-    def throttle(self, now: float, until: float, failure: Failure, tenants: Sequence[str]) -> None:
+    def throttle(self, now: float, until: float, failure: Failure, refused: Refused) -> None:
         if self.throttled_until is None:
-            self.throttled_at, self.throttled_for = now, ()
-        self.throttled_for = tuple(dict.fromkeys((*self.throttled_for, *tenants)))[:2]
+            self.throttled_at, self.refused = now, Refused()
+        tenants = tuple(dict.fromkeys((*self.refused.tenants, *refused.tenants)))[:2]
+        self.refused = Refused(tenants, min(self.refused.tokens, refused.tokens))
         self.throttled_until = max(until, self.throttled_until or until)
         self.breaker.failure = failure
         self.model.recount(self)
 
-    def is_throttled_by_another(self, tenant: str) -> bool:
-        """Whether it rests only for one other tenant's requests, which may have been too large."""
+    def is_throttled_for_others(self, step: Step) -> bool:
+        """Whether it rests only because of one other tenant's requests, or of larger ones."""
+        tenants, tokens = self.refused
+        is_anothers = len(tenants) < 2 and step.job.tenant not in tenants
         is_only_throttled = self.throttled_until is not None and self.degraded_until is None
-        return (
-            is_only_throttled and len(self.throttled_for) < 2 and tenant not in self.throttled_for
-        )
+        return is_only_throttled and (is_anothers or step.billed_tokens < SMALLER * tokens)
 
     def end_throttling(self, now: float) -> None:
         if self.throttled_until is not None and now >= self.throttled_until:
@@ -238,9 +247,7 @@ class Server:
             # A server that fails now and then gets less work. One that always fails keeps its
             # share, so that its breaker soon trips.
             self.slowness = min(self.slowness * FAILURE_SLOWNESS ** len(failed), MOST_SLOWNESS)
-        if run.started_at >= self.throttled_at and self.is_throttled_by_another(
-            run.step.job.tenant
-        ):
+        if run.started_at >= self.throttled_at and self.is_throttled_for_others(run.step):
             self.throttled_until = None
         self.breaker.succeed(now, run.step.job.tenant, run.started_at)
         if not self.counted_slots:

@@ -187,6 +187,11 @@ class Step(msgspec.Struct, eq=False):
     def wanted_tokens(self) -> int:
         return self.request.max_tokens or self.default_tokens
 
+    @property
+    def billed_tokens(self) -> float:
+        """About what a hosted model counts against its limit for a minute."""
+        return self.prompt_chars / 4 + self.wanted_tokens
+
 
 class Plan(msgspec.Struct, gc=False):
     """The predicted effect and time of a job's later steps."""

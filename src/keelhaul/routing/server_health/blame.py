@@ -9,7 +9,7 @@ from keelhaul.routing.pool.crashes import (
     is_past,
     suspected_s,
 )
-from keelhaul.routing.pool.server import Server
+from keelhaul.routing.pool.server import Refused, Server
 from keelhaul.routing.pool.work import SILENCE_S, Run, Step
 from keelhaul.routing.state import RouterState
 
@@ -39,7 +39,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         # A step that is told this again may itself be the cause, so it waits alone unless others
         # are waiting too.
         if not step.refused_until or len(server.waits) >= WITNESSES:
-            server.throttle(now, until, failure, [step.job.tenant])
+            server.throttle(now, until, failure, Refused((step.job.tenant,), step.billed_tokens))
         step.refused_until[server] = until
     has_served_since = server.breaker.worked_at > step.first_setback_at
     if fault is Fault.OVERLOADED and has_served_since:

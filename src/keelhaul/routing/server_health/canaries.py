@@ -60,10 +60,10 @@ class Canaries:
 
 
 def _may_doubt_throttling(step: Step, server: Server) -> bool:
-    """One request at a time finds out whether a Retry-After was meant for other tenants too."""
+    """One request at a time finds out whether a Retry-After was meant for unlike steps too."""
     is_free = server.down_at is None and server.has_free_slot and not step.runs
     is_tested = any(run.last_heard_at is None for run in server.runs)
-    return is_free and not is_tested and server.is_throttled_by_another(step.job.tenant)
+    return is_free and not is_tested and server.is_throttled_for_others(step)
 
 
 def _may_try_early(now: float, step: Step, server: Server, choice: Choice | None) -> bool:
