@@ -175,6 +175,32 @@ def test_a_damaged_page_elsewhere_does_not_stop_the_checking(tmp_path, stale_pag
                 assert [archive.find(row.key_hash) for row in ROWS] == ROWS
 
 
+def test_a_page_that_sqlite_has_zeroed_is_not_taken_for_stale(tmp_path):
+    with closing(Archive(tmp_path)) as archive:
+        for statement in "CREATE TABLE t (x); INSERT INTO t VALUES (1)", "DROP TABLE t":
+            with archive._database.transaction():
+                # The page must come from the file, so that it ends in a checksum.
+                archive._database._writer.release_memory()
+                archive._database.execute(statement)
+            archive._database.settle()
+        assert (tmp_path / CATALOG).read_bytes()[-PAGE:] == bytes(PAGE)
+        archive.scrub()
+        archive.store([RowRange(0, ROWS[:1], 1)])
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(0, ROWS[1:], 400, after=1)])
+        assert all_rows(archive, 0) == ROWS
+
+
+def test_a_flipped_bit_in_a_pages_checksum_is_found_by_a_scrub_and_a_start(tmp_path, stale_pages):
+    with closing(Archive(folder := tmp_path / "archive")) as archive:
+        sql = "SELECT rootpage FROM sqlite_schema WHERE name = 'slots'"
+        flip_bit(folder / CATALOG, archive._database.query(sql)[0][0] * PAGE - 1)
+        with pytest.raises(Damaged, match="is damaged"):
+            archive.scrub()
+    with closing(Archive(folder)) as archive:
+        assert archive.is_damaged
+
+
 def test_a_page_is_not_taken_for_stale_while_a_backup_holds_up_its_later_versions(tmp_path):
     with closing(Archive(tmp_path)) as archive, ExitStack() as backups:
         for row in ROWS[:40]:

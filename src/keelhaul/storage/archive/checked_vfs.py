@@ -7,7 +7,7 @@ import os
 import threading
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -76,7 +76,8 @@ class _LogFile(apsw.VFSFile):
             os.fsync(self._file.fileno())
 
     def xTruncate(self, newsize: int) -> None:
-        with _write_errors():
+        # This only trims spare room. apsw would raise an error from a commit that has succeeded.
+        with suppress(OSError):
             os.ftruncate(self._file.fileno(), newsize)
 
     def xClose(self) -> None:

@@ -209,9 +209,6 @@ class Database:
     def _recover(self, progress: Progress) -> None:
         folder, self._commits = self._folder, self._copier.pragma("user_version")
         self._damage = _check(folder, self._copier, self._pages, progress)
-        if self._damage:
-            # The other pages can still be held to what they are now.
-            self._pages.load(_log_frames(self._copier), progress.commits, finds_damage=True)
         if files.format_of(folder / PROGRESS_FILE) < files.FORMAT_VERSION:
             # Not in place, since the file of an earlier format is shorter. From here on, the
             # release that wrote it refuses this database.
@@ -334,13 +331,13 @@ def _check(folder: Path, connection: apsw.Connection, pages: PageHashes, progres
         if pause_s:
             time.sleep(pause_s)
         pages.load(frames, progress.commits)
-        if pages.is_whole and (
-            pages.total == progress.total if is_known else _is_consistent(connection)
-        ):
+        if pages.has_evident_damage:
+            continue
+        if pages.total == progress.total if is_known else _is_consistent(connection):
             return ""
-        if pages.is_whole and is_known:
+        if is_known:
             break
-    if pages.is_whole and not pages.has_evident_damage():
+    if not pages.has_evident_damage:
         raise StalePage(f"the disk has lost a write to {folder / MAIN_FILE}")
     return f"{folder / MAIN_FILE} fails a checksum, or cannot be read"
 

@@ -29,7 +29,7 @@ _LOG_SALT = slice(16, 24)
 # A page's number, and whether its frame ends a commit (https://sqlite.org/fileformat.html, 4.1).
 _FRAME_HEADER = struct.Struct(">II16x")
 FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
-_ZEROS = bytes(PAGE_BYTES)
+_ZEROS = bytes(PAGE_BYTES - CHECKSUM_BYTES)
 
 
 class PageHashes:
@@ -37,8 +37,6 @@ class PageHashes:
 
     def __init__(self, main: Path, log: Path) -> None:
         self.total = 0
-        # False if some page could not be read.
-        self.is_whole = True
         # The number of the last commit that was found in the log.
         self.last_commit = 0
         self._main, self._log = main, log
@@ -54,16 +52,23 @@ class PageHashes:
         self._written: dict[int, None] = {}
         self._turn = 0
 
-    def load(self, frames: int, commit: int, *, finds_damage: bool = False) -> None:
+    @property
+    def has_evident_damage(self) -> bool:
+        """Whether `load` met a page that SQLite would refuse by itself."""
+        return bool(self._unknown)
+
+    def load(self, frames: int, commit: int) -> None:
         """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
-        self.total, self.is_whole, self._frames_seen = 0, True, 0
+        self.total, self._frames_seen = 0, 0
         self._hashes, self._logged, self._unknown = array("I"), {}, set()
         for first in self._chunks():
             for number, page in self._read(first, _CHUNK_PAGES):
                 self._take(number, _hash(number, page))
-                if finds_damage and not _passes_checksum(page):
+                if not _passes_checksum(page):
                     self._unknown.update([number] if page else range(first, first + _CHUNK_PAGES))
         self.follow(frames, commit)
+        # A crash may have torn one that the log will replace.
+        self._unknown -= self._logged.keys()
 
     def follow(self, frames: int, commit: int) -> None:
         """Takes in the commits through `commit`, before they are copied to the main file."""
@@ -105,14 +110,6 @@ class PageHashes:
         if self._turn >= len(self._hashes):
             self._turn = 0
 
-    def has_evident_damage(self) -> bool:
-        """Whether some page is one that SQLite would refuse by itself."""
-        return any(
-            not page or (number not in self._logged and not _passes_checksum(page))
-            for first in self._chunks()
-            for number, page in self._read(first, _CHUNK_PAGES)
-        )
-
     def close(self) -> None:
         """Call this last, since closing a file drops the locks that SQLite holds on it."""
         os.close(self._descriptor)
@@ -125,10 +122,10 @@ class PageHashes:
         damaged = None
         for number, page in self._read(first, count):
             is_known = number < len(self._hashes) and number not in self._logged
-            if not page or (is_known and _hash(number, page) != self._hashes[number]):
-                if _passes_checksum(page):
-                    raise self._stale()
+            if not page or (is_known and not _passes_checksum(page)):
                 damaged = number
+            elif is_known and _hash(number, page) != self._hashes[number]:
+                raise self._stale()
         return damaged
 
     def _stale(self) -> StalePage:
@@ -141,7 +138,6 @@ class PageHashes:
         except OSError as error:
             if not is_unreadable(error):
                 raise
-            self.is_whole = False
             yield first, b""
             return
         for at in range(len(content) // PAGE_BYTES):
@@ -182,12 +178,10 @@ class PageHashes:
 
 
 def _hash(number: int, page: bytes) -> int:
-    # SQLite never writes the page that holds its lock bytes.
-    if page == _ZEROS:
-        return 0
     # A page's checksum is filled in only as it reaches the main file.
     content = page[0 if number else _HEADER_BYTES : -CHECKSUM_BYTES]
-    return xxh3_64_intdigest(content, number) >> 32
+    # SQLite never writes the page that holds its lock bytes.
+    return 0 if content == _ZEROS else xxh3_64_intdigest(content, number) >> 32
 
 
 def _checksum_weights() -> np.ndarray:
