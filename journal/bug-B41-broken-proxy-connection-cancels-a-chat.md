@@ -22,3 +22,9 @@ No fix can lift that, since until the repeat comes, nothing tells it from a real
 **Tried.** At first this was held to have no fix. By reasoning only: the repeat could start a second job, but that
 would undo a real cancel, and a chat is one job. A claim that never lapses would keep a job running after its
 second node died.
+
+**Since.** The independent tester of these fixes (a model) broke the connections twice and then paused the leader,
+and 30 of 30 chats were cancelled. The first repeat went on sending its cancel, and the new leader knew of no claim.
+A repeat now gives up after six tries, and a new leader holds such a cancel until every watcher has had 4 s to
+subscribe. `test_a_new_leader_lets_a_chats_repeat_speak_before_it_cancels` failed before that. That tester also showed
+a cost: if the node dies within its 2 s, the job runs to its end, as it does if the node dies just before the hang-up.

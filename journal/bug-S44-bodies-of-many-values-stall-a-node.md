@@ -16,3 +16,7 @@ run of the tester's script, the other tenant's slowest job then took 0.24 s, and
 
 **Cost.** Bodies of over 2 MiB or 16,000 values get at most half of a process's time, and 503 after 4.5 s without a
 turn.
+
+**Since.** The wait was first measured on the wall clock. The independent tester of these fixes (a model) paused a node
+for 15 s in such a turn, and it refused large bodies for 15 s more. It is now CPU time.
+`test_a_pause_while_a_large_body_is_decoded_holds_up_no_later_one` failed before that.

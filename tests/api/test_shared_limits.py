@@ -8,6 +8,7 @@ import random
 import socket
 import ssl
 import sys
+import time
 from collections import Counter
 
 import psutil
@@ -274,3 +275,11 @@ async def test_idle_feed_readers_share_their_looks_and_miss_no_job(api, monkeypa
     for reading in ahead:
         reading.cancel()
     assert all(page.data["jobs"] for page in pages) and idle_polls < 4 * 40
+
+
+async def test_a_pause_while_a_large_body_is_decoded_holds_up_no_later_one(api, monkeypatch):
+    submit = api.service.submit
+    monkeypatch.setattr(api.service, "submit", lambda *given: time.sleep(1) or submit(*given))
+    await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"v": [0] * 20_000}})
+    await asyncio.sleep(0.5)
+    assert api.server.shared.capacity.decoding.is_free(limits.DECODED_BYTES_A_TURN)

@@ -24,6 +24,7 @@ _SUBMIT_TRIES = 3
 _AGAIN_S = 1.0
 # How long a proxy has to repeat a request. It may first try a dead node for a second.
 _REPEAT_S = 2.0
+_TRIES_PAST_OWN_CLAIM = 6
 # How many times a job must be found absent before its last try is taken to be lost.
 _ABSENCES = 30
 
@@ -94,11 +95,12 @@ async def cancel_abandoned(call: Call, job_id: str) -> None:
 
 async def _cancel(call: Call, job_id: str, *, unless_awaited: bool) -> None:
     """Nobody else knows of the job, so this keeps trying through a fail-over."""
+    # A repeat may meet only its own claim to the job, which soon lapses.
+    tries_left = _TRIES_PAST_OWN_CLAIM if _is_proxys_repeat(call) else 1
     while True:
         try:
             job = await call.service.cancel(job_id, call.tenant, unless_awaited=unless_awaited)
-            # A repeat may have met only its own claim to the job, which soon lapses.
-            if job.ended or not _is_proxys_repeat(call):
+            if job.ended or not (tries_left := tries_left - 1):
                 return
         except Problem as problem:
             if problem.code not in TURNED_AWAY or call.shared.stopping:

@@ -27,6 +27,7 @@ class LeaderDrafts:
         self._feeds = OrderedDict[tuple[int, int], Feed]()
         # By job id, oldest first: when a chat last said that it waits for the job.
         self._awaited_at = OrderedDict[str, float]()
+        self._term, self._began_at = 0, -math.inf
         self._changed = Waiters()
         self._urgent = Waiters()
 
@@ -49,6 +50,15 @@ class LeaderDrafts:
                 drafting.subscribe(now, feed, wanted.number, wanted.source, wanted.offset)
         self._wake(feed)
         self._pump()
+
+    def begin(self, term: int) -> None:
+        if term != self._term:
+            self._term, self._began_at = term, self._now()
+
+    async def hear_watchers(self) -> None:
+        """Return once every watcher has had time to subscribe in this term."""
+        if (left_s := self._began_at + _AWAITED_S - self._now()) > 0:
+            await asyncio.sleep(left_s)
 
     def is_awaited(self, job_id: str) -> bool:
         return self._now() - self._awaited_at.get(job_id, -math.inf) < _AWAITED_S
