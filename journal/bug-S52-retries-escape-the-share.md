@@ -20,3 +20,7 @@ turns pay for its second outputs and for the replacements of silent requests.
 
 **Cost.** In a full pool a retry can wait behind other tenants' turns. The routing benchmark's `burst` and `overload` missed 21.1 and
 33.0% before S41, S42 and this fix, and 21.3 and 33.0% after (the mean of quillmark and atrium, one seed).
+
+**What failed.** A later tester got 338 slot seconds against 174 with `min_model` beside an idle model, where steps wait in their model's own queue.
+When the step whose turn it was shunned the free server, another of its tenant's took the slot, and the turn stayed unspent. It is now spent. The test
+gained that case, which failed before.

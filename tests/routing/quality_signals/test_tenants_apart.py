@@ -93,3 +93,23 @@ def test_a_weak_score_that_favours_one_tenant_does_not_condemn_the_others():
             pool.submit(3, template, StepRequest("", "fill", min_model="large"), tenant="zenith")
         pool.run(0.1)
     assert min(share_on_large(pool), share_on_large(restarted(pool))) > 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="A score is ranked among all tenants' scores.")
+def test_one_tenants_low_scores_do_not_make_anothers_wrong_outputs_look_good():
+    pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
+
+    def score(attempt):
+        if attempt.task.request.tenant == "zenith":
+            return rng.uniform(0.0, 0.1)
+        right = rng.random() < {"small": 0.7, "large": 0.85}[attempt.model]
+        is_right[value := chance((2.5 * (right - 0.5) + rng.gauss(0, 1)) / 2)] = right
+        return value
+
+    pool.score, pool.length = score, lambda attempt: 20
+    for _ in range(400):
+        for tenant in ("acme", "zenith", "zenith") * 2:
+            pool.submit(tenant=tenant)
+        pool.run(0.1)
+    results = [task.results[0] for task in pool.completed if task.request.tenant == "acme"][-300:]
+    assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)

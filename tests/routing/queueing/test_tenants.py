@@ -116,12 +116,17 @@ def test_being_one_of_many_small_tenants_does_not_exempt_a_long_job_from_sheddin
     assert len(queue._by_tenant) < 1000, "of the 6,150 tenants, those that left are forgotten"
 
 
-@pytest.mark.parametrize("repeated", ["failed", "doubted"])
-def test_a_tenant_whose_steps_are_made_again_gets_no_more_slot_time(repeated):
-    pool, rng = ScriptedPool(models(8, 2, ("only",))), random.Random(1)
+@pytest.mark.parametrize(
+    ("repeated", "names"),
+    [("failed", ["large"]), ("failed", ["idle", "large"]), ("doubted", ["large"])],
+)
+def test_a_tenant_whose_steps_are_made_again_gets_no_more_slot_time(repeated, names):
+    pool, rng = ScriptedPool(models(8, 2, names)), random.Random(1)
     pool.router.weigh({"acme": 1.0, "birch": 1.0})
+    pool.length = lambda attempt: rng.randint(80, 110)
     pool.checking, open_tasks = {}, {"acme": [], "birch": []}
-    step = StepRequest(response_format={"type": "json_object"} if repeated == "failed" else None)
+    form = {"type": "json_object"} if repeated == "failed" else None
+    step = StepRequest(min_model="large", response_format=form)
     if repeated == "doubted":
         pool.score = lambda attempt: rng.gauss(
             0.2 if attempt.task.request.tenant == "acme" and rng.random() < 0.5 else 0.8, 0.05

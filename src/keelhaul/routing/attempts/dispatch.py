@@ -221,6 +221,7 @@ class Dispatcher:
         elif self._state.slow_checks.holds_back(step) and not step.drafts:
             self._await_checks(step)
         elif (server := self._policy.pick_server(now, step, choice)) is not None:
+            choice.model.queue.serve(step)
             self.withdraw(step)
             self._send(now, step, choice, server)
         return step.ticket is None

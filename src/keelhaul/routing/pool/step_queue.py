@@ -74,6 +74,11 @@ class StepQueue:
             self._end_turn(charge)
         return steps
 
+    def serve(self, step: Step) -> None:
+        """Call before it leaves for a slot. It uses a turn that its tenant's first has declined."""
+        if self._offered is not None and self._offered[0].job.tenant == step.job.tenant:
+            self._offered = step, self._offered[1]
+
     def back(self) -> Step:
         return self._sorted[-1][3]
 
