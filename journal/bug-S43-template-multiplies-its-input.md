@@ -18,3 +18,6 @@ checked at a submit or an append, and outputs as the step starts.
 
 Counting the copies toward the tenant's share was dropped. The size of an output is not known when its job is
 accepted, and one request of 100 MB would still hold the loop.
+
+The first version counted copies by name. The next tester gave one text 22 names through skipped steps, so they
+are now counted by text (`test_a_text_gets_no_more_free_copies_under_other_names`).

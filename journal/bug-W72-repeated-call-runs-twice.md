@@ -23,3 +23,6 @@ its stream tells that from a repeat.
 The next tester found repeats that the first version missed: with sorted members, a final newline, or the header
 sent again. It also merged two real calls whose id was the tool's name, and lost a real `{}` call. Those cases
 are in the tests now. `{}` gives way to a named fragment only if that has the same id, or the tool needs arguments.
+
+With one real id, `{}` and then other arguments are still one call. A server that gives all calls one id and one
+index would lose the first, but nothing in its stream shows that.

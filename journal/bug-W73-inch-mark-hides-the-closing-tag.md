@@ -21,3 +21,5 @@ cannot be told from inline code, and the contract calls that text.
 
 The first version took any mark after a digit for inches, and so cut `u8"</think>"`. The next tester found that. A
 space or punctuation must now follow the mark.
+
+The second version dropped one of two inch marks, and so opened a quotation. The rule can now only close one.

@@ -23,3 +23,5 @@ timed out on long text, ran outside the server's slots, and held a step on a pau
 model's second sample says nothing sure about its first. It was removed.
 
 Applying `stop` ourselves would commit text that is no request's whole output.
+
+A `finish_reason` of `eos_token` or `end_turn` shows that no stop string ended the text, and is believed.

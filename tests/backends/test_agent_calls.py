@@ -183,10 +183,11 @@ async def test_a_call_is_known_again_with_its_members_in_another_order(harness):
     assert len(outcome.tool_calls) == 1
 
 
+@pytest.mark.parametrize("ids", [("a", None), ("add", "add")])
 @pytest.mark.parametrize(("required", "count"), [([], 2), (["x"], 1)])
-async def test_empty_arguments_are_a_call_if_the_tool_needs_none(harness, required, count):
+async def test_empty_arguments_are_a_call_if_the_tool_needs_none(harness, required, count, ids):
     tool = {"type": "function", "function": {"name": "add", "parameters": {"required": required}}}
-    events = [call("add", "{}", index=0, id="a"), call("add", '{"x": 1}', index=0)]
+    events = [call("add", "{}", index=0, id=ids[0]), call("add", '{"x": 1}', index=0, id=ids[1])]
     outcome = await harness.play(streamed(*events, finish(), DONE), task=task(tools=(tool,)))
     assert len(outcome.tool_calls) == count
 

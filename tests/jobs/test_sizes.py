@@ -71,6 +71,14 @@ def test_a_prompt_cannot_multiply_an_output(machines):
     assert error["code"] == "rejected" and "quotes more than twice" in error["message"]
 
 
+def test_a_text_gets_no_more_free_copies_under_other_names(machines):
+    steps = [{"name": "text", "output": "x" * 600_000}, *({"name": n} | SKIPPED for n in "abc")]
+    steps.append({"prompt": "{{text}}{{a}}{{b}}{{c}}"})
+    made = machines.call("n1", "/v1/jobs", job() | {"steps": steps})[1]
+    error = machines.call("n1", f"/v1/jobs/{made['id']}?wait=10")[1]["error"]
+    assert error and "quotes more than twice" in error["message"]
+
+
 def test_skipped_steps_take_no_room_and_end_at_the_limit_on_outputs(tmp_path):
     text = os.urandom(500_000).hex()
     with machines_in(tmp_path, 1) as machines:

@@ -35,6 +35,8 @@ _MOST_CHARS_PER_TOKEN = 6
 _MAX_COUNT = 1 << 31
 _MAX_NAME_CHARS = 256
 _CALL_ENDINGS = ("tool_calls", "tool_call", "function_call", "tool_use")
+# These say that the model ended its text, and no stop string did.
+_OWN_ENDINGS = ("eos_token", "end_turn")
 # The text is searched for a loop each time it has grown by this factor, so the cost is linear.
 _LOOP_CHECK_GROWTH = 1.5
 
@@ -179,6 +181,7 @@ class Answer:
 
     def _add_finish(self, finish_reason: str, chars: int) -> None:
         ending = checks.standard_ending(finish_reason[:_MAX_NAME_CHARS])
+        self._names_stops |= finish_reason in _OWN_ENDINGS
         self._announces_calls |= finish_reason in _CALL_ENDINGS
         if self._chars_at_first_finish < 0:
             self._chars_at_first_finish = chars

@@ -10,7 +10,7 @@ _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
 _LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
-_INCHES_OR_QUOTATION = re.compile(r'(?<=\w)(?<![A-Za-z])"(?=[ .,;)])|("[^"]*")')
+_INCHES_OR_QUOTATION = re.compile(r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|("[^"]*")')
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
@@ -74,7 +74,7 @@ def _is_quoted(text: str, start: int, end: int) -> bool:
         return True
     if before.count("\u201c") > before.count("\u201d") and "\u201d" in after.partition("\u201c")[0]:
         return True
-    opened = _unpaired(_INCHES_OR_QUOTATION.sub(r"\1", before))
+    opened = _unpaired(before) & _unpaired(_INCHES_OR_QUOTATION.sub(r"\1", before))
     return not opened.isdisjoint(_unpaired(after))
 
 

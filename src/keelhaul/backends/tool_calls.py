@@ -87,7 +87,7 @@ class ToolCalls:
         """A server may begin a call with `{}` in place of the arguments that are yet to come."""
         if call.arguments != ["{}"] or call.is_named_again or not text.lstrip().startswith("{"):
             return False
-        is_same_call = call_id == call.id if call_id else self._needs_arguments(name)
+        is_same_call = self._needs_arguments(name) if call_id in ("", name) else call_id == call.id
         return not name or (name == call.name and is_same_call)
 
     def _needs_arguments(self, name: str) -> bool:

@@ -15,10 +15,13 @@ CAUSE = f"passes the limit of {MAX_REPEATED_BYTES >> 20} MiB on text that it quo
 
 def repeats_too_much(prompt: str, texts: Mapping[str, str]) -> bool:
     """Names that are not among `texts` count as empty."""
-    copies = Counter(template.names_in(prompt))
+    # They are counted by text, since each skipped step gives an output another name.
+    copies: Counter[str] = Counter()
+    for name, count in Counter(template.names_in(prompt)).items():
+        copies[texts.get(name, "")] += count
     repeated = sum(
-        (count - FREE_COPIES) * len(msgspec.json.encode(texts[name]))
-        for name, count in copies.items()
-        if count > FREE_COPIES and name in texts
+        (count - FREE_COPIES) * len(msgspec.json.encode(text))
+        for text, count in copies.items()
+        if text and count > FREE_COPIES
     )
     return repeated > MAX_REPEATED_BYTES
