@@ -10,4 +10,8 @@
 
 **Test.** `test_a_lone_node_with_a_damaged_job_can_grow` in `tests/disk/test_damaged_jobs.py`.
 
+**What failed.** The first version also refused for a lost verdict whose job had gone, which nothing can delete. The
+independent tester of the last fixes to storage (a model) found that. See
+`test_lost_feedback_stops_a_backup_only_while_its_job_is_kept` in `tests/storage/test_backup.py`.
+
 **Cost.** Such a node gives no backup until then.

@@ -16,6 +16,9 @@ before.
 
 **Cost.** Such a copy takes its room for `retention_s`.
 
-**Copies that give no sign,** such as logs, are kept in the same way if they could be of another history: after any
-restore, or if the whole folder had lost its identity. Such a copy still goes if a node that is backfilling from enough
-whole peers runs short of room, since it could otherwise never become whole.
+**Copies that give no sign,** such as logs, are kept in the same way if they could be of another history: after a restore
+that is later than they are, or if the whole folder had lost its identity.
+
+**What failed.** At first any restore counted, however old, so the text of jobs that were deleted while a node was away
+stayed for `retention_s`. The independent tester of the last fixes to storage (a model) found that. See
+`test_a_restore_from_before_a_copy_is_no_reason_to_keep_it`.

@@ -24,6 +24,7 @@ from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.files import copies_set_aside, set_aside
 
 ROWS = [job_row(0, index) for index in range(1, 21)]
+RESTORE = Fork(7 << 32, 1, (0, 0))
 
 
 @pytest.fixture
@@ -90,9 +91,9 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
 
 
-async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True, forks=()):
+async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True, forks=(), term=0):
     """As a start does whose archive holds these rows."""
-    shard = SimpleNamespace(ledger=Ledger(), gaps=(), forks=forks)
+    shard = SimpleNamespace(ledger=Ledger(), gaps=(), forks=forks, term=term)
     replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
     thread = DiskThread("test")
     with closing(Archive(folder)) as archive:
@@ -120,7 +121,7 @@ async def test_a_deletion_still_counts_against_such_a_copy_after_a_restart(folde
 
 @pytest.mark.parametrize(
     ("name", "forks", "stays"),
-    [("worker-0", (), True), ("worker-0/log", (), False), ("worker-0/log", ["a restore"], True)],
+    [("worker-0", (), True), ("worker-0/log", (), False), ("worker-0/log", [RESTORE], True)],
 )
 async def test_a_copy_that_gives_no_sign_goes_only_if_it_must_be_of_this_history(
     tmp_path, name, forks, stays
@@ -129,6 +130,16 @@ async def test_a_copy_that_gives_no_sign_goes_only_if_it_must_be_of_this_history
     set_aside(tmp_path / name)
     await look_for_leftovers(tmp_path / "worker-0" / "archive", ROWS, forks=forks)
     assert len(list(tmp_path.rglob("*.damaged-1"))) == stays
+
+
+@pytest.mark.parametrize("name", ["worker-0", "worker-0/log"])
+async def test_a_restore_from_before_a_copy_is_no_reason_to_keep_it(tmp_path, name):
+    with closing(Archive(folder := tmp_path / "worker-0" / "archive")) as archive:
+        archive.store([RowRange(0, ROWS, 20, term=RESTORE.term)])
+    (tmp_path / "worker-0" / "log").mkdir()
+    set_aside(tmp_path / name)
+    await look_for_leftovers(folder, ROWS, forks=[RESTORE], term=RESTORE.term)
+    assert not list(tmp_path.rglob("*.damaged-1"))
 
 
 @pytest.mark.parametrize("is_whole_folder", [False, True])

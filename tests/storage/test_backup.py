@@ -17,9 +17,11 @@ from keelhaul.consensus.membership import Member
 from keelhaul.consensus.membership_log import as_record
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Extend, Transfer
 from keelhaul.consensus.replay import founding_batch
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Entry
+from keelhaul.jobs.row import LOST, Row
 from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
@@ -254,6 +256,15 @@ def test_neither_command_writes_into_a_folder_with_files(data, backup):
 def test_the_folder_of_a_whole_cluster_is_named_as_the_mistake(data, tmp_path_factory):
     target = tmp_path_factory.mktemp("target")
     assert "one for each node" in keelhaul("backup", "--data", data.parent, "--to", target).output
+
+
+@pytest.mark.parametrize(("job", "exit_code"), [(ROWS[6], 1), (job_row(0, 52), 0)])
+def test_lost_feedback_stops_a_backup_only_while_its_job_is_kept(data, tmp_path, job, exit_code):
+    lost = Row(51, verdict_key_hash(job.key_hash, job.job_id), 5.1, LOST)
+    with closing(Archive(data / "worker-0" / "archive")) as archive:
+        archive.store([RowRange(0, [lost, job_row(0, 52)], 52, after=50)])
+    result = keelhaul("backup", "--data", data, "--to", tmp_path / "backup")
+    assert result.exit_code == exit_code == (job.job_id in result.output)
 
 
 def test_a_removed_node_gives_no_backup(data, tmp_path):

@@ -5,7 +5,9 @@ import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
+from keelhaul.consensus.epochs import epoch_of, newest_epoch
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.row import Row
@@ -18,22 +20,30 @@ _ONLY_COPY_FILE = "only-copy"
 _DELETION_FILE = "has-deleted-jobs"
 
 
+class _Signs(NamedTuple):
+    """What a copy's catalog says of its history, if it has one that can be read."""
+
+    # By shard.
+    last_jobs: dict[int, Row]
+    epoch: int
+
+
 class Leftovers:
     def __init__(self, disk: WorkerDisk, thread: DiskThread) -> None:
         self._disk = disk
         self._thread = thread
+        self._epoch_at_start = max(epoch_of(shard.term) for shard in disk.replica.shards)
         folder = disk.folder
         paths = [*folder.parent.glob(f"{folder.name}.damaged-*"), *folder.glob("*.damaged-*")]
         paths += folder.glob("log/*.damaged-*")
         self._paths: dict[Path, float] = {}
-        self._last_jobs: dict[Path, dict[int, Row]] = {}
+        self._signs: dict[Path, _Signs] = {}
         for path in paths:
             self.add(path)
 
     def add(self, path: Path) -> None:
-        with suppress(OSError):
-            if self._disk.is_only_copy:
-                (path / _ONLY_COPY_FILE).touch(0o600)
+        if self._disk.is_only_copy:
+            _mark(path, _ONLY_COPY_FILE)
         with suppress(OSError):
             # Renaming or marking it set this time.
             self._paths[path] = path.stat().st_ctime
@@ -41,22 +51,19 @@ class Leftovers:
     async def review(self, *, short_of_space: bool) -> None:
         disk, replica = self._disk, self._disk.replica
         is_whole = replica.up and not replica.backfilling
-        for path, set_aside_at in self._paths.items() if not is_whole else ():
-            if disk.archive.oldest_erased_at < set_aside_at:
-                with suppress(OSError):
-                    (path / _DELETION_FILE).touch(0o600)
-        if not (is_whole or (short_of_space and replica.can_spare_archive)):
-            return
         for path, set_aside_at in list(self._paths.items()):
+            if is_tainted := disk.archive.oldest_erased_at < set_aside_at:
+                _mark(path, _DELETION_FILE)
+            if path not in self._signs:
+                self._signs[path] = await self._thread.run(partial(_signs_of, path))
+            if is_doubtful := self._may_hold_more(path):
+                _mark(path, _ONLY_COPY_FILE)
+            if not (is_whole or (short_of_space and replica.can_spare_archive)):
+                continue
             is_marked = disk.is_only_copy or (path / _ONLY_COPY_FILE).exists()
-            if (
-                is_marked
-                or await self._holds_more(path)
-                or (is_whole and self._may_hold_more(path))
-            ):
+            if is_marked or is_doubtful or await self._holds_more(path):
                 # The operator may want what it holds, but no longer than those jobs would be kept.
                 has_expired = time.time() - set_aside_at > replica.means.retention_s
-                is_tainted = disk.archive.oldest_erased_at < set_aside_at
                 is_tainted |= (path / _DELETION_FILE).exists()
                 if not (is_whole and (has_expired or is_tainted)):
                     continue
@@ -64,20 +71,18 @@ class Leftovers:
             del self._paths[path]
 
     def _may_hold_more(self, path: Path) -> bool:
-        """Whether it could be such a copy, in a part that its last jobs say nothing of."""
-        has_jobs = bool(self._last_jobs[path])
-        was_restored = any(shard.forks for shard in self._disk.replica.shards)
+        """Whether it could be of another history, in a part that its last jobs say nothing of."""
+        signs = self._signs[path]
+        epoch = max(newest_epoch(shard.forks) for shard in self._disk.replica.shards)
         if path.parent == self._disk.folder.parent:
             # It had lost its identity, and holds a log too.
-            return was_restored or not has_jobs
-        return was_restored and not has_jobs
+            return epoch > signs.epoch or not signs.last_jobs
+        return epoch > self._epoch_at_start and not signs.last_jobs
 
     async def _holds_more(self, path: Path) -> bool:
         """Whether its newest jobs show it to be of another cluster, or from before a restore."""
-        if path not in self._last_jobs:
-            self._last_jobs[path] = await self._thread.run(partial(_last_jobs, path))
         replica = self._disk.replica
-        for number, job in self._last_jobs[path].items():
+        for number, job in self._signs[path].last_jobs.items():
             if number >= len(replica.shards):
                 return True
             ledger, gaps = replica.shards[number].ledger, replica.shards[number].gaps
@@ -96,12 +101,18 @@ class Leftovers:
         return False
 
 
-def _last_jobs(path: Path) -> dict[int, Row]:
+def _mark(path: Path, name: str) -> None:
+    with suppress(OSError):
+        (path / name).touch(0o600, exist_ok=False)
+
+
+def _signs_of(path: Path) -> _Signs:
     folder = path / "archive" if (path / "archive").exists() else path
     try:
         with open_remains(folder, checked=False) as remains:
-            return remains.last_jobs()
+            term = max((held.term for held in remains.archived().values()), default=0)
+            return _Signs(remains.last_jobs(), epoch_of(term))
     except (OSError, Damaged) as error:
         if is_damage(error):
-            return {}
+            return _Signs({}, 0)
         raise

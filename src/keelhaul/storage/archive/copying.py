@@ -1,11 +1,13 @@
 """Copying an archive that a running node may be writing."""
 
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 import apsw
 
 from keelhaul.jobs.coverage import Coverage
+from keelhaul.jobs.row import Row
 from keelhaul.storage import files
 from keelhaul.storage.archive import catalog, database
 from keelhaul.storage.archive.archive import Archive
@@ -81,15 +83,25 @@ def _read_state(folder: Path) -> catalog.State:
 
 
 def _count_jobs(copy: Remains, shard: int, archived: int) -> int:
-    jobs = after = 0
+    # By idempotency key: the index of its last lost row.
+    jobs, lost = 0, {}
+    for row in _rows(copy, shard, archived):
+        jobs += bool(row.job_id)
+        if row.is_lost:
+            lost[row.key_hash[: catalog.SHARED_KEY_BYTES]] = row.index
+    # A verdict that has outlived its job is of no use, and nothing could delete it.
+    for row in _rows(copy, shard, archived) if lost else ():
+        if row.job_id and row.index <= lost.get(row.key_hash[: catalog.SHARED_KEY_BYTES], 0):
+            raise StorageError(
+                f"When this node copied {row.job_id} or its feedback, no node could read it, so a "
+                "backup would lack it. The node repairs that once some node can; or delete the job"
+            )
+    return jobs
+
+
+def _rows(copy: Remains, shard: int, archived: int) -> Iterator[Row]:
+    after = 0
     while after < archived:
         run = copy.page(shard, after, archived)
-        for row in run.rows:
-            if row.is_lost:
-                raise StorageError(
-                    f"When this node copied {row.job_id or 'the feedback on a job'}, no node could "
-                    "read it, so a backup would lack it. `keelhaul ended` at this node repairs "
-                    "each such job if some node can read it now, or else names it: then delete it"
-                )
-        jobs, after = jobs + sum(1 for row in run.rows if row.job_id), run.through
-    return jobs
+        yield from run.rows
+        after = run.through
