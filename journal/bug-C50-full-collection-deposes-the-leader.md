@@ -15,5 +15,8 @@ collector; the run on nodes takes a minute, and was not kept.
 
 **Cost.** More garbage may gather while much text is held. A scan for real garbage still takes as long, and beside such a crowd can still cost an election, since CPython cannot scan in slices or let other threads run meanwhile.
 
+**What went wrong on the way.** Memory that was free before the first measurement hid later growth once it was given back, which made an older test
+fail in CI. It is now given back before that too.
+
 **Options.** Putting every scan off while there is a crowd would trade a second's election for memory without bound.
 [The earlier options](garbage-collection.md#options) still do not work.

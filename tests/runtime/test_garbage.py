@@ -76,15 +76,16 @@ async def test_an_earlier_peak_does_not_put_off_the_next_full_scan(collecting, m
 
 
 async def test_no_full_scan_follows_growth_that_text_explains_or_that_is_free_again(monkeypatch):
-    memory = {"text": 0, "freed": 0, "garbage": 0}
+    # What is free at the start must not hide later growth once it is given back.
+    memory = {"text": 0, "freed": 8 << 30, "garbage": 0}
     monkeypatch.setattr(garbage, "_resident_kib", lambda _: sum(memory.values()) >> 10)
     monkeypatch.setattr(garbage, "_return_free_memory", lambda: memory.update(freed=0))
     monkeypatch.setattr(garbage, "_sample", lambda: asyncio.sleep(0))
     monkeypatch.setattr(garbage, "gc", collector := Mock())
     task = asyncio.create_task(garbage.collect_garbage(bytes_in_hand=lambda: memory["text"]))
-    for kind, scans in ("freed", 0), ("text", 0), ("garbage", 1):
+    for kind, scans in ("garbage", 1), ("freed", 1), ("text", 1):
         await asyncio.sleep(0.01)
-        memory[kind] = 4 << 30 if kind == "garbage" else 1 << 30
+        memory[kind] += 4 << 30 if kind == "garbage" else 1 << 30
         await asyncio.sleep(0.01)
         assert collector.collect.call_count == scans
     task.cancel()

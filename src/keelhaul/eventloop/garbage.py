@@ -41,6 +41,7 @@ async def collect_garbage(
 
     gc.disable()
     gc.freeze()
+    _return_free_memory()
     # It is opened once, since a busy process may have no descriptor to spare.
     with open("/proc/self/statm", "rb", buffering=0) as statm:
         least_kib = _resident_kib(statm.fileno())
