@@ -18,5 +18,8 @@ majority of the restored side cannot know of it.
 **What went wrong on the way.** At first the highest such epoch won. A tester of the fixes (a model) showed that a restore from a backup which is older than a
 vouch may draw a lower one, in each partition apart. The runner then kept to dead machines, or to the wrong side. Nodes now tell all their epochs, in one more field.
 
+The test on nodes then failed once in CI. A runner had stopped dialling the removed nodes, so it heard of their restore only if the other side was
+silent for long enough. It now always dials the nodes of its file, though it asks only members, and at its start it listens for up to half a second.
+
 **Options.** The highest epoch alone would let one stray machine of an earlier restore take the runner, since epochs are drawn at random.
 Going by the nodes in reach would send it back to the other side at each outage.

@@ -1,12 +1,18 @@
 """A runner may reach both a restored cluster and the machines that the restore gave up."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 from support.machines import machines_in
 from support.reconfiguring import change_to, statuses
 from support.waiting import within
 
+from keelhaul.config.schema import Config, Node
+from keelhaul.leader.protocol import Profile
 from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.sides import strays
+from keelhaul.runtime.guests import Guest, Members
+from keelhaul.runtime.uplink import Uplink
 
 
 def test_a_runner_answers_only_from_the_restored_side(tmp_path):
@@ -36,6 +42,20 @@ def test_a_runner_answers_only_from_the_restored_side(tmp_path):
         assert m.call("r1", f"/v1/jobs/{jobs['job-0']['id']}")[0] == 503
         assert not m.is_ready("r1")
         assert "another history" in m.log("r1")
+
+
+async def test_a_runner_looks_for_the_nodes_of_its_file_but_asks_no_removed_one():
+    nodes = tuple(Node(name, f"{name}:7400", f"{name}:7500") for name in "abc")
+    guest = Guest(Profile("r", 0, is_runner=True), 0, has_executor=False, layout=None)
+    uplink = Uplink(guest, lambda: Config(nodes, ()), None, AsyncMock())
+    uplink.mesh.outgoing = {number: Mock() for number in uplink._addresses()}
+    shrunk = Members(AddressBook((0, 4), {"c": "c:7500"}), is_leaving=False, dispute="")
+    uplink.hear("c", shrunk)
+    assert len(uplink._addresses()) == 3
+    assert not uplink._links(is_own=False), "the others may be about to answer"
+    for name in "ab":
+        uplink.hear(name, shrunk)
+    assert list(uplink._links(is_own=False)) == [2]
 
 
 def said(names, members, *epochs):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -16,6 +17,7 @@ from keelhaul.leader.protocol import Notice, Notices, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.membership.sides import sides, strays
+from keelhaul.membership.waiting import LISTEN_S
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
@@ -56,6 +58,9 @@ class Uplink:
         # A runner has no history of its own, so it goes by every node's last word, in reach or not.
         self._books: dict[str, AddressBook] = {}
         self._strays: set[str] = set()
+        # The nodes that it may ask. It dials the rest of its file too, in case of a restore.
+        self._members: set[str] = set()
+        self._began_at = time.monotonic()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
         self.to_others = Relay(self._calls, partial(self._links, is_own=False), "No node answers.")
@@ -161,39 +166,47 @@ class Uplink:
             self._executor.disconnected(name)
 
     def _keep_to_one_history(self) -> None:
-        listed = [node.name for node in self._config().nodes]
-        before, self._strays = self._strays, strays(self._books, self._told, listed)
+        members, self._members = self._members, set(self._nodes())
+        before, self._strays = self._strays, strays(self._books, self._told, self._listed())
         for name in self._strays - before:
             facts = {"peer": name, "partition": self._guest.partition}
             _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
             if self._executor is not None:
                 self._executor.disconnected(name)
-        for name in before - self._strays:
-            # If it leads, it sends its invitation again on the next connection.
+        # A leader invites again on a new connection, and a removed node's calls go to another.
+        for name in ((before - self._strays) | (members - self._members)) & self._told.keys():
             if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
                 link.close()
 
     def _links(self, *, is_own: bool) -> dict[int, Link]:
         links, names = self.mesh.outgoing.items(), self._names
         if self._guest.profile.is_runner and not is_own:
-            usable = self._told.keys() - self._strays
+            # The first to answer may be of the side that a restore gave up.
+            is_early = time.monotonic() - self._began_at < LISTEN_S
+            if is_early and not self._listed().keys() <= self._books.keys():
+                return {}
+            usable = (self._told.keys() & self._members) - self._strays
             return {n: link for n, link in links if names[n] in usable}
         return {n: link for n, link in links if (names[n] == self._machine) == is_own}
 
     def _addresses(self) -> dict[int, Addresses]:
-        # The mesh asks every round, so a reload or a lost link takes effect here.
-        self._keep_to_one_history()
-        addresses = {}
-        for name, peers in self._nodes().items():
+        addresses, nodes = {}, self._nodes()
+        if self._guest.profile.is_runner:
+            # The mesh asks every round, so a reload or a lost link takes effect here.
+            self._keep_to_one_history()
+            nodes = self._listed() | nodes
+        for name, peers in nodes.items():
             if name not in self._names:
                 self._names.append(name)
             addresses[self._names.index(name)] = at_partition(peers, self._guest.partition)
         return addresses
 
+    def _listed(self) -> dict[str, tuple[str, ...]]:
+        return {node.name: (node.peer,) for node in self._config().nodes}
+
     def _nodes(self) -> dict[str, tuple[str, ...]]:
         """Whom to dial. No one node's word can cut this process off from the others."""
-        config, newest, own = self._config(), self._newest, self.own
-        listed: dict[str, tuple[str, ...]] = {node.name: (node.peer,) for node in config.nodes}
+        config, newest, own, listed = self._config(), self._newest, self.own, self._listed()
         nodes: dict[str, tuple[str, ...]] = {}
         # A node needs the others only for its executors, and to pass requests on as it leaves.
         is_leaving = own is not None and own.is_leaving
