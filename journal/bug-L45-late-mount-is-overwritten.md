@@ -15,5 +15,8 @@ If not, it exits with status 1 and writes nothing. A waiting node also checks be
 **Cost.** A `stat` for each such call, a thread, and a Python audit hook in each worker, whose CPU was not measured. Removing `lock` ends a running node.
 A mount can still fall in the moment between a check and its call.
 
+**What went wrong on the way.** A tester of the fixes (a model) showed that an unreadable `identity` which read again just before its node joined
+counted as a change, and ended the node. Such a node now waits to be started afresh.
+
 **Options.** Checks in `storage/files.py` would miss a dozen calls that bypass it. Changing to the folder and using relative paths has no race, but SQLite
 makes paths absolute again, and errors would stop naming the folder. Starting again in place would carry `--vouch` over to another disk.

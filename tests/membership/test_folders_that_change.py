@@ -1,16 +1,21 @@
 """A disk may be mounted, or a folder copied in, only after its node has started."""
 
+import asyncio
 import re
 import shutil
 import subprocess
 import sys
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 from support.machines import machines_in
 from support.reconfiguring import statuses, why_unready
 from support.waiting import within
 
-from keelhaul.config.schema import Cluster
+from keelhaul.config.schema import Cluster, Config, Node
+from keelhaul.membership.formation import Formation
+from keelhaul.membership.identity import ClusterLayout, Identity, read_identity
 
 
 def contents(folder):
@@ -80,3 +85,15 @@ os.system("mv data hidden && mv disk data")
         "lock": "",
         "file": "old",
     }
+
+
+async def test_an_identity_that_reads_again_as_its_node_joins_ends_nothing(tmp_path):
+    config = Config((Node("n1", "a:1", "a:2"), Node("n2", "b:1", "b:2")), ())
+    blank = Identity.blank("n1", config)
+    member = replace(blank, layout=ClusterLayout(b"cluster", 1, ()))
+    formation = Formation(tmp_path, replace(blank, orphaned=True), lambda: config, vouched=False)
+    formation._wait = AsyncMock(return_value=replace(member, disk_id=b"new"))
+    member.save(tmp_path)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(formation.run(), 0.3)
+    assert read_identity(tmp_path) == member

@@ -79,11 +79,15 @@ def _require_same_user(data: Path) -> None:
                 )
 
 
+def is_a_members(data: Path) -> bool:
+    identity = readable_identity(data)
+    return identity is not None and identity.layout is not None
+
+
 def signs_of_data(data: Path) -> set[str]:
     """What would change if a member's folder were copied in beside a node that waits to join."""
-    identity = readable_identity(data)
     names = {path.name for path in data.iterdir() if _WORKER.fullmatch(path.name)}
-    return names | {"identity"} if identity is not None and identity.layout else names
+    return names | {"identity"} if is_a_members(data) else names
 
 
 def open_identity(data: Path, name: str, config: Config) -> Identity:

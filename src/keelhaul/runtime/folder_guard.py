@@ -7,7 +7,6 @@ import logging
 import os
 import sys
 import threading
-import time
 from pathlib import Path
 
 from keelhaul.storage.files import LOCK_NAME
@@ -48,8 +47,9 @@ def guard_folder(data: Path) -> None:
             look()
 
     def keep_looking() -> None:
-        while True:
-            time.sleep(_LOOK_S)
+        # Unlike `time.sleep`, this works where a library fakes the clock.
+        never = threading.Event()
+        while not never.wait(_LOOK_S):
             look()
 
     sys.addaudithook(look_first)
