@@ -15,3 +15,6 @@ were only turned away or never sent. The leader refills the window by tenants' t
 
 **Cost.** During an outage about 32 waiting jobs go back and forth every 3 s, and lose their place in their
 tenant's order.
+
+**What failed.** At first a `throttled` server did not count as out of service here, so with `Retry-After` a later tester's jobs waited over 30 s. The
+test gained that case, which failed before.

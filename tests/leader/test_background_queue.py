@@ -213,12 +213,17 @@ def test_a_batch_of_large_background_jobs_does_not_cut_off_a_runner_on_a_narrow_
     assert len(partition.sent) == 160
 
 
-def test_one_tenants_jobs_that_always_get_429_do_not_keep_out_anothers():
+@pytest.mark.parametrize("retry_after_s", [None, 20])
+def test_one_tenants_jobs_that_always_get_429_do_not_keep_out_anothers(retry_after_s):
     def run(seconds):
         for _ in range(10 * seconds):
             partition.run(0.1)
             for attempt in [each for each in executor.attempts if each.task.tenant == "acme"]:
-                executor.failed(partition.now, attempt, Failure(Fault.OVERLOADED, "too large"))
+                executor.failed(
+                    partition.now,
+                    attempt,
+                    Failure(Fault.OVERLOADED, "too large", 429, retry_after_s),
+                )
             partition.answer(executor)
 
     partition = ScriptedPartition(pool((1, 16)))

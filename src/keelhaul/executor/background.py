@@ -5,6 +5,7 @@ import math
 from collections.abc import Collection
 
 from keelhaul.executor.run import RunningJob
+from keelhaul.executor.slot_assignment import SlotAssignment
 from keelhaul.routing.interface import BackgroundRoom
 
 # Some jobs are between steps, and others must be at hand when a slot comes free.
@@ -32,10 +33,14 @@ class SurplusJobs:
         self.kept = 0
 
     def find(
-        self, now: float, room: BackgroundRoom, runs: Collection[RunningJob], down: Collection[str]
+        self,
+        now: float,
+        room: BackgroundRoom,
+        runs: Collection[RunningJob],
+        assignment: SlotAssignment,
     ) -> list[RunningJob]:
-        """Call about once a second, with the servers that take no work."""
-        held, out = [run for run in runs if run.is_background], set(down)
+        """Call about once a second."""
+        held, out = [run for run in runs if run.is_background], set(assignment.down)
         movable = [run for run in held if run.may_move(now)]
         # Only this router knows which servers a step has failed on. Asking a working one again
         # would spend its attempts.
@@ -43,7 +48,7 @@ class SurplusJobs:
         self.kept = min(len(movable) - len(waiting), _MOST_KEPT)
         count = len(held) - self.kept
         # Servers may be failing because of the very jobs that are held, which only others can show.
-        is_stopped = bool(out) and not (room.running or room.free)
+        is_stopped = (bool(out) or assignment.is_throttled) and not (room.running or room.free)
         if (room.free <= room.running / 4 and not is_stopped) or count < window(
             room
         ) - _SPARE_JOBS / 2:

@@ -91,6 +91,11 @@ class SlotAssignment:
             self._waking_ticks -= 1
             self._occupy()
 
+    @property
+    def is_throttled(self) -> bool:
+        """Whether any server was, at the last survey."""
+        return "throttled" in self._states.values()
+
     def overstays(self) -> Slots:
         slots = self.hold.slots
         return {

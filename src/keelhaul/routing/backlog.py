@@ -102,7 +102,9 @@ class Backlog:
         # Shares that are assured to a batch which is due much later hold nobody up.
         competing = sum([queue.ahead_of(priority + COMPETING_S) for queue in queues])
         is_mostly_later = 2 * competing < sum([len(queue.places) for queue in queues])
-        return min(exposure, 1.0) if is_mostly_later else exposure
+        # Nor do others' shares hold up a tenant that has yet to fill its own.
+        is_within = self.tenants.jobs[tenant] < self.tenants.assured_slots(tenant)
+        return min(exposure, 1.0) if is_mostly_later or is_within else exposure
 
     @property
     def slots(self) -> int:

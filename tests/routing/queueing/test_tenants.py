@@ -148,3 +148,16 @@ def test_a_tenant_whose_steps_are_made_again_gets_no_more_slot_time(repeated, na
     assert len({each.task for each in late}) < 0.9 * len(late)
     share = sum(each.task.request.tenant == "birch" for each in late) / len(late)
     assert share == pytest.approx(0.5, abs=0.05)
+
+
+def test_a_small_tenants_own_queued_job_does_not_multiply_its_predicted_wait():
+    pool = warm_pool(a=2, b=1, small=1)
+    essay = {"steps": 3, "text": "An essay.", "workflow": "An essay.", "deadline_s": 100}
+    for tenant in "ab" * 40:
+        pool.submit(tenant=tenant, **essay)
+    pool.run(3)
+    short = {"text": "A sum.", "workflow": "A sum.", "deadline_s": 4}
+    jobs = [pool.submit(tenant="small", **short) for _ in range(4)]
+    assert all(jobs)
+    pool.run(4)
+    assert set(jobs) <= set(pool.completed)
