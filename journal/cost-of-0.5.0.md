@@ -14,3 +14,18 @@ versions took turns, three runs each. Every ended job was verified, and none was
 The first run of `ecd6cc0` waited 33 s in all for the host's cores, and the others under 2 s. At the medians a step takes 6% more CPU,
 which is inside the old version's range; against its two undisturbed runs it is about 10%. The runs are too short to count misses,
 and fail-over time was not measured.
+
+## After the second set of fixes
+
+The same command on the same kind of machine, again in turns. No job was refused or failed, no run had an election, and none waited
+over 2 s for the host's cores.
+
+| | `ecd6cc0` | `d63f50d` |
+| --- | --- | --- |
+| CPU a step, ms | 2.97, 2.89, 2.87 | 3.35, 2.99, 3.47 |
+| Acknowledgement p50, ms | 18.8, 18.9, 18.4 | 20.4, 19.0, 21.9 |
+| Acknowledgement p99, ms | 57, 49, 56 | 60, 53, 66 |
+| Free-slot gap p99, ms | 61, 56, 56 | 60, 53, 68 |
+| Largest node, MiB | 221, 212, 221 | 231, 234, 224 |
+
+At the medians a step takes 16% more CPU. Over the whole runs, with the simulated servers, the host counted 9% more. Which fixes cost it was not measured.
