@@ -14,13 +14,15 @@ quorum names is passed over for the lead. See `consensus/laggards.py`.
 **Test.** `tests/consensus/test_lagging_leaders.py`, and `test_a_leader_whose_round_trips_take_four_seconds_gives_way` in
 `tests/consensus/test_who_leads.py`. Both failed without the fix.
 
-**Cost.** Two bytes in a heartbeat. A leader that is busy on the CPU, or carries over about 170 KB of entries a second, is allowed 3 s.
+**Cost.** Two bytes in a heartbeat. A leader that carries over about 170 KB of entries a second is allowed 2 s, and one whose CPU or link is seen to be full 3 s.
 If load makes any leader lag by more, the lead goes round the nodes once. Each is then passed over for a minute, and twice as long at each
 relapse, up to 16 minutes.
 
 **What went wrong on the way.** At first only long messages counted as load. With every link at 2 MB/s and full of 20 KB jobs, the lead
 then moved twice for nothing. And a third slow leader within a minute found nobody to replace it, as the tester of this fix (a model)
-showed. If its round trips exceed 3 s, an earlier laggard now does, after a wait that doubles with each relapse.
+showed. If its round trips exceed 2 s, an earlier laggard now does, after a wait that doubles with each relapse.
+Both limits were 3 s at first, which a submit can just bear. That tester showed that every append fails at 2.7 s.
+With 1.5 s for every kind of load, the lead moved three times in 40 s on a full network, and up to 16% of the submits got 504.
 
 **Options**, only reasoned. A lower `late_s` would count a slow follower as down, and stop a bare majority that needs it. A leader that
 hands over by itself must first get its message through the very queue that is the trouble. A follower that simply stops following

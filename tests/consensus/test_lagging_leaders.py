@@ -159,7 +159,20 @@ def test_a_very_slow_leader_is_replaced_though_the_others_were_slow_leaders_late
     cluster = Script(3, shards=1, partitions=1)
     for _ in range(3):
         slow = cluster.leader()
-        slow_down(cluster, [slow], 4)
-        assert cluster.within(6, lambda n=slow: cluster.replica(n - 1).leader_of(0) != n)
+        slow_down(cluster, [slow], 2.4)
+        assert cluster.within(7, lambda n=slow: cluster.replica(n - 1).leader_of(0) != n)
         mend(cluster)
         cluster.wait(5)
+
+
+def test_large_jobs_do_not_excuse_a_lag_that_no_append_can_bear():
+    cluster = Script(3, shards=1)
+    slow_down(cluster, [0], 2.4)
+    leader = cluster.nodes[0].process
+    for number in range(50):
+        if leader.replica.serves(0):
+            job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(600_000))
+            leader.replica.propose(leader.now, 0, job)
+            leader.settle()
+        cluster.wait(0.1)
+    assert cluster.replica(1).leader_of(0) in (1, 2)

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.disk_faults import flip_bit
 from support.machines import Machines, machines_in
-from support.reconfiguring import change_to, statuses, why_unready
+from support.reconfiguring import change_to, reconfigure, statuses, why_unready
 from support.releases import release
 from support.waiting import within
 
@@ -455,3 +455,18 @@ def test_a_rehearsed_restore_restarts_no_node_of_a_bare_majority(tmp_path):
         m.wait_ready(*copies.values())
         assert not within(3, lambda: not m.is_ready("n2", "n3"))
         assert statuses(m, "n2", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_a_node_that_missed_a_vouch_and_the_replacement_of_its_peers_returns_unaided(tmp_path):
+    with machines_in(tmp_path, 3, cluster=TWO_PARTITIONS) as m:
+        jobs = m.completed("n1", 6)
+        m.kill("n1", "n3")
+        m.start("n1", vouch=True)
+        m.wait_ready("n1", "n2")
+        m.start("n4", "n5", file=(file := m.file(["n3", "n4", "n5"], "new")))
+        assert reconfigure(m, file, "n1", "n2").returncode == 0
+        m.kill("n1", "n2")
+        m.start("n3")
+        m.wait_ready("n3", timeout_s=25)
+        assert statuses(m, "n3", jobs) == {200}

@@ -44,8 +44,9 @@ class Laggards:
         if not is_new_echo:
             return
         # A backlog of work or bytes would follow the lead, so it must be far worse to count.
-        is_bulky = record.entry_bytes > _BULK_BYTES or heartbeat.receiving or detector.receiving()
-        allowed_s = limits.loaded_lag_s if is_bulky or heartbeat.means.is_busy else limits.lag_s
+        allowed_s = limits.loaded_lag_s if record.entry_bytes > _BULK_BYTES else limits.lag_s
+        if heartbeat.means.is_busy or heartbeat.receiving or detector.receiving():
+            allowed_s = limits.saturated_lag_s
         round_trip_s = now - heartbeat.heard[detector.me]
         is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
         if is_late:
