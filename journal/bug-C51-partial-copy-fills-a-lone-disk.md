@@ -12,4 +12,7 @@ served again.
 **Test.** `test_a_vouch_begins_no_copy_that_cannot_fit_of_an_archive_that_may_be_put_back` in
 `tests/disk/test_salvage.py`, and the tester's script.
 
+**What failed.** Two partitions each counted on all the free room, as
+the independent tester of the last fixes to storage (a model) found. Each now has its share, beyond the reserve.
+
 **Cost.** While the error lasts on such a disk, the readable jobs give 503 too.

@@ -10,4 +10,9 @@
 
 **Test.** `test_what_a_vouch_set_aside_outlasts_the_next_start` in `tests/disk/test_salvage.py`, which failed before.
 
+**What failed.** A member that was vouched for without need could then never be refilled on a half-full disk, as
+the independent tester of the last fixes to storage (a model) found. So the mark does not hold when room is short, enough
+peers are whole, and nothing shows that the copy has jobs which they lack. Asking whether there had been a
+restore since did not help, as every vouch begins an epoch.
+
 **Cost.** They take their room for longer.

@@ -75,12 +75,17 @@ async def test_it_is_not_put_back_while_the_node_could_not_recover_from_that(fol
     await salvage.close()
 
 
+@pytest.mark.parametrize("copies_that_fit", [0.5, 1.5])
 @pytest.mark.parametrize("reads", [False, True])
 def test_a_vouch_begins_no_copy_that_cannot_fit_of_an_archive_that_may_be_put_back(
-    folder, monkeypatch, reads
+    tmp_path, monkeypatch, reads, copies_that_fit
 ):
+    (tmp_path / "worker-1").mkdir()
+    rows = [job_row(0, index, size=100_000) for index in range(1, 21)]
+    set_aside_with(folder := tmp_path / "worker-0" / "archive", RowRange(0, rows, 20))
+    usage = SimpleNamespace(free=copies_that_fit * 2e6, total=5e6)
     monkeypatch.setattr("keelhaul.disk.last_resort.can_be_read", lambda _: reads)
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=1000))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     with closing(Archive(folder)) as archive:
         keep_what_is_left(folder, archive, RowRange(0, [], 25))
         assert archive.archived() == {0: Coverage(25, ((0, 25),))}
@@ -91,16 +96,20 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
     assert [path.name for path in folder.parent.iterdir()] == ["archive.damaged-1"]
 
 
-async def look_for_leftovers(folder, rows, *later, is_only_copy=False, up=True, forks=(), term=0):
+async def look_for_leftovers(
+    folder, rows, *later, is_only_copy=False, up=True, forks=(), term=0, is_short=False
+):
     """As a start does whose archive holds these rows."""
     shard = SimpleNamespace(ledger=Ledger(), gaps=(), forks=forks, term=term)
+    shard.number, shard.history = 0, History(forks)
     replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
     thread = DiskThread("test")
+    replica.backfilling = replica.can_spare_archive = is_short
     with closing(Archive(folder)) as archive:
         archive.store([RowRange(0, rows, 30)])
         disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1)
         archive.store(later)
-        await Leftovers(disk, thread).review(short_of_space=False)
+        await Leftovers(disk, thread).review(short_of_space=is_short)
     await thread.close()
 
 
@@ -140,6 +149,13 @@ async def test_a_restore_from_before_a_copy_is_no_reason_to_keep_it(tmp_path, na
     set_aside(tmp_path / name)
     await look_for_leftovers(folder, ROWS, forks=[RESTORE], term=RESTORE.term)
     assert not list(tmp_path.rglob("*.damaged-1"))
+
+
+@pytest.mark.parametrize("kept", [20, 19])
+async def test_a_vouch_that_gave_nothing_up_keeps_no_copy_in_the_way_of_a_refill(folder, kept):
+    forks = (Fork(7 << 32, kept + 1, (5, kept)),)
+    await look_for_leftovers(folder, ROWS, is_only_copy=True, forks=forks, is_short=True)
+    assert len(copies_set_aside(folder)) == 20 - kept
 
 
 @pytest.mark.parametrize("is_whole_folder", [False, True])

@@ -2,6 +2,7 @@
 
 import heapq
 import logging
+import shutil
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from itertools import groupby
@@ -9,7 +10,8 @@ from operator import attrgetter
 from pathlib import Path
 
 from keelhaul.consensus.epochs import Forks, History
-from keelhaul.disk.salvage import has_room_to_copy, is_sound
+from keelhaul.disk.salvage import is_sound, left_to_copy
+from keelhaul.disk.space import reserve_bytes
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive import Archive
@@ -32,7 +34,8 @@ def keep_what_is_left(
     If the disk refuses to read something, that may pass, so the others stay missing unless the
     operator `abandons` them. If a row cannot be stored, the rest of the gap stays for the next try.
     """
-    too_large = [source for source in _sources(folder) if not has_room_to_copy(source, folder)]
+    room = _share_of_room(folder)
+    too_large = [source for source in _sources(folder) if left_to_copy(source, folder) > room]
     is_final = abandons or (can_copies_be_read(folder) and not any(map(is_sound, too_large)))
     with ExitStack() as opened:
         copies = {source: _open(source, opened) for source in _sources(folder)}
@@ -42,7 +45,7 @@ def keep_what_is_left(
                 archive.store([run])
             _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
             return
-        # One that is too large is put back whole once the node runs and the copy reads.
+        # One that is too large is left to the running node, which copies it or puts it back.
         for remains in () if too_large else filter(None, copies.values()):
             # Unless it is the only one, a copy that cannot say what it lacks would hide others.
             held = _held(remains, gap.shard) or Coverage(gap.through if len(copies) == 1 else 0)
@@ -71,6 +74,13 @@ def furthest_copied(folder: Path, shard: int, after: int, forks: Forks) -> RowRa
         if (through := min(held.through, _end(held, rest, forks))) > furthest.through:
             furthest = furthest._replace(through=through, term=held.term)
     return furthest
+
+
+def _share_of_room(folder: Path) -> float:
+    """The other partitions may be copying as much, and the node must then be able to start."""
+    usage = shutil.disk_usage(folder)
+    partitions = sum(not path.suffix for path in folder.parent.parent.glob("worker-*"))
+    return max(0, usage.free - reserve_bytes(usage.total)) / max(1, partitions)
 
 
 def _sources(folder: Path) -> list[Path]:

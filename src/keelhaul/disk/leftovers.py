@@ -9,7 +9,9 @@ from typing import NamedTuple
 
 from keelhaul.consensus.epochs import epoch_of, newest_epoch
 from keelhaul.disk.opening import WorkerDisk
+from keelhaul.disk.salvage import is_of_history
 from keelhaul.disk.thread import DiskThread
+from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.row import Row
 from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.errors import Damaged, is_damage
@@ -23,9 +25,9 @@ _DELETION_FILE = "has-deleted-jobs"
 class _Signs(NamedTuple):
     """What a copy's catalog says of its history, if it has one that can be read."""
 
-    # By shard.
+    # Both are by shard.
     last_jobs: dict[int, Row]
-    epoch: int
+    held: dict[int, Coverage]
 
 
 class Leftovers:
@@ -58,26 +60,40 @@ class Leftovers:
                 self._signs[path] = await self._thread.run(partial(_signs_of, path))
             if is_doubtful := self._may_hold_more(path):
                 _mark(path, _ONLY_COPY_FILE)
-            if not (is_whole or (short_of_space and replica.can_spare_archive)):
-                continue
-            is_marked = disk.is_only_copy or (path / _ONLY_COPY_FILE).exists()
-            if is_marked or is_doubtful or await self._holds_more(path):
+            if not is_whole:
+                # Whole peers have all of this history, and the copy keeps the node from a refill.
+                is_in_the_way = short_of_space and replica.can_spare_archive
+                is_due = is_in_the_way and self._is_uncut(path) and not await self._holds_more(path)
+            elif is_doubtful or self._is_marked(path) or await self._holds_more(path):
                 # The operator may want what it holds, but no longer than those jobs would be kept.
                 has_expired = time.time() - set_aside_at > replica.means.retention_s
-                is_tainted |= (path / _DELETION_FILE).exists()
-                if not (is_whole and (has_expired or is_tainted)):
-                    continue
-            await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
-            del self._paths[path]
+                is_due = has_expired or is_tainted or (path / _DELETION_FILE).exists()
+            else:
+                is_due = True
+            if is_due:
+                await self._thread.run(partial(shutil.rmtree, path, ignore_errors=True))
+                del self._paths[path]
+
+    def _is_marked(self, path: Path) -> bool:
+        return self._disk.is_only_copy or (path / _ONLY_COPY_FILE).exists()
+
+    def _is_uncut(self, path: Path) -> bool:
+        held, shards = self._signs[path].held, self._disk.replica.shards
+        return all(is_of_history(held[s.number], s) for s in shards if s.number in held)
 
     def _may_hold_more(self, path: Path) -> bool:
         """Whether it could be of another history, in a part that its last jobs say nothing of."""
-        signs = self._signs[path]
-        epoch = max(newest_epoch(shard.forks) for shard in self._disk.replica.shards)
+        is_silent = not self._signs[path].last_jobs
         if path.parent == self._disk.folder.parent:
             # It had lost its identity, and holds a log too.
-            return epoch > signs.epoch or not signs.last_jobs
-        return epoch > self._epoch_at_start and not signs.last_jobs
+            return is_silent or self._was_restored_since(path)
+        return is_silent and self._was_restored_since(path)
+
+    def _was_restored_since(self, path: Path) -> bool:
+        signs = self._signs[path]
+        epoch = max(newest_epoch(shard.forks) for shard in self._disk.replica.shards)
+        own = max((epoch_of(held.term) for held in signs.held.values()), default=0)
+        return epoch > (own if signs.last_jobs else self._epoch_at_start)
 
     async def _holds_more(self, path: Path) -> bool:
         """Whether its newest jobs show it to be of another cluster, or from before a restore."""
@@ -110,9 +126,8 @@ def _signs_of(path: Path) -> _Signs:
     folder = path / "archive" if (path / "archive").exists() else path
     try:
         with open_remains(folder, checked=False) as remains:
-            term = max((held.term for held in remains.archived().values()), default=0)
-            return _Signs(remains.last_jobs(), epoch_of(term))
+            return _Signs(remains.last_jobs(), remains.archived())
     except (OSError, Damaged) as error:
         if is_damage(error):
-            return _Signs({}, 0)
+            return _Signs({}, {})
         raise

@@ -69,12 +69,12 @@ class Salvage:
             opening = partial(opened.enter_context, open_remains(source, checked=True))
             remains = await self.thread.run(opening)
             archived, shards = await self.thread.run(remains.archived), self._replica.shards
-            usable = {n: held for n, held in archived.items() if _is_of_history(held, shards[n])}
+            usable = {n: held for n, held in archived.items() if is_of_history(held, shards[n])}
             if usable == archived and await self.thread.run(partial(self._must_return, source)):
                 if self._can_recover():
                     raise ReadsAgain(source)
                 return True
-            if not await self.thread.run(partial(has_room_to_copy, source, self._folder)):
+            if not await self.thread.run(partial(self._fits, source)):
                 return True
             for number, held in usable.items():
                 await self._fill(shards[number], remains, held)
@@ -93,8 +93,11 @@ class Salvage:
         return replica.membership.meets_every_quorum(peers, replica.me, intact=True)
 
     def _must_return(self, source: Path) -> bool:
-        left_to_copy = _size(source) - _size(self._folder)
-        return left_to_copy > max(self._room_bytes(), 0) and is_sound(source)
+        return left_to_copy(source, self._folder) > max(self._room_bytes(), 0) and is_sound(source)
+
+    def _fits(self, source: Path) -> bool:
+        """A part of a copy would only take the room that it needs to be put back."""
+        return left_to_copy(source, self._folder) < shutil.disk_usage(source).free
 
     async def _fill(self, shard: Shard, remains: Remains, held: Coverage) -> None:
         for after, through in list(shard.archived.gaps_held_by(held)):
@@ -106,9 +109,8 @@ class Salvage:
                     break
 
 
-def has_room_to_copy(source: Path, folder: Path) -> bool:
-    """A part of a copy would only take the room that it needs to be put back."""
-    return _size(source) - _size(folder) < shutil.disk_usage(source).free
+def left_to_copy(source: Path, folder: Path) -> int:
+    return _size(source) - _size(folder)
 
 
 def is_sound(source: Path) -> bool:
@@ -142,7 +144,7 @@ def put_back(source: Path, folder: Path) -> None:
     sync(folder.parent)
 
 
-def _is_of_history(held: Coverage, shard: Shard) -> bool:
+def is_of_history(held: Coverage, shard: Shard) -> bool:
     """False if a restore has given up some of those rows since."""
     history = replace(shard.history, commit=(0, 0), rows=(held.term, held.through))
     return not history.is_cut_by(history.forks)

@@ -29,6 +29,10 @@ class _Sample(NamedTuple):
     room_bytes: float
 
 
+def reserve_bytes(total_bytes: int) -> float:
+    return min(_RESERVE_BYTES, _RESERVE_SHARE * total_bytes)
+
+
 class DiskSpace:
     def __init__(self, folder: Path, live_bytes: Callable[[], int] = int) -> None:
         """`live_bytes` gives the size of the unfinished jobs."""
@@ -77,7 +81,7 @@ class DiskSpace:
     def measure(self, now: float, used_bytes: int, reusable_bytes: int) -> None:
         """`used_bytes` is the archive's size, and `reusable_bytes` the free gaps inside it."""
         usage = shutil.disk_usage(self._folder)
-        reserve = min(_RESERVE_BYTES, _RESERVE_SHARE * usage.total)
+        reserve = reserve_bytes(usage.total)
         room = usage.free + reusable_bytes - reserve
         self.free_bytes = usage.free
         self.room_bytes, self._live_then = min(room, usage.free - reserve / 2), self._live_bytes()
