@@ -56,5 +56,9 @@ alternating runs on one archive, alone and beside a loop that never rests:
 **A catalog that opens with a damaged page** was at first not checked at all. Its other pages are now held to what they
 were at that start.
 
+**What failed.** With the VFS, no node started if its folder's path held a symbolic link: SQLite reports that with a
+kind of success, which apsw raises. An independent tester of the last fixes (a model) found it. The VFS now resolves
+paths itself.
+
 **A limit.** If a write was lost before such a start, nothing shows it: the damaged page's true hash is unknown, and so
 explains any total. It takes both faults at once, and in a cluster that catalog is replaced within seconds.

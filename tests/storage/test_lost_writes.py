@@ -201,6 +201,18 @@ def test_a_flipped_bit_in_a_pages_checksum_is_found_by_a_scrub_and_a_start(tmp_p
         assert archive.is_damaged
 
 
+def test_pages_are_checked_in_a_folder_that_is_reached_through_a_link(tmp_path, stale_pages):
+    (link := tmp_path / "a link é?").symlink_to(tmp_path)
+    with closing(Archive(link / "archive")) as archive:
+        archive.store([RowRange(0, [], 402, after=401)])
+        assert all_rows(archive, 0) == ROWS
+        for place in stale_pages.items():
+            overwrite(link / "archive" / CATALOG, *place)
+        with pytest.raises(Damaged):
+            archive.store([RowRange(0, [], 403, after=402)])
+            all_rows(archive, 0)
+
+
 def test_a_page_is_not_taken_for_stale_while_a_backup_holds_up_its_later_versions(tmp_path):
     with closing(Archive(tmp_path)) as archive, ExitStack() as backups:
         for row in ROWS[:40]:

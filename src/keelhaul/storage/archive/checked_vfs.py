@@ -32,6 +32,10 @@ class CheckedVfs(apsw.VFS):
             return _LogFile(self._base, name, flags, self._log)
         return _MainFile(self._base, name, flags, self._read)
 
+    def xFullPathname(self, name: str) -> str:
+        # The inherited one raises SQLite's report that it has followed a link.
+        return os.path.realpath(name)
+
     def xSleep(self, microseconds: int) -> int:
         # Not `time.sleep`, which fails under libfaketime, and would fail the statement.
         threading.Event().wait(microseconds / 1e6)
