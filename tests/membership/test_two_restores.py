@@ -44,3 +44,17 @@ def test_a_sole_voter_takes_no_answer_from_another_history(tmp_path, live_epoch,
     assert inquiry._choose() is None
     inquiry._greeted(restored("n2", given_up_epoch), Mock())
     assert inquiry._choose() is not None
+
+
+@pytest.mark.parametrize("dialled", [False, True])
+def test_a_starting_node_takes_a_later_epoch_only_from_a_peer_that_it_dialled(tmp_path, dialled):
+    caller = restored("n1", 5)
+    own = replace(caller, name="n3", forks=(), history=History())
+    nodes = tuple(Node(name, f"{name}:7400", f"{name}:7500") for name in NODES)
+    inquiry = Inquiry(
+        OwnIdentity(tmp_path, own, worker=0, on_removed=Mock()),
+        lambda: Config(nodes, ()),
+        vouched=False,
+    )
+    inquiry._greeted(caller, Mock(dialled=dialled))
+    assert inquiry._choose().forks == (caller.forks if dialled else ())

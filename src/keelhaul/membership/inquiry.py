@@ -55,7 +55,9 @@ class Inquiry(Waiting):
         else:
             # If this disk's history is one that a restore gave up, a sole voter must not serve it.
             self._has_answer |= not own.history.is_apart_from(peer.history)
-            if own.would_take(peer):
+            # A caller may be a backup that was restored elsewhere, as for a rehearsal.
+            is_believed = link.dialled or own.is_sole_voter or peer.age[0] == own.age[0]
+            if is_believed and own.would_take(peer):
                 self._identity = replace(own, membership=peer.current, forks=peer.forks)
 
     def _choose(self) -> Identity | None:
