@@ -19,3 +19,6 @@ unless all digests are equal. A reload that changes its keys ends that, and so d
 
 **Options.** Comparing keys alone would idle machines that have keys of their own, or that were reloaded first. Going by denials alone would, after
 an outage of the servers' authentication, leave all the work to the first executor that got through.
+
+**What failed.** At first a denial counted the same as a missing model. A later tester showed that a passing 404 at the node then handed every slot to a
+runner whose file lacked that model. A missing model now ranks first (`test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model`, which failed before).

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
+from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Failure, Fault
 
 (MODEL,) = (replace(model, api_key="new", extra_sampling=("top_a",)) for model in pool((2, 4)))
@@ -68,4 +69,15 @@ def test_a_holder_that_shares_the_leaders_old_key_gives_way_too():
     node.configure(partition.now, [replace(MODEL, api_key="newer")])
     partition.submit()
     refuse(partition, runner, 10)
+    assert node.assignment.hold.slots and not runner.assignment.hold.slots
+
+
+def test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model():
+    small, large = pool((1, 8), (1, 8))
+    partition = ScriptedPartition([small, large])
+    node, runner = partition.add_executor(is_runner=False), partition.add_executor()
+    runner.configure(partition.now, [small])
+    partition.run(10)
+    partition.submit(step=StepRequest(min_model=large.name))
+    refuse(partition, node, 10)
     assert node.assignment.hold.slots and not runner.assignment.hold.slots
