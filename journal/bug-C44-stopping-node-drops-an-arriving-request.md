@@ -20,3 +20,7 @@ idle connection still gets no reply, as at any HTTP server.
 
 **Tried.** The 503 alone did not pass the tester's script, since a client that is still sending meets the closed
 connection first.
+
+**Since.** A later tester's run on a starved core (a model) showed submits that still waited for their leader when
+aiohttp cancelled them, 6 s into its shutdown, again with no reply. A change that is still under way after 4.5 s of that
+now gets 504. `test_a_change_that_outlasts_the_stop_gets_a_504` failed before.

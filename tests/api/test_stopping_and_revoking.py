@@ -119,3 +119,12 @@ async def test_a_stop_waits_for_a_slow_upload(api):
     assert b" 202 " in await reader.readline()
     writer.close()
     await draining
+
+
+async def test_a_change_that_outlasts_the_stop_gets_a_504(api, monkeypatch):
+    monkeypatch.setattr("keelhaul.api.server._GRACE_S", 0.6)
+    api.service.submit_gate = asyncio.Event()
+    asking = asyncio.create_task(api.ask("POST", "/v1/jobs", json=JOB))
+    await until(lambda: api.service.submit_gate._waiters)
+    await api.server.stop()
+    assert (await asking).data["code"] == "outcome_unknown"
