@@ -24,3 +24,8 @@ once a model has been removed.
 **Options.** Failing after a while would also fail every job during a forgotten reload. Storing with each job the
 models that it allowed would not tell a rename from a removal. Comparing a runner's list with its leader's would
 take a model that the runner has yet to be told of for a removed one.
+
+**A name that comes back.** A later tester renamed `large`, and then added a new `large` by a rolling reload. 6 of 9 jobs for it ran on the old one, as they had
+before this fix. A removal now holds for later jobs only for an hour, also where it was seen, and not while another router says that it has the name.
+`test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one` failed before. So jobs that are accepted with an old name during a rolling rename wait
+until every machine is reloaded. A name that returns within the hour can still be misread for the second that the news takes, and in an append to a job older than the removal.

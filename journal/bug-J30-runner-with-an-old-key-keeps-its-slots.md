@@ -22,3 +22,6 @@ an outage of the servers' authentication, leave all the work to the first execut
 
 **What failed.** At first a denial counted the same as a missing model. A later tester showed that a passing 404 at the node then handed every slot to a
 runner whose file lacked that model. A missing model now ranks first (`test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model`, which failed before).
+
+**What remains.** Once a node and a runner with an old key have both been denied, they count as equal, and the runner keeps the slots after the node's key begins to work.
+`test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_old_one` is expected to fail. No fix was tried.

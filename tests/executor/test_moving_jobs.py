@@ -220,3 +220,17 @@ def test_one_tenants_ready_steps_do_not_all_go_before_anothers(partition):
     partition.answer(executor)
     executor.receive(partition.now, "node", partition.late[partition.connection(executor)])
     assert {executor.ready.pop().tenant for _ in range(2)} == {"acme", "birch"}
+
+
+@pytest.mark.xfail(strict=True, reason="It gets its slots before it hears which servers rest.")
+def test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent():
+    partition = ScriptedPartition(pool((1, 16)))
+    node = partition.add_executor(is_runner=False)
+    partition.submit()
+    node.failed(partition.now, partition.sent[0], Failure(Fault.OVERLOADED, "429", 429, 60))
+    for _ in range(20):
+        partition.submit()
+    partition.run(2)
+    partition.add_executor()
+    partition.run(5)
+    assert len(partition.sent) == 1

@@ -81,3 +81,16 @@ def test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model(
     partition.submit(step=StepRequest(min_model=large.name))
     refuse(partition, node, 10)
     assert node.assignment.hold.slots and not runner.assignment.hold.slots
+
+
+@pytest.mark.xfail(strict=True, reason="Two executors that have both been denied count as equal.")
+def test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_old_one():
+    partition, node, runner = node_and_runner(api_key="old")
+    partition.submit()
+    refuse(partition, runner, 10)
+    refuse(partition, node, 10)
+    job = partition.submit()
+    for _ in range(60):
+        refuse(partition, runner, 1)
+        partition.answer(node)
+    assert partition.state(job).status == "completed"

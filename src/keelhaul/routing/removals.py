@@ -4,7 +4,6 @@ A name that a router's file lacks may be of a model that was removed, or of one 
 has yet to be told of. Only seeing it go tells which, so routers save that, and pass it on.
 """
 
-import math
 from collections.abc import Sequence
 
 import msgspec
@@ -14,8 +13,10 @@ from keelhaul.config.schema import Model
 from keelhaul.routing.model_ids import asked_for
 
 # Other machines may take jobs with the old name for this long. Later, the name has more likely come
-# back, so a removal that was not seen here says nothing of those jobs.
+# back, so the removal says nothing of those jobs.
 ROLLOUT_S = 3600.0
+# Nor does it while another machine has the name, which each that has it repeats every second.
+DISPUTED_S = 5.0
 
 
 class Removal(msgspec.Struct, frozen=True, array_like=True):
@@ -36,26 +37,29 @@ class Removals:
     def __init__(self) -> None:
         self._models: list[tuple[str, str]] = []
         self._gone: dict[str, Removal] = {}
-        self._seen_here: set[str] = set()
+        # When another router last had each of those names, and whether this one has such a name.
+        self._disputed_at: dict[str, float] = {}
+        self._disputes = False
         # The latest time that the router has been told of.
         self.now = 0.0
 
     def __bool__(self) -> bool:
-        return bool(self._gone)
+        """Whether other routers should be told what is known here."""
+        return bool(self._gone) or self._disputes
 
     def of(self, name: str | None, accepted_at: float) -> Removal | None:
         """The removal of a model that a job names."""
         if name is None or (removal := self._gone.get(name)) is None:
             return None
-        until = math.inf if name in self._seen_here else removal.at + ROLLOUT_S
+        is_disputed = name in self._disputed_at and self.now - self._disputed_at[name] < DISPUTED_S
+        until = removal.at if is_disputed else removal.at + ROLLOUT_S
         return removal if accepted_at <= until else None
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         before, self._models = self._models, [(model.name, asked_for(model)) for model in models]
         self.now, names = now, dict(self._models)
+        self._disputes |= not self._gone.keys().isdisjoint(names)
         self._gone = _after_change(now, self._gone, before, self._models)
-        self._seen_here |= {name for name, _ in before if name not in names}
-        self._seen_here &= self._gone.keys()
 
     def known(self) -> KnownRemovals:
         gone = {name: replace(each, at=each.at - self.now) for name, each in self._gone.items()}
@@ -64,9 +68,11 @@ class Removals:
     def merge(self, known: KnownRemovals, *, is_earlier: bool) -> None:
         """With `is_earlier`, it is this machine's own, so the models that it lacks now are gone."""
         gone = {name: replace(each, at=each.at + self.now) for name, each in known.gone.items()}
+        self._disputes |= any(name in gone for name, _ in self._models)
         if is_earlier:
             gone = _after_change(self.now, gone, known.models, self._models)
         elif known.models != self._models:
+            self._disputed_at |= {name: self.now for name, _ in known.models if name in self._gone}
             # With another file, its stand-ins may be other models here.
             return
         for name, removal in gone.items():

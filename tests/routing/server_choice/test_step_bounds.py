@@ -202,3 +202,28 @@ def test_a_runner_that_starts_after_a_rename_runs_the_jobs_that_use_the_old_name
     partition.run(3)
     partition.answer(runner)
     assert partition.state(job).results[0].model == "big"
+
+
+@pytest.mark.parametrize("history", ["renamed", "removed"])
+@pytest.mark.parametrize("sign", ["another router has it", "hours have passed"])
+def test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one(history, sign):
+    small, large = models(1, 1)
+    first = (
+        [replace(small, name="large", model="small")] if history == "renamed" else [small, large]
+    )
+    pool, other = ScriptedPool([small, large]), ScriptedPool(first)
+    pool.router = ScriptedPool(first).router
+    for each in pool, other:
+        reload(each, [small])
+    pool.run(5)
+    reload(other, [small, large])
+    if sign == "hours have passed":
+        pool.now += 7200
+    else:
+        pool.router.absorb(pool.now, other.router.share(other.now) or b"")
+    task = pool.submit(step=StepRequest(min_model="large"))
+    pool.run(3)
+    assert not pool.sent and not pool.failures
+    reload(pool, [small, large])
+    pool.run(5)
+    assert task.results[0].model == "large"
