@@ -72,12 +72,21 @@ class Removals:
         if is_earlier:
             gone = _after_change(self.now, gone, known.models, self._models)
         elif known.models != self._models:
-            self._disputed_at |= {name: self.now for name, _ in known.models if name in self._gone}
+            self._disputed_at |= dict.fromkeys(self._disputed_by(dict(known.models)), self.now)
             # With another file, its stand-ins may be other models here.
             return
         for name, removal in gone.items():
             if name not in self._gone or removal.at > self._gone[name].at + ROLLOUT_S:
                 self._gone[name] = removal
+
+    def _disputed_by(self, ids: dict[str, str]) -> list[str]:
+        """The removed names that another file has, unless it has only missed their renaming."""
+        own = dict(self._models)
+        return [
+            name
+            for name, gone in self._gone.items()
+            if name in ids and (gone.floor in ids or own.get(gone.floor or "") != ids[name])
+        ]
 
 
 def _after_change(

@@ -227,3 +227,26 @@ def test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one(
     reload(pool, [small, large])
     pool.run(5)
     assert task.results[0].model == "large"
+
+
+def test_a_machine_that_missed_a_rename_does_not_strand_the_jobs_that_it_accepts():
+    small, large = models(1, 1)
+    pool, stale = ScriptedPool([small, large]), ScriptedPool([small, large])
+    reload(pool, [small, replace(large, name="big", model="large")])
+    stale.router.absorb(stale.now, pool.router.share(pool.now))
+    pool.run(1)
+    pool.router.absorb(pool.now, stale.router.share(stale.now))
+    task = pool.submit(step=StepRequest(min_model="large"))
+    pool.run(3)
+    assert task in pool.completed and task.results[0].model == "big"
+
+
+@pytest.mark.xfail(strict=True, reason="A router hears only a second later that the name is back.")
+def test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one():
+    small, large = models(1, 1)
+    pool = ScriptedPool([small, large])
+    pool.router = ScriptedPool([replace(small, name="large", model="small")]).router
+    reload(pool, [small])
+    pool.run(60)
+    pool.submit(step=StepRequest(min_model="large"))
+    assert not pool.sent
