@@ -1,0 +1,20 @@
+# B53: a busy node archives jobs with many distinct tags too slowly (open)
+
+**Found by** an independent tester of the last fixes (a model).
+
+**How it showed.** With four new tags on every job and a busy node, two commits took 29 s at 85,000 jobs and over 40 s
+from 120,000, where they had taken 5 to 10 s. Memory grows and deleted text waits meanwhile. This came with the second
+fix of L14.
+
+**Cause.** Each tag falls in a page of its own, and each page that passes through the checking VFS takes the GIL several
+times.
+
+**Fix.** None yet. The fix of L14 stays, since it prevents wrong answers.
+
+**What failed.** Sorting the tags and gathering adjacent writes to SQLite's log took a commit of 100 such jobs beside a
+busy loop from 1.54 s to 1.07 s, in one run of each. Alone, both took 0.12 s. That was too little to justify the risk.
+Buffering tags as keys are buffered, or a VFS in C, should remove the cause.
+
+**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which is expected to fail.
+
+**Cost.** None.
