@@ -4,6 +4,7 @@ apsw holds the GIL in the methods that are inherited, so each one that can wait 
 """
 
 import os
+import sys
 import threading
 import uuid
 from collections.abc import Callable, Iterator
@@ -17,6 +18,28 @@ from keelhaul.storage.errors import Damaged, is_damage, is_lack_of_room
 
 # Takes a size and an offset, and raises `Damaged` rather than return wrong bytes.
 Read = Callable[[int, int], bytes]
+
+
+_QUICK_SWITCH_S = 0.00001
+_switching = threading.Lock()
+# The usual switch interval, once for each thread that has shortened it.
+_intervals_s: list[float] = []
+
+
+@contextmanager
+def switching_quickly() -> Iterator[None]:
+    """A commit needs the GIL for each of thousands of pages, and a busy loop seldom lets go."""
+    with _switching:
+        _intervals_s.append(_intervals_s[0] if _intervals_s else sys.getswitchinterval())
+        sys.setswitchinterval(_QUICK_SWITCH_S)
+    try:
+        yield
+    finally:
+        with _switching:
+            usual_s = _intervals_s.pop()
+            if not _intervals_s:
+                # Python cuts it down to whole microseconds, which must not add up.
+                sys.setswitchinterval(usual_s + 1e-7)
 
 
 class CheckedVfs(apsw.VFS):

@@ -22,7 +22,7 @@ import apsw
 import apsw.sqlite_extra
 
 from keelhaul.storage import files
-from keelhaul.storage.archive.checked_vfs import CheckedVfs
+from keelhaul.storage.archive.checked_vfs import CheckedVfs, switching_quickly
 from keelhaul.storage.archive.page_hashes import CHECKSUM_BYTES, PAGE_BYTES, PageHashes
 from keelhaul.storage.errors import Damaged, StalePage
 
@@ -118,7 +118,7 @@ class Database:
     def transaction(self) -> Iterator[None]:
         """Durable on a normal exit. Call `settle` next."""
         self._require_current()
-        with translated_errors(self._folder):
+        with translated_errors(self._folder), switching_quickly():
             self._report_finished_copy()
             try:
                 self._writer.execute("BEGIN IMMEDIATE")
