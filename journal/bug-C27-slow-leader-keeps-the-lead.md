@@ -27,3 +27,12 @@ With 1.5 s for every kind of load, the lead moved three times in 40 s on a full 
 **Options**, only reasoned. A lower `late_s` would count a slow follower as down, and stop a bare majority that needs it. A leader that
 hands over by itself must first get its message through the very queue that is the trouble. A follower that simply stops following
 would refuse its own callers whenever only its own link is slow.
+
+**Still open.** Followers cannot tell a slow leader from a load that would slow any leader, so the limits err both ways.
+
+- A load that keeps over 2 s queued on every leader's link moves the lead for nothing. The last tester of the core (a model) saw 2 to 6 moves in
+  75 s at 10 Mbit/s, with 18% fewer jobs and up to 45 replies of 504. Before this fix that load moved nothing. The fix stays, since one slow link
+  at the leader used to stop every submit.
+- A leader whose CPU or link is seen to be full keeps the lead with round trips of up to 3 s, though appends fail at 2.7 s.
+
+Each has a test in `tests/consensus/test_lagging_leaders.py` that is expected to fail.

@@ -6,6 +6,10 @@ from simulation.script import Script
 from keelhaul.consensus.messages import Means
 from keelhaul.jobs.records import Accepted
 
+follows_the_lead = pytest.mark.xfail(
+    strict=True, reason="a queue of over 2 s passes for a slow node"
+)
+
 
 def slow_down(cluster, slow, round_trip_s, others=None):
     """By degrees, so that no link falls silent."""
@@ -139,7 +143,8 @@ def test_a_leader_is_replaced_though_long_messages_are_always_on_their_way():
     assert cluster.replica(1).leader_of(0) in (1, 2)
 
 
-def test_a_network_that_small_jobs_keep_full_moves_nothing():
+@pytest.mark.parametrize("queued_jobs", [50, pytest.param(125, marks=follows_the_lead)])
+def test_a_network_that_small_jobs_keep_full_moves_nothing(queued_jobs):
     cluster = Script(3, shards=1)
     for link in cluster.links_between(cluster.nodes, cluster.nodes):
         link.bytes_per_s = 1_000_000
@@ -147,7 +152,7 @@ def test_a_network_that_small_jobs_keep_full_moves_nothing():
     shard = leader.replica.shards[0]
     for number in range(1000):
         assert leader.replica.serves(0)
-        if shard.log.last_index - shard.commit < 50:
+        if shard.log.last_index - shard.commit < queued_jobs:
             job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(20_000))
             leader.replica.propose(leader.now, 0, job)
             leader.settle()
@@ -176,3 +181,11 @@ def test_large_jobs_do_not_excuse_a_lag_that_no_append_can_bear():
             leader.settle()
         cluster.wait(0.1)
     assert cluster.replica(1).leader_of(0) in (1, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="a leader whose CPU or link is full is allowed 3 s")
+def test_a_busy_leader_is_replaced_once_no_append_can_bear_its_lag():
+    cluster = Script(3, shards=1)
+    cluster.replica(0).means = Means(is_busy=True)
+    slow_down(cluster, [0], 2.7)
+    assert cluster.within(10, lambda: cluster.leader() in (1, 2))
