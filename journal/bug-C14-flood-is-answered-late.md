@@ -24,3 +24,8 @@ The flood itself is in `tests/operations/test_floods.py`.
 simulated pool. Counting from the kernel's time gave 9.8, 11.3 and 9.9 s: new connections waited up to 10 s
 to be accepted, at 256 a turn. Accepting more gave 10.0 and 9.8 s. The slack for queued requests alone gave
 8.8 and 10.1 s, since some find the queue empty just after it has been shed.
+
+**Since.** On a crowded machine one run's slowest 504 took 10.5 s. A queued change now has 2.5 s less, and one that
+finds no queue counts up to 2.5 s of its wait in the kernel, where both were 1.5 s. Two runs then gave 7.1 and 9.4 s.
+The margin is still thin, since no limit shortens a turn of the loop on a starved core. The cost is a 504 up to a
+second sooner, in a flood or after a pause.
