@@ -20,3 +20,6 @@ counted as a change, and ended the node. Such a node now waits to be started afr
 
 **Options.** Checks in `storage/files.py` would miss a dozen calls that bypass it. Changing to the folder and using relative paths has no race, but SQLite
 makes paths absolute again, and errors would stop naming the folder. Starting again in place would carry `--vouch` over to another disk.
+
+The tester of the latest fixes (a model) found that the guard ended a sound node with `--data ../data` when its working folder was
+removed. The path that it watches no longer passes through that folder.

@@ -97,3 +97,18 @@ async def test_an_identity_that_reads_again_as_its_node_joins_ends_nothing(tmp_p
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(formation.run(), 0.3)
     assert read_identity(tmp_path) == member
+
+
+def test_a_node_goes_on_when_only_its_working_folder_is_removed(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data" / "lock").touch()
+    (tmp_path / "release").mkdir()
+    program = """
+import os, pathlib
+from keelhaul.runtime.folder_guard import guard_folder
+guard_folder(data := pathlib.Path("../data"))
+os.rmdir(os.getcwd())
+(data / "saved").write_text("yes")
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path / "release", check=True)
+    assert (tmp_path / "data" / "saved").read_text() == "yes"
