@@ -18,4 +18,12 @@ jobs are unchanged. `test_intake.py` now has a scripted clock.
 A first version only topped up. It measured straight after the reload, and failed at 0.35, so the 200 jobs
 went back in.
 
-The other six were not run again with 12 workers on 2 cores, and their causes were not found.
+The rest were later run with 12 workers on 2 cores, on a machine that was busy besides. 12 of their 69 cases failed:
+
+- Three of `test_intake.py` still had a request's real deadline. It is now out of their way.
+- Three of `test_field_failures.py`, and two of `test_routing_gain.py`, lacked the CPU. The clients themselves lagged by 8 to 15 s, or the test timed out.
+- Three of `test_reconfiguring.py` met nodes that took over 20 s to start. One showed a misleading message, which is B47.
+- `test_blame_on_a_cluster.py` saw a server as `failing`. By reading, its one good client had left that server unused for 30 s.
+
+No limit was changed for those, and they would still fail at six workers a core. `make test`, which uses one worker a core, passed
+on the same 2 cores in 52 minutes.

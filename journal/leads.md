@@ -1,59 +1,59 @@
 # Leads that nobody has followed
 
-Independent testers (models) saw these once, or only read them in the code, while they tested the fixes of 0.5.0. None has a test yet.
-Some were read before the last fixes, and may be gone. Those that could lose data come first. Paths are under `src/keelhaul/`.
+Independent testers and the developers (all models) saw these once, or only read them in the code, while they tested the fixes of 0.5.0.
+None has a test. Those that could lose data come first. Paths are under `src/keelhaul/`.
 
 ## Stored data
 
-- `repartition` removes the old worker folders together with their `log.unread` and `archive.damaged-*`, which may be the only copies.
-- `keep_what_is_left` reads the largest damaged copy first, and takes one whose `state` page is unreadable to hold the whole gap. If that copy is
-  the older one, newer jobs could be given up.
-- `put_back` reopens a partition without asking whether the node can recover again, which could stop a bare majority. `Leftovers` may also be
-  removing the copy that it renames.
-- `is_only_copy` holds only for the start that has `--vouch`. After the next start in a cluster, the damaged files go at once.
-- One flipped bit in the root page of `rows` made a lone node's `--vouch` give up all 180 jobs, though the `.rows` files were whole.
-- `backup` exits 0 without a word on a node that holds jobs which no node can read. Feedback on such a job gets 204, and one that is later
-  recovered is missing from that node's report.
-- A backup of a running node of an earlier release keeps the text of a job that was deleted meanwhile. One that overlapped a change of leader may
-  hold an uncommitted tail.
-- With a reserve of 7.5 MiB, jobs still filled a follower's disk beside a dead node (C36). With 60 MiB they did not.
-- The upgrade from 0.3.0 is one transaction, and took 2.9 s for 27,000 jobs on a loaded machine. A day at 30,000 jobs a minute would take over an hour.
-- A shrink may wait for ever if the kept node has a job that nobody can read and another voter is dead. So may a change whose learner has no room.
+- With two partitions and one struck catalog on a half-full lone disk, some jobs stayed 503 until a restart (2 of 2 runs).
+- `--abandon-missing-jobs` skips the check for room. `Leftovers` must open a copy's catalog before it can free a full disk.
+- With the log lost too, a lone node's `--vouch` may bring back expired jobs (`loose_rows`).
+- A node that joins afresh removes a `split-N` draft. That matters only if a repartition was cut short in its last renames and `identity` is lost.
+- Mending gives peers 1 s, so a large damaged job may not arrive over a slow link.
+- With equal disks of 60 MiB, one reached 0 KiB, and crashes then stopped the cluster. That was before the last fixes of C37 and C52.
+- A list by a rare workflow scans every row, and gives 503 after 6 s.
 - With apsw 3.53, a start with two partitions often hung. The cause was not found, and 3.55 is now required.
 
-## Histories
+## Histories and leaders
 
-- `PartitionPeers.identify` checks a peer's id but not its name, and ids are given out again after a restore.
-- Runners are not checked for their history, so one can work for both sides of a fork.
-- A node that knows of no commit past a wrong vouch can follow it. One on a backup or an empty disk that hears only abandoned machines cannot judge them.
-- A lone node that crashes while its learner is dead waits for `--vouch`.
+- An intact disk from before a backup that hears only a stray machine for over 1 s can copy it, and must then be emptied.
+- The executors of a rehearsed restore with the same secret can attach to the live leader.
+- A lag that flickers counts as a relapse each time, so one spell might reach the ban of 16 minutes.
+- A planned hand-over under overload can turn `busy` into 504. A planned stop beside a peer that is over 1.5 s away may go unwitnessed.
+- With three nodes on one core, a stop is followed by 0 to over 100 replies of 504, before and after these fixes.
+- A new node gets 2 s for its whole handshake, and a change is called off if a new node's workers take over 20 s to start.
+- In one storm a removed node that had never voted waited to be added, and did not exit.
 
 ## Answers
 
-- A server that repeats a whole tool call with no id, or sends `{}` and then the arguments, now gives two calls.
-- With no opening tag, `It is 5" long.</think>The rod is 5" long.` is committed whole. A closing tag in a fence that ends in mid-line cuts the answer.
-- Reasoning that a step's `stop` ended is still committed if the server does not name the stop string.
-- If `context_tokens` is below a server's real context, a whole answer that ends past it fails.
+- With no opening tag, `So 2" plus 4" gives 6"</think>It is 6" long.` is committed whole. The tag stands between two quotation marks, which the contract calls text.
+- A server that gives every call one id and one index loses a call with `{}` that comes before another of the same tool.
+- Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
 - In a small context, a live chat's first request is too large by design, and spends one of its attempts.
-- A keyed chat that is first sent unstreamed and then repeated live can end in `stream_superseded`.
-- `DELETE /v1/tags/%ff` erases the tag that is those three characters. nginx answers 400 for a tag with a NUL or a leading `../../../`.
-- llama.cpp answers 500 to a malformed tool or to some patterns, so the job fails `attempts_exhausted` and not `rejected`.
 
 ## Routing and waiting
 
-- Appends are never put to the router's admission, so an overload that is made of them is never refused.
-- A normal job that changes executor forgets which limits and models it has tried, and could spend its attempts on them again.
-- A paused executor starts its queue on lost slots as it wakes. `throttled` and `degraded` are forgotten when slots move.
-- A runner whose file lacks an `extra_sampling` option, or has an old `api_key`, keeps its slots.
-- On a 10 Mbit/s link to a runner, 200 large background jobs made 250 to 270 requests.
-- Labels still change for every tenant how far scores are trusted.
-- A runner asks each node only once for a wait, which may give 503 at the end of a rolling restart.
-- In one flood, a trial with a 20% share took 33% of the accepted jobs.
-- With 16 partitions on distant nodes, a reader of the feed does not catch up while the load lasts.
-- A stopping node can hold a late request for 3 s, and then close it with no reply. A node that has logged its removal still advises `--vouch`.
-- A long full collection may cause an election. A 504 was seen at a runner as a `reconfigure` ended. aiohttp logs an `InvalidStateError` when all nodes stop.
+- A new leader waits 1 s for executors' claims, so a runner that is further away may lose its running steps at each change of leader.
+- An output that takes over 2 s to cross a narrow link may detach its executor. A sole runner behind 1 Mbit/s gave one 504 in each of two runs.
+- Appends are never put to the router's admission, which also does not see a long output that reaches a prompt through a skipped step.
+- A model whose requests all stall and are replaced is never measured as slow. A request that `SharedSlots` holds back looks silent.
+- A `Hold` that is sent while a new leader settles lacks a draining holder's requests. Background failures mark a server as taking no work.
+- Old open jobs pass fresh ones after an append. Eight hurried steps can hold patient ones back from slow servers.
+- Where machines have their own keys, one job's 403 may move an executor's slots for ten minutes.
+- `Ready.lag` multiplies by a job's steps, so a few jobs of 256 steps may pass for a lack of CPU.
+- A cold model with two slots once accepted 975 jobs with deadlines of 10 s.
+- On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
+
+## Tried, and left as they are
+
+- A node that knows of no commit past a wrong vouch can follow it. Its disk looks like one with an uncommitted tail after a harmless vouch.
+- A shrink waits beside an unreadable job and a dead voter, and a change waits for a learner with no room. The manual says how to end each.
+- A whole answer that ends past `context_tokens` fails, since a server that shifts its context gives the same reply.
+- Mistral's models refuse a user's message straight after a tool's. Mending that would put words in another role, so the manual says how to avoid it.
+- Not reproduced: a 504 at a runner as a `reconfigure` ends (12 changes), a backfilling node shown as down across a narrow link, and a 500 from a stored cluster.
+- aiohttp's `InvalidStateError` at a stop comes after the reply is written, by reading.
+- `Client.wait` with a short `timeout_s` can take 11 s for each paused node, within `patience_s`.
 
 ## Not yet tried by a tester
 
-The fixes of W11, S6, S10, C21, J2, J11 to J14, L17, C9, B7 and B9, and those that answered the last testers: L32, L33, W62, C34 to C36, C38, C39, C41, J23 to J25 and S41.
-Also the peer protocol over TLS, and a disk that hangs in a change's joint stage.
+UNTRIED
