@@ -10,12 +10,13 @@ fix of L14.
 times.
 
 **Fix.** Only in part. Python's switch interval is shortened to 0.01 ms during a commit. In the test, one run each, a
-commit took over 12 s at 0.2 ms, 4.2 s at 0.02 ms and 3.7 s at 0.005 ms. That was not measured on real nodes. The fix of L14 stays, since it prevents wrong answers.
+commit took over 12 s at 0.2 ms, 4.2 s at 0.02 ms and 3.7 s at 0.005 ms. On a real node with crowded cores, two commits then took 17 s up to
+180,000 jobs and over 40 s from 220,000, and no job was refused in 295,000. The fix of L14 stays, since it prevents wrong answers.
 
 **What failed.** Sorting the tags and gathering adjacent writes to SQLite's log took a commit of 100 such jobs beside a
 busy loop from 1.54 s to 1.07 s, in one run of each. Alone, both took 0.12 s. That was too little to justify the risk.
 Buffering tags as keys are buffered, or a VFS in C, should remove the cause.
 
-**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which is near its limit, and may still fail.
+**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which is expected to fail.
 
 **Cost.** Threads switch more often during a commit.

@@ -11,6 +11,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - A node that joins afresh removes a `split-N` draft. That matters only if a repartition was cut short in its last renames and `identity` is lost.
 - Mending gives peers 1 s, so a large damaged job may not arrive over a slow link.
 - With equal disks of 60 MiB, one reached 0 KiB, and crashes then stopped the cluster. That was before the last fixes of C37 and C52.
+- 2 of 66 backups in one run ended in "Aborted!". A SIGHUP from the harness may be the cause.
 - A list by a rare workflow scans every row, and gives 503 after 6 s.
 - With apsw 3.53, a start with two partitions often hung. The cause was not found, and 3.55 is now required.
 
@@ -18,6 +19,8 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 - An intact disk from before a backup that hears only a stray machine for over 1 s can copy it, and must then be emptied.
 - The executors of a rehearsed restore with the same secret can attach to the live leader.
+- A node that has been alone for 5 s takes an epoch from any caller that it does not know as a member. A rehearsal may also mislead an empty node that waits to join.
+- With 300 callers on links of 8 Mbit/s, only 215 of 4,954 submits were accepted, and 2,083 got "No majority".
 - A lag that flickers counts as a relapse each time, so one spell might reach the ban of 16 minutes.
 - A planned hand-over under overload can turn `busy` into 504. A planned stop beside a peer that is over 1.5 s away may go unwitnessed.
 - With three nodes on one core, a stop is followed by 0 to over 100 replies of 504, before and after these fixes.
@@ -40,6 +43,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - A `Hold` that is sent while a new leader settles lacks a draining holder's requests. Background failures mark a server as taking no work.
 - Old open jobs pass fresh ones after an append. Eight hurried steps can hold patient ones back from slow servers.
 - Where machines have their own keys, one job's 403 may move an executor's slots for ten minutes.
+- A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied everywhere.
 - `Ready.lag` multiplies by a job's steps, so a few jobs of 256 steps may pass for a lack of CPU.
 - A cold model with two slots once accepted 975 jobs with deadlines of 10 s.
 - On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
@@ -56,4 +60,5 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Not yet tried by a tester
 
-UNTRIED
+Only read, or not run at all: L34, L36, L40, L41, L46, L48, W82, W86, W87, W62, S42, S46, S53, S55, J35, J37, J39, C7, C34, C46, C50, C52, C55,
+C58, C59 and B50. Also the last changes to the slack of a change in a flood, and to a renamed model's jobs.

@@ -128,3 +128,13 @@ async def test_a_change_that_outlasts_the_stop_gets_a_504(api, monkeypatch):
     await until(lambda: api.service.submit_gate._waiters)
     await api.server.stop()
     assert (await asking).data["code"] == "outcome_unknown"
+
+
+async def test_a_read_that_outlasts_the_stop_gets_a_503(api, monkeypatch):
+    monkeypatch.setattr("keelhaul.api.server._GRACE_S", 0.6)
+    never = asyncio.Event()
+    monkeypatch.setattr(api.service, "report", lambda *_, **__: never.wait(), raising=False)
+    asking = asyncio.create_task(api.ask("GET", "/v1/report"))
+    await until(lambda: never._waiters)
+    await api.server.stop()
+    assert (await asking).status == 503

@@ -5,12 +5,14 @@ import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
-from support.machines import machines_in
+from support.machines import Machines, machines_in
 from support.reconfiguring import statuses, why_unready
+from support.stored_jobs import only_archived
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Config, Node
@@ -112,3 +114,17 @@ os.rmdir(os.getcwd())
 """
     subprocess.run([sys.executable, "-c", program], cwd=tmp_path / "release", check=True)
     assert (tmp_path / "data" / "saved").read_text() == "yes"
+
+
+@pytest.mark.xfail(reason="each new reader of the catalog asks for the working folder")
+def test_ended_jobs_are_read_without_a_working_folder(tmp_path, monkeypatch):
+    with Machines(tmp_path) as machines, ThreadPoolExecutor(16) as pool:
+        (release := tmp_path / "release").mkdir()
+        with monkeypatch.context() as patch:
+            patch.chdir(release)
+            machines.start("n1", file=machines.file(["n1"]), data="../data-n1")
+        machines.wait_ready("n1")
+        release.rmdir()
+        jobs = only_archived(machines, ["n1"], 30).values()
+        paths = [p for job in jobs for p in (f"/v1/jobs/{job['id']}", "/v1/jobs", "/v1/report")]
+        assert set(pool.map(lambda path: machines.call("n1", path)[0], paths * 10)) == {200}

@@ -89,12 +89,12 @@ class ApiServer:
         await self._end_arrivals()
         self._server.pre_shutdown()
         # aiohttp waits this long twice: before it cancels a handler, and after.
-        timer = asyncio.get_running_loop().call_later(1.5 * _GRACE_S, self._end_changes)
+        timer = asyncio.get_running_loop().call_later(1.5 * _GRACE_S, self._end_requests)
         await self._server.shutdown(_GRACE_S)
         timer.cancel()
 
-    def _end_changes(self) -> None:
-        for limit in self.shared.changes:
+    def _end_requests(self) -> None:
+        for limit in self.shared.time_limits:
             limit.reschedule(0)
 
     async def _end_arrivals(self) -> None:
