@@ -17,6 +17,9 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Histories and leaders
 
+- In the plan `full-restart` (seed 21082), 17 chats and streams at the node with the full disk stayed open 10 s or more after their jobs. It looks like C54.
+  Another seed passed before C37's last fix, which lets such a follower fall behind, so it may be a regression.
+- In `narrow-leader` (21073), a sound follower was briefly too far behind to read, 10 s after the leader's link narrowed. In `starved-leader` (21081), a background job was refused for CPU 1.7 s into the leader's pauses.
 - An intact disk from before a backup that hears only a stray machine for over 1 s can copy it, and must then be emptied.
 - The executors of a rehearsed restore with the same secret can attach to the live leader.
 - A node that has been alone for 5 s takes an epoch from any caller that it does not know as a member. A rehearsal may also mislead an empty node that waits to join.
@@ -44,6 +47,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - Old open jobs pass fresh ones after an append. Eight hurried steps can hold patient ones back from slow servers.
 - Where machines have their own keys, one job's 403 may move an executor's slots for ten minutes.
 - A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied everywhere.
+- In `sixty` (21036), three background jobs were refused for CPU, 1.5 s before the checker saw its cores full.
 - `Ready.lag` multiplies by a job's steps, so a few jobs of 256 steps may pass for a lack of CPU.
 - A cold model with two slots once accepted 975 jobs with deadlines of 10 s.
 - On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
