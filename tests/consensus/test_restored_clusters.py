@@ -331,7 +331,7 @@ def test_only_what_may_be_among_the_missing_jobs_is_refused(tmp_path):
 
 def test_the_operator_can_abandon_missing_jobs(tmp_path):
     with machines_in(tmp_path, 3) as m:
-        kept, _ = vouched_without_the_ended_jobs(m)
+        kept, _ = vouched_without_the_ended_jobs(m, until_it_accepts=False)
         assert statuses(m, "n1", kept) == {503}
         m.stop("n2")
         words = ["node", "--config", m.root / "keelhaul.toml", "--name", "n2"]
