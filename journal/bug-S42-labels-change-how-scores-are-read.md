@@ -1,6 +1,6 @@
 # S42: one tenant's labels changed how every tenant's scores were read
 
-**Found by** the fixer of S10 (a model), as what that fix left.
+**Found by** the developer who fixed S10 (a model), as what that fix left.
 
 **How it showed.** On a virtual clock, labels that ran against the scores, or were a coin's toss, made the router
 ignore scores for everyone. Another tenant's share of right answers fell from 99% to between 85 and 91%. Harsh

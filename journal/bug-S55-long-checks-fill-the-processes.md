@@ -1,6 +1,6 @@
 # S55: eight tenants' long checks kept every other tenant's waiting
 
-**Found by** the fixer of S41 (a model), by reading.
+**Found by** the developer who fixed S41 (a model), by reading.
 
 **How it showed.** Beside eight tenants with a slow schema and outputs of 900 KB, a check of one character waited
 until the first of them ran out of time.

@@ -23,3 +23,6 @@ The first version took any mark after a digit for inches, and so cut `u8"</think
 space or punctuation must now follow the mark.
 
 The second version dropped one of two inch marks, and so opened a quotation. The rule can now only close one.
+
+A mark that ended the reasoning, as in `gives 6"</think>It is 6" long.`, still opened a quotation, as a later tester saw. It no
+longer does if its number is a word by itself. Two more cases in the same test failed before that.

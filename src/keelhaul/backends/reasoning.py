@@ -10,7 +10,9 @@ _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
 _LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
 # The mark of a measure such as 5", or else a quotation, which may end in a digit too.
-_INCHES_OR_QUOTATION = re.compile(r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|("[^"]*")')
+_INCHES_OR_QUOTATION = re.compile(
+    r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|(?<!\S)\d[\d./]*"\Z|("[^"]*")'
+)
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
