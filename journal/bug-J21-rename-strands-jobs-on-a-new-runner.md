@@ -28,5 +28,4 @@ take a model that the runner has yet to be told of for a removed one.
 **A name that comes back.** A later tester renamed `large`, and then added a new `large` by a rolling reload. 6 of 9 jobs for it ran on the old one, as they had
 before this fix. A removal now holds for later jobs only for an hour, also where it was seen, and not while another router says that it has the name.
 `test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one` failed before. A machine that has only missed a rename, with the same
-model id, does not count: at first it did, and the jobs that it accepted timed out. After a removal, such jobs wait until every machine is reloaded. A name that returns within the hour can still be misread for the second that the news takes (10 of the tester's 40 jobs), and in an append to a job older than the removal.
-`test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one` shows the first, and is expected to fail. Storing with each job the model id that its name meant would mend both.
+model id, does not count: at first it did, and the jobs that it accepted timed out. After a removal, such jobs wait until every machine is reloaded. That left two gaps, which [a later fix](bug-J21-a-returning-name-ran-on-the-old-model.md) closed.

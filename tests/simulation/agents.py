@@ -12,7 +12,7 @@ from keelhaul.gateway.draft_feed import DraftFeed
 from keelhaul.jobs.packing import unpack_result, unpack_steps
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import Appended, StepDone
-from keelhaul.jobs.request import Append, SkipIf, StepRequest
+from keelhaul.jobs.request import AllowedAppend, SkipIf, StepRequest
 from keelhaul.jobs.result import SKIPPED
 from keelhaul.peers.requests import Read
 from simulation.checks import require
@@ -49,7 +49,7 @@ class AgentPromises(Promises):
             require(job is not None and not job.ended, "an ended job never changes", record)
             fits = self.is_open(job) and record.after == len(self.steps(job))
             require(fits, "an append follows the steps that it names", job.id)
-            append = Append(record.after, unpack_steps(record.body), record.close)
+            append = AllowedAppend(record.after, unpack_steps(record.body), record.close)
             self.appends.setdefault(job.id, []).append(append)
             job.appends += 1
             require(record.last == self.is_whole(job), "jobs run whole", job.id)
@@ -95,7 +95,9 @@ class AgentWorkload(JobWorkload):
             job, append = random.choice(self._sent[-4:])
         else:
             job, steps = promises.jobs[random.choice(self._acknowledged[-3:])], self._new_steps(2)
-            append = Append(len(promises.steps(job)), steps, not steps or random.random() < 0.2)
+            append = AllowedAppend(
+                len(promises.steps(job)), steps, not steps or random.random() < 0.2
+            )
             self._sent.append((job, append))
         was_committed = append in promises.appends.get(job.id, ())
         least_version, began_at = job.version, self._cluster.timeline.now

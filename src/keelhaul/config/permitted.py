@@ -3,9 +3,18 @@
 from collections.abc import Sequence
 
 from keelhaul.config.schema import Model
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import ModelList, StepRequest
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.steps import Objection
+
+
+def model_list(models: Sequence[Model]) -> ModelList:
+    return tuple((model.name, model.model or model.name) for model in models)
+
+
+def models_named_by(steps: Sequence[StepRequest], models: Sequence[Model]) -> ModelList:
+    """What to store with new steps, so that their bounds keep their meaning."""
+    return model_list(models) if any(step.is_bounded for step in steps) else ()
 
 
 def permitted_ranks(step: StepRequest, models: Sequence[Model]) -> list[int]:

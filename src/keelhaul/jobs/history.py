@@ -53,7 +53,7 @@ def same_request(first: JobRequest, second: JobRequest) -> bool:
         second = _as_in_format_1(second)
     second_digest = second.overrides_digest
     # These say how the job is asked for and watched, and not what it is.
-    incidental = ("overrides_digest", "traceparent", "live", "trial")
+    incidental = ("overrides_digest", "traceparent", "live", "trial", "model_lists")
     second = replace(second, **{name: getattr(first, name) for name in incidental})
     if second_digest is not None and second_digest == first.overrides_digest:
         # Any difference in these comes from an edit of the workflow.
@@ -126,7 +126,12 @@ class JobState:
                 job.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
                 steps = job.request.steps + unpack_steps(record.body)
-                job.request = replace(job.request, steps=steps, open=not record.close)
+                lists = job.request.model_lists
+                if record.models:
+                    lists += ((record.after, record.models),)
+                job.request = replace(
+                    job.request, steps=steps, open=not record.close, model_lists=lists
+                )
                 job.appends += 1
         job.appended_after_s = due_from_s(history) - job.accepted_s
         if job.ended:

@@ -9,6 +9,8 @@ import math
 
 import msgspec
 
+from keelhaul.jobs.request import ModelList
+
 _NONCE_CHARS = 8
 
 
@@ -84,6 +86,8 @@ class Appended(_Record, frozen=True, tag=7):
     # Set by the leader if it closes a job that has nothing left to do, which ends the job.
     last: bool = False
     object_bytes: int = 0
+    # See `JobRequest.model_lists`.
+    models: ModelList = ()
 
 
 class Deleted(_Record, frozen=True, tag=5):

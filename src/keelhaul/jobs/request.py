@@ -29,6 +29,8 @@ Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
 Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
 Preference = Literal["balanced", "speed", "quality"]
 Priority = Literal["normal", "background"]
+# Each configured model's name and the id that it is asked for by, weakest first.
+ModelList = tuple[tuple[str, str], ...]
 
 
 class SkipIf(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -81,10 +83,13 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return self.skip_if is not None or self.output is not None
 
     @property
+    def is_bounded(self) -> bool:
+        return self.min_model is not None or self.max_model is not None
+
+    @property
     def is_restricted(self) -> bool:
         """Whether the step may rule some models out."""
-        is_bounded = self.min_model is not None or self.max_model is not None
-        return is_bounded or bool(self.sampling and extra_options(self.sampling))
+        return self.is_bounded or bool(self.sampling and extra_options(self.sampling))
 
 
 class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -148,6 +153,13 @@ class Append(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     close: bool = False
 
 
+class AllowedAppend(Append, frozen=True):
+    """Past the API."""
+
+    # The models that it was accepted with, if one of its steps names any.
+    models: ModelList = ()
+
+
 class JobRequest(JobBody, frozen=True):
     """Past the API, `steps`, `tenant` and `metadata` are set, and some model suited each step."""
 
@@ -161,3 +173,6 @@ class JobRequest(JobBody, frozen=True):
     # Whether a client is sent the last step's text as it comes, which cannot be taken back.
     live: bool = False
     trial: Trial | None = None
+    # For the submit and each append that names a model: the index of its first step, and the models
+    # that it was accepted with. A name may mean another model by the time that the step runs.
+    model_lists: tuple[tuple[int, ModelList], ...] = ()

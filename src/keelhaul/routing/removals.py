@@ -1,22 +1,28 @@
 """Models that are no longer configured, and what stands in for each as a step's bound.
 
-A name that a router's file lacks may be of a model that was removed, or of one that this machine
-has yet to be told of. Only seeing it go tells which, so routers save that, and pass it on.
+A step is stored with the models that it was accepted with, and those say what may stand in for a
+name that a router's file lacks. If nothing may, the model was either removed, or this machine has
+yet to be told of it. Only seeing it go tells which, so routers save that, and pass it on.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.config.permitted import model_list
 from keelhaul.config.schema import Model
-from keelhaul.routing.model_ids import asked_for
+from keelhaul.jobs.request import JobRequest, ModelList, StepRequest
+from keelhaul.routing.interface import Task
 
 # Other machines may take jobs with the old name for this long. Later, the name has more likely come
 # back, so the removal says nothing of those jobs.
 ROLLOUT_S = 3600.0
 # Nor does it while another machine has the name, which each that has it repeats every second.
 DISPUTED_S = 5.0
+# A step that may be newer than the removal waits this long for such news before it fails.
+NEWS_S = 3.0
 
 
 class Removal(msgspec.Struct, frozen=True, array_like=True):
@@ -28,14 +34,13 @@ class Removal(msgspec.Struct, frozen=True, array_like=True):
 
 
 class KnownRemovals(msgspec.Struct, array_like=True):
-    # Each configured model's name and the id that it is asked for by, weakest first.
-    models: list[tuple[str, str]] = []
+    models: ModelList = ()
     gone: dict[str, Removal] = {}
 
 
 class Removals:
     def __init__(self) -> None:
-        self._models: list[tuple[str, str]] = []
+        self._models: ModelList = ()
         self._gone: dict[str, Removal] = {}
         # When another router last had each of those names, and whether this one has such a name.
         self._disputed_at: dict[str, float] = {}
@@ -47,8 +52,33 @@ class Removals:
         """Whether other routers should be told what is known here."""
         return bool(self._gone) or self._disputes
 
-    def of(self, name: str | None, accepted_at: float) -> Removal | None:
-        """The removal of a model that a job names."""
+    def with_stand_ins(self, task: Task, index: int) -> StepRequest:
+        """The step, with each bound that this file lacks replaced by one that is sure to do."""
+        step, (_, then) = task.request.steps[index], _accepted_with(task.request, index)
+
+        def stand_ins(name: str | None) -> tuple[str | None, str | None]:
+            if name is not None and name in dict(then):
+                return _stand_ins(name, then, self._models)
+            # The step was stored without its models, by an earlier release.
+            gone = self._of(name, task.accepted_at)
+            return (gone.floor, gone.ceiling) if gone else (None, None)
+
+        return replace(
+            step,
+            min_model=stand_ins(step.min_model)[0] or step.min_model,
+            max_model=stand_ins(step.max_model)[1] or step.max_model,
+        )
+
+    def has_lost_a_bound(self, task: Task, index: int, ready_at: float) -> bool:
+        """Whether the step names a model that was removed, so that no reload is to be awaited."""
+        step, (first, then) = task.request.steps[index], _accepted_with(task.request, index)
+        # An appended step came no later than it was ready.
+        asked_at = ready_at if first else task.accepted_at
+        has_waited = not then or self.now - ready_at >= NEWS_S
+        found = (self._of(name, asked_at) for name in (step.min_model, step.max_model))
+        return any(gone and (has_waited or asked_at <= gone.at) for gone in found)
+
+    def _of(self, name: str | None, accepted_at: float) -> Removal | None:
         if name is None or (removal := self._gone.get(name)) is None:
             return None
         is_disputed = name in self._disputed_at and self.now - self._disputed_at[name] < DISPUTED_S
@@ -56,7 +86,7 @@ class Removals:
         return removal if accepted_at <= until else None
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
-        before, self._models = self._models, [(model.name, asked_for(model)) for model in models]
+        before, self._models = self._models, model_list(models)
         self.now, names = now, dict(self._models)
         self._disputes |= not self._gone.keys().isdisjoint(names)
         self._gone = _after_change(now, self._gone, before, self._models)
@@ -92,23 +122,15 @@ class Removals:
 def _after_change(
     now: float,
     gone: dict[str, Removal],
-    before: list[tuple[str, str]],
-    after: list[tuple[str, str]],
+    before: ModelList,
+    after: ModelList,
 ) -> dict[str, Removal]:
-    """Only a removed model's old place says what else would do."""
-    old, new, leaving = dict(before), dict(after), {}
-    for place, (name, model_id) in enumerate(before):
-        if name in new:
-            continue
-        same = [other for other, its_id in after if other not in old and its_id == model_id]
-        if len(same) > 1 or list(old.values()).count(model_id) > 1:
-            # Some engines answer to any id, so a shared one does not tell which model it is.
-            same = []
-        stronger = [other for other, _ in before[place:] if other in new]
-        weaker = [other for other, _ in reversed(before[:place]) if other in new]
-        leaving[name] = Removal(
-            next(iter(same or stronger), None), next(iter(same or weaker), None), now
-        )
+    new = dict(after)
+    leaving = {
+        name: Removal(*_stand_ins(name, before, after), now)
+        for name, _ in before
+        if name not in new
+    }
     still_gone = {
         name: Removal(
             leaving[each.floor].floor if each.floor in leaving else each.floor,
@@ -119,3 +141,24 @@ def _after_change(
         if name not in new
     }
     return still_gone | leaving
+
+
+@lru_cache(256)
+def _stand_ins(name: str, then: ModelList, now: ModelList) -> tuple[str | None, str | None]:
+    """What a model of `then` comes to in `now`, as a `min_model` and as a `max_model`."""
+    old, new = dict(then), dict(now)
+
+    def present_name(former: str) -> str | None:
+        if former in new:
+            return former
+        same = [other for other, its_id in now if other not in old and its_id == old[former]]
+        # Some engines answer to any id, so a shared one does not tell which model it is.
+        return same[0] if len(same) == 1 == list(old.values()).count(old[former]) else None
+
+    names, place = [present_name(former) for former in old], list(old).index(name)
+    return next(filter(None, names[place:]), None), next(filter(None, names[place::-1]), None)
+
+
+def _accepted_with(request: JobRequest, index: int) -> tuple[int, ModelList]:
+    """The first step of the submit or append that brought this one, and the models at that time."""
+    return next((each for each in reversed(request.model_lists) if each[0] <= index), (0, ()))

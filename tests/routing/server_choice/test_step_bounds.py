@@ -5,8 +5,10 @@ from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.jobs.request import StepRequest
-from keelhaul.routing.interface import Completion, Failure, Fault
+from keelhaul.config.permitted import model_list
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import StepResult
+from keelhaul.routing.interface import Completion, Failure, Fault, Task
 
 NAMES = ("small", "medium", "large")
 PRIORITIES = pytest.mark.parametrize("priority", ["normal", "background"])
@@ -241,12 +243,74 @@ def test_a_machine_that_missed_a_rename_does_not_strand_the_jobs_that_it_accepts
     assert task in pool.completed and task.results[0].model == "big"
 
 
-@pytest.mark.xfail(strict=True, reason="A router hears only a second later that the name is back.")
-def test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one():
+def accepted_with(configured, pool, step, **fields):
+    """A job from a machine that has these models."""
+    return pool.submit(step=step, model_lists=((0, model_list(configured)),), **fields)
+
+
+def without_the_first_large(history):
     small, large = models(1, 1)
-    pool = ScriptedPool([small, large])
-    pool.router = ScriptedPool([replace(small, name="large", model="small")]).router
-    reload(pool, [small])
+    first = (
+        [replace(small, name="large", model="small")] if history == "renamed" else [small, large]
+    )
+    pool, other = ScriptedPool([small, large]), ScriptedPool(first)
+    pool.router = ScriptedPool(first).router
+    for each in pool, other:
+        reload(each, [small])
     pool.run(60)
-    pool.submit(step=StepRequest(min_model="large"))
-    assert not pool.sent
+    return pool, other
+
+
+@PRIORITIES
+@pytest.mark.parametrize("history", ["renamed", "removed"])
+@pytest.mark.parametrize("how", ["submitted", "appended to an older job"])
+def test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one(how, history, priority):
+    pool, other = without_the_first_large(history)
+    reload(other, pool.models)
+    earlier = [] if how == "submitted" else [StepResult("Done.", "small", None, 2, "stop", 1)]
+    request = JobRequest(
+        "Add.",
+        (*[StepRequest()] * len(earlier), StepRequest(min_model="large")),
+        priority=priority,
+        model_lists=((len(earlier), model_list(pool.models)),),
+    )
+    task = Task("job", request, pool.now - 120 * len(earlier), earlier)
+    pool.router.advance(pool.now, task)
+    for _ in range(10):
+        pool.run(1)
+        pool.router.absorb(pool.now, other.router.share(other.now))
+    assert not pool.sent and not pool.failures
+    reload(pool, pool.models)
+    pool.run(5)
+    assert task.results[-1].model == "large"
+
+
+def test_a_job_from_a_machine_that_missed_a_removal_fails_once_no_other_has_the_name():
+    pool, _ = without_the_first_large("removed")
+    task = accepted_with(pool.models, pool, StepRequest(min_model="large"))
+    pool.run(4)
+    assert pool.failures == {task: "rejected"}
+
+
+@pytest.mark.parametrize(
+    ("bounds", "configured", "outcome"),
+    [
+        ({"min_model": "medium"}, ["small", "large"], {"large"}),
+        ({"max_model": "medium"}, ["small", "large"], {"small"}),
+        ({"min_model": "medium"}, ["small", "big=large"], {"big"}),
+        ({"min_model": "medium", "max_model": "medium"}, ["small", "mid=medium", "large"], {"mid"}),
+        ({"min_model": "large"}, ["small", "medium", "unheard"], set()),
+        ({"min_model": "large"}, ["small", "medium=large"], set()),
+    ],
+)
+def test_a_steps_own_models_say_what_stands_in_where_no_change_was_seen(
+    bounds, configured, outcome
+):
+    names, _, ids = zip(*[each.partition("=") for each in configured], strict=True)
+    own = [replace(m, model=id or None) for m, id in zip(models(1, 4, names), ids, strict=True)]
+    pool = ScriptedPool(own)
+    for _ in range(12):
+        accepted_with(models(1, 1, NAMES), pool, StepRequest(**bounds))
+    pool.run(10)
+    assert {attempt.model for attempt in pool.sent} == outcome
+    assert len(pool.completed) == 12 * len(outcome) and not pool.failures

@@ -124,12 +124,11 @@ class Dispatcher:
 
     def _go_without_model(self, now: float, step: Step) -> None:
         state, request = self._state, step.request
-        if fitting.permitted_models(step.job, request, state.models):
+        if fitting.permitted_models(step.job, step.index, state.models):
             self.give_up(now, step, *(step.problem or TOO_LONG))
             return
         cause = _lack_of_models(request, state.models)
-        bounds = request.min_model, request.max_model
-        if any(state.removals.of(name, step.job.task.accepted_at) for name in bounds):
+        if state.removals.has_lost_a_bound(step.job.task, step.index, step.ready_at):
             self.give_up(now, step, "rejected", cause)
         else:
             # This machine's file may be older than the one that the step was accepted with.

@@ -60,8 +60,8 @@ def _has_format(job: RoutedJob) -> bool:
 
 def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
     return any(
-        not any(model.slots for model in fitting.permitted_models(job, step, state.models))
-        for step in job.task.request.steps
+        not any(model.slots for model in fitting.permitted_models(job, index, state.models))
+        for index in range(len(job.task.request.steps))
     )
 
 

@@ -7,10 +7,7 @@ refusal or its count of the prompt corrects.
 import math
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from keelhaul.config.permitted import permitted_ranks
-from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion, Failure
 from keelhaul.routing.pool.limits import Fit, ServerProfile
 from keelhaul.routing.pool.model import ModelState
@@ -81,15 +78,12 @@ def _ample_prompt_tokens(step: Step, model: ModelState) -> int:
 
 
 def permitted_models(
-    job: RoutedJob, request: StepRequest, models: Sequence[ModelState]
+    job: RoutedJob, index: int, models: Sequence[ModelState]
 ) -> Sequence[ModelState]:
     """The models that the step's own fields leave it."""
-    if not request.is_restricted:
+    if not job.task.request.steps[index].is_restricted:
         return models
-    if (gone := job.removals.of(request.min_model, job.task.accepted_at)) and gone.floor:
-        request = replace(request, min_model=gone.floor)
-    if (gone := job.removals.of(request.max_model, job.task.accepted_at)) and gone.ceiling:
-        request = replace(request, max_model=gone.ceiling)
+    request = job.removals.with_stand_ins(job.task, index)
     return [models[rank] for rank in permitted_ranks(request, [model.config for model in models])]
 
 
@@ -99,7 +93,7 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
     least_context = _least_prompt_tokens(step) if is_long else 0
     return [
         model
-        for model in permitted_models(step.job, step.request, models)
+        for model in permitted_models(step.job, step.index, models)
         if model.config.context_tokens > least_context and model not in step.barred
     ]
 
