@@ -33,6 +33,10 @@ BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 # Within their bounds, two safeguards are needed only once this third one is gone too.
 UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
+STRAYED = "cluster_takes_nothing_unwanted"
+# Only the machines that the restore left out lose their disks, or only the live ones.
+SAW_A_STOP = "STOPS LOSERS=24"
+REHEARSAL = "REHEARSAL LOSERS=7"
 
 
 def bits(nodes):
@@ -71,6 +75,10 @@ def epochs(name, switches, breaks=None, *, large=False):
 
 def restarts(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "restarts.pml", 20_000_000 if large else 1_000_000)
+
+
+def strays(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="strays.pml", depth=1_000_000)
 
 
 def copies(name, switches, breaks=None, *, large=False):
@@ -122,6 +130,11 @@ MUST_HOLD = [
     epochs("one restore", "ENTRIES=3 RESTORES=1"),
     epochs("a machine restored twice over", "M=4 ENTRIES=3 RESTORES=1", large=True),
     epochs("two restores", "ENTRIES=4 RESTORES=2", large=True),
+    strays("a stray of 3", "N=3"),
+    strays("strays of 5", "N=5"),
+    strays("strays that saw a stop", f"N=5 {SAW_A_STOP}"),
+    strays("a rehearsal", REHEARSAL),
+    strays("an id that is used again", "REUSED_ID"),
     restarts("restarts of 3", "N=3"),
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
@@ -194,6 +207,12 @@ MUST_FAIL = [
     epochs("no skip past the archive", "NO_SKIP ENTRIES=3", ""),
     epochs("reporters are judged once", "NO_RECHECK ENTRIES=3", "", large=True),
     epochs("a reporter's vouch is ignored", "ONLY_OWN_VOUCH ENTRIES=3", "", large=True),
+    strays("a lost disk copies anybody", "LOST_COPIES_AT_ONCE", STRAYED),
+    strays("an intact disk copies anybody", "INTACT_COPIES_AT_ONCE", STRAYED),
+    strays("a stray speaks for the stopped", f"ANY_STOP_COUNTS {SAW_A_STOP}", STRAYED),
+    strays("any caller brings an epoch", f"ANY_CALLER {REHEARSAL}", STRAYED),
+    strays("any stranger brings an epoch", f"ANY_STRANGER {REHEARSAL}", STRAYED),
+    strays("an id is enough", "NO_NAME_CHECK REUSED_ID", "entry_is_on_the_members"),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
     late("doubt is forgotten", "FORGET_DOUBT", "refusal_did_nothing"),
@@ -207,6 +226,7 @@ MUST_FAIL = [
     late("reached: a key is used again", "NO_REUSE", "no_key_is_used_again"),
     late("limit: a late hang-up", "PLAIN LATE_HANG_UP", ACTS_LATE),
     late("limit: later than retention", "EXPIRY", ACTS_LATE),
+    strays("limit: strays that saw a stop", "STOPS ONLY_FORKS", "unwanted_history_stays_idle"),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
     restarts(
