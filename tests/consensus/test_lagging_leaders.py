@@ -6,10 +6,6 @@ from simulation.script import Script
 from keelhaul.consensus.messages import Means
 from keelhaul.jobs.records import Accepted
 
-follows_the_lead = pytest.mark.xfail(
-    strict=True, reason="a queue of over 2 s passes for a slow node"
-)
-
 
 def slow_down(cluster, slow, round_trip_s, others=None):
     """By degrees, so that no link falls silent."""
@@ -143,21 +139,65 @@ def test_a_leader_is_replaced_though_long_messages_are_always_on_their_way():
     assert cluster.replica(1).leader_of(0) in (1, 2)
 
 
-@pytest.mark.parametrize("queued_jobs", [50, pytest.param(125, marks=follows_the_lead)])
-def test_a_network_that_small_jobs_keep_full_moves_nothing(queued_jobs):
-    cluster = Script(3, shards=1)
-    for link in cluster.links_between(cluster.nodes, cluster.nodes):
-        link.bytes_per_s = 1_000_000
+def narrow(cluster, senders, bytes_per_s):
+    for link in cluster.links_from(senders, cluster.nodes):
+        link.bytes_per_s = bytes_per_s
+
+
+def keeps_the_lead_with_a_queue(cluster, queued_jobs, job_bytes=20_000, seconds=10):
     leader = cluster.nodes[0].process
     shard = leader.replica.shards[0]
-    for number in range(1000):
-        assert leader.replica.serves(0)
+    for number in range(100 * seconds):
+        if not leader.replica.serves(0) or cluster.replica(1).leader_of(0) != 0:
+            return False
         if shard.log.last_index - shard.commit < queued_jobs:
-            job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(20_000))
+            job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(job_bytes))
             leader.replica.propose(leader.now, 0, job)
             leader.settle()
         cluster.wait(0.01)
+    return True
+
+
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize(
+    ("bytes_per_s", "queued_jobs", "job_bytes"),
+    [
+        (1e6, 50, 20_000),
+        (1e6, 125, 20_000),
+        (1e6, 200, 20_000),
+        (1e6, 12, 300_000),
+        (1e5, 40, 2000),
+    ],
+)
+def test_a_network_that_jobs_keep_full_moves_nothing(size, bytes_per_s, queued_jobs, job_bytes):
+    cluster = Script(size, shards=1)
+    narrow(cluster, cluster.nodes, bytes_per_s)
+    assert keeps_the_lead_with_a_queue(cluster, queued_jobs, job_bytes, seconds=20)
     assert cluster.moves == 1
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_the_same_queue_moves_the_lead_to_a_node_with_a_wider_link(size):
+    cluster = Script(size, shards=1)
+    narrow(cluster, cluster.nodes, 10_000_000)
+    narrow(cluster, cluster.pick(0), 1_000_000)
+    assert not keeps_the_lead_with_a_queue(cluster, 125)
+    assert cluster.within(4, lambda: cluster.leader() not in (0, None))
+
+
+def test_a_lag_that_flickers_within_one_term_is_one_offence():
+    cluster = Script(3, shards=1)
+    for number in 1, 2:
+        cluster.replica(number).able = False
+    for _ in range(4):
+        slow_down(cluster, [0], 1)
+        cluster.wait(5)
+        mend(cluster)
+        cluster.wait(2)
+    for number in 1, 2:
+        cluster.replica(number).able = True
+    assert cluster.within(5, lambda: cluster.leader() in (1, 2))
+    assert cluster.within(70, lambda: cluster.leader() == 0)
 
 
 def test_a_very_slow_leader_is_replaced_though_the_others_were_slow_leaders_lately():
@@ -183,7 +223,6 @@ def test_large_jobs_do_not_excuse_a_lag_that_no_append_can_bear():
     assert cluster.replica(1).leader_of(0) in (1, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="a leader whose CPU or link is full is allowed 3 s")
 def test_a_busy_leader_is_replaced_once_no_append_can_bear_its_lag():
     cluster = Script(3, shards=1)
     cluster.replica(0).means = Means(is_busy=True)

@@ -1,7 +1,7 @@
 """One FIFO connection for each ordered pair of nodes. It can be late or narrow, stall or break."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 
 import msgspec
 
@@ -38,6 +38,8 @@ class Network:
         self._latency_s = latency_s
         # Encoding is slow, so most schedules pass the (immutable) messages as they are.
         self._encodes = encodes
+        # By node: what it has sent over narrow links since it last ticked.
+        self.sent_bytes = Counter()
         self.links = []
         for _ in cluster.machines:
             self.extend()
@@ -65,6 +67,7 @@ class Network:
         if link.bytes_per_s == math.inf:
             self._deliver(link, action, arguments)
         elif not link.cuts:
+            self.sent_bytes[sender] += size
             link.queue.append((action, arguments, size))
             if len(link.queue) == 1:
                 self._send_next(link)

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from keelhaul.consensus.bandwidth_probe import BandwidthProbe
 from keelhaul.consensus.failure_detector import FailureDetector
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.messages import Heartbeat
@@ -28,11 +29,14 @@ class _Record:
     entry_bytes: int = 0
     # One that lagged as leader is named until then, since it may look sound without that load.
     named_until: float = -math.inf
+    # How often it has lagged again soon after, and in which term it last did.
     relapses: int = 0
+    term: int = 0
 
 
 class Laggards:
     def __init__(self, detector: FailureDetector, limits: Limits) -> None:
+        self.probe = BandwidthProbe(detector)
         self._records: defaultdict[int, _Record] = defaultdict(_Record)
         self._detector = detector
         self._limits = limits
@@ -43,22 +47,20 @@ class Laggards:
             record.entry_bytes += sum(e.size for each in heartbeat.appends for e in each.entries)
         if not is_new_echo:
             return
-        # A backlog of work or bytes would follow the lead, so it must be far worse to count.
-        allowed_s = limits.loaded_lag_s if record.entry_bytes > _BULK_BYTES else limits.lag_s
-        if heartbeat.means.is_busy or heartbeat.receiving or detector.receiving():
-            allowed_s = limits.saturated_lag_s
+        if self.probe.is_passed_by(now, node, heartbeat.heard[detector.me]):
+            # The leader's next word may be seconds away.
+            for peer, last in detector.last_heartbeats().items():
+                self._judge(now, peer, last)
+        # A backlog of work or bytes may follow the lead, so it must be far worse to count.
+        is_bulky = record.entry_bytes > _BULK_BYTES or heartbeat.receiving or detector.receiving()
+        allowed_s = limits.loaded_lag_s if is_bulky or heartbeat.means.is_busy else limits.lag_s
         round_trip_s = now - heartbeat.heard[detector.me]
         is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
         if is_late:
             record.late_since = min(record.late_since, now)
         else:
             record.late_since, record.entry_bytes = math.inf, 0
-        lagged, record.lags = record.lags, now - record.late_since >= limits.lasting_lag_s
-        if record.lags and heartbeat.appends:
-            if not lagged:
-                is_soon = now < record.named_until + self._memory_s(record)
-                record.relapses = min(record.relapses + 1, _MOST_DOUBLINGS) if is_soon else 0
-            record.named_until = now + self._memory_s(record)
+        self._judge(now, node, heartbeat)
 
     def named(self, now: float) -> list[int]:
         """By this node."""
@@ -73,7 +75,7 @@ class Laggards:
         record, limits = self._records[node], self._limits
         patience_s = limits.lasting_lag_s * (2 << record.relapses)
         is_very_late = self._detector.peers[node].round_trip_s > limits.loaded_lag_s
-        return is_very_late and now - record.late_since >= patience_s
+        return record.lags and is_very_late and now - record.late_since >= patience_s
 
     def agreed(self, now: float, peers: Mapping[int, Heartbeat]) -> dict[int, set[int]]:
         """The nodes that a quorum names, each with those who do. This node may be among them."""
@@ -84,6 +86,20 @@ class Laggards:
             for node in heartbeat.laggards:
                 naming[node].add(peer)
         return {n: by for n, by in naming.items() if self._detector.membership.is_quorum(by)}
+
+    def _judge(self, now: float, node: int, heartbeat: Heartbeat) -> None:
+        record = self._records[node]
+        late_s = self._detector.peers[node].received_at - record.late_since
+        record.lags = late_s >= self._limits.lasting_lag_s and (
+            not heartbeat.appends or self.probe.outruns(now, node, heartbeat.bytes_per_s)
+        )
+        if record.lags and heartbeat.appends:
+            term = heartbeat.appends[0].term
+            if now >= record.named_until + self._memory_s(record):
+                record.relapses = 0
+            elif term != record.term:
+                record.relapses = min(record.relapses + 1, _MOST_DOUBLINGS)
+            record.term, record.named_until = term, now + self._memory_s(record)
 
     def _memory_s(self, record: _Record) -> float:
         return self._limits.doubt_laggard_s * (1 << record.relapses)
