@@ -155,13 +155,9 @@ def test_a_worker_that_is_late_whatever_it_does_still_runs_some_jobs():
     assert min(Worker().run(60, {"a": 5}, late_s=0.1)[1][-200:]) >= 8
 
 
-@pytest.mark.parametrize(
-    "jobs",
-    [50, pytest.param(200, marks=pytest.mark.xfail(strict=True, reason="reads are never shed"))],
-)
-def test_small_jobs_are_not_refused_for_lateness_that_they_do_not_cause(jobs):
+def test_small_jobs_are_not_refused_for_lateness_that_they_do_not_cause():
     worker = Worker()
-    worker.hold("steady", jobs)
+    worker.hold("steady", 50)
     worker.account.add("large", 8 << 20)
     for _ in range(200):
         worker.tick(0.2)
@@ -169,3 +165,18 @@ def test_small_jobs_are_not_refused_for_lateness_that_they_do_not_cause(jobs):
     for _ in range(4):
         worker.account.add("large", 8 << 20)
     assert (worker.refuses("steady"), worker.refuses("large")) == (False, True)
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are(is_alone):
+    worker = Worker()
+    worker.hold("large" if is_alone else "steady", 200)
+    worker.account.add("large", 6 << 20)
+    worker.account.remove("large", 6 << 20)
+    assert not worker.refuses("large")
+    for _ in range(5):
+        worker.tick(0.03)
+    assert (worker.refuses("steady"), worker.refuses("large")) == (False, not is_alone)
+    for _ in range(20):
+        worker.tick(0.03)
+    assert not worker.refuses("large")

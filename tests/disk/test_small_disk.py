@@ -172,3 +172,20 @@ def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(t
         machines.reload("n1", "n2", "n3")
         assert within(120, lambda: not machines.warnings("n2")), machines.warnings("n2")
         machines.wait_ready("n1")
+
+
+def test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits(tmp_path):
+    with small_disk(tmp_path, 30) as (machines, start, disk), ThreadPoolExecutor() as threads:
+        machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
+        start()
+        machines.wait_ready("n1", "n2", "n3")
+        job_id = machines.submit("n2", "Take 500 s.")
+        wait = threads.submit(machines.call, "n1", f"/v1/jobs/{job_id}?wait=60", timeout_s=70)
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
+        assert within(30, lambda: any("nearly full" in each for each in machines.warnings("n2")))
+        assert within(30, lambda: machines.leader("n2") != "n1")
+        machines.submit("n2", os.urandom(1_500_000).hex())
+        chat = {"model": "auto", "messages": [{"role": "user", "content": "Take 1 s."}]}
+        assert machines.call("n1", "/v1/chat/completions", chat, timeout_s=30)[0] == 200
+        machines.call("n2", f"/v1/jobs/{job_id}/cancel", {})
+        assert wait.result(10)[1]["status"] == "failed"

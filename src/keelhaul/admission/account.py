@@ -1,7 +1,12 @@
 """What each tenant has in flight, and its weight. A leader and each of its routers keep one."""
 
+import math
 from collections import Counter
 from collections.abc import Mapping
+
+# A smaller piece of text costs less CPU than the rest of its job does.
+_LARGE_BYTES = 64 << 10
+_LATELY_S = 2.0
 
 
 class Account:
@@ -10,6 +15,8 @@ class Account:
         self.jobs = Counter[str]()
         # The size of the jobs' requests when unpacked.
         self.text_bytes = Counter[str]()
+        # The large pieces of text that have come lately, whether or not its jobs have ended.
+        self.new_text_bytes: dict[str, float] = {}
         self.total_jobs = 0
         self.total_text_bytes = 0
         # The number of jobs that have ever been removed.
@@ -44,6 +51,16 @@ class Account:
         if text_bytes:
             self.text_bytes[tenant] += text_bytes
             self.total_text_bytes += text_bytes
+        if text_bytes >= _LARGE_BYTES:
+            self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + text_bytes
+
+    def age(self, elapsed_s: float) -> None:
+        kept = math.exp(-elapsed_s / _LATELY_S)
+        self.new_text_bytes = {
+            tenant: kept * size
+            for tenant, size in self.new_text_bytes.items()
+            if kept * size >= _LARGE_BYTES / 16
+        }
 
     def remove(self, tenant: str, text_bytes: int = 0) -> None:
         self.jobs[tenant] -= 1

@@ -44,6 +44,8 @@ _FEW_JOBS = 8
 # Nor can this many small ones. Refusing them would not relieve a process that is late for other
 # work, such as another tenant's reads or large jobs.
 _FEW_SMALL_JOBS, _SMALL_TEXT_BYTES = 64, 1 << 20
+# Less than this in a few seconds cannot be the cause either.
+_MUCH_NEW_TEXT_BYTES = 4 << 20
 
 # How many submissions the receiving processes should forward for each job that is admitted. Routers
 # do best when they can choose among several, but each costs CPU at the leader and at an executor.
@@ -121,6 +123,7 @@ class Controller:
         self._rush_s -= (elapsed_s := self._clock.tick(now))
         if self._clock.has_just_woken:
             self.expect_a_rush()
+        self._account.age(elapsed_s)
         self._debt_s = min(max(self._debt_s + late_s - _TOLERATED_S, 0.0), _MOST_DEBT_S)
         if self._most_jobs == math.inf:
             if self._debt_s == _MOST_DEBT_S and self._account.jobs:
@@ -142,12 +145,27 @@ class Controller:
 
     def _cpu_refusal(self, tenant: str) -> Refusal | None:
         account, limit = self._account, self._most_jobs
+        if self._takes_others_cpu_with_text(tenant):
+            cause = "The scheduler has no CPU for more of this tenant's text."
+            return Refusal(cause, 2.0, over_share=True)
         if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
             return None
         if account.total_jobs < _FEW_SMALL_JOBS and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:
             return None
         cause = "The scheduler has all the jobs it can run."
         return Refusal(cause, 2.0, account.is_over_share(tenant))
+
+    def _takes_others_cpu_with_text(self, tenant: str) -> bool:
+        """A few large jobs cost more than many small ones, which the limit on jobs would refuse."""
+        account = self._account
+        if (own := account.new_text_bytes.get(tenant, 0.0)) < _MUCH_NEW_TEXT_BYTES:
+            return False
+        is_short = self._late_s > SPARE_BELOW_S or self.is_refusing
+        others = account.jobs.keys() - {tenant}
+        if not (is_short and others):
+            return False
+        least = min(account.new_text_bytes.get(o, 0.0) / account.weight(o) for o in others)
+        return own / account.weight(tenant) > 2 * least
 
     def _steer(self, elapsed_s: float, late_s: float) -> None:
         jobs, limit = self._account.total_jobs, self._most_jobs

@@ -24,7 +24,7 @@ _SUBMIT_TRIES = 3
 _AGAIN_S = 1.0
 # How long a proxy has to repeat a request. It may first try a dead node for a second.
 _REPEAT_S = 2.0
-_TRIES_PAST_OWN_CLAIM = 6
+_OWN_CLAIM_S, _TRIES_PAST_OWN_CLAIM = 5.0, 6
 # How many times a job must be found absent before its last try is taken to be lost.
 _ABSENCES = 30
 
@@ -89,7 +89,13 @@ async def cancel_abandoned(call: Call, job_id: str) -> None:
         return
     # A proxy's broken connection looks like a hang-up, but the proxy then repeats the request.
     with call.delaying_a_stop():
-        await asyncio.sleep(_REPEAT_S)
+        # The others try only once, so they must wait until a repeat's own claim has lapsed.
+        delay_s = _OWN_CLAIM_S if _is_proxys_repeat(call) else _REPEAT_S
+        until = asyncio.get_running_loop().time() + _REPEAT_S
+        with contextlib.suppress(Problem, TimeoutError):
+            async with asyncio.timeout_at(until):
+                await call.service.cancel_later(job_id, call.tenant, delay_s)
+        await asyncio.sleep(until - asyncio.get_running_loop().time())
         await _cancel(call, job_id, unless_awaited=True)
 
 

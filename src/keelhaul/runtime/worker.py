@@ -23,6 +23,7 @@ from keelhaul.consensus.membership import Membership
 from keelhaul.disk.monitor import Reopen
 from keelhaul.disk.opening import open_once_there_is_room
 from keelhaul.eventloop.event_batching import EventBatching
+from keelhaul.eventloop.pacing import Pacer
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
@@ -37,6 +38,7 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.learning import exchange_ids
+from keelhaul.runtime.paced_calls import serve_own
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.telemetry.alerts import Alert
@@ -74,7 +76,8 @@ class Worker:
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(counters)
         self._batching = EventBatching()
-        self._load = LoadSignal()
+        self._load = load = LoadSignal()
+        self.pacer = Pacer(lambda: load.late_s)
         self.model_ids = ModelIds()
         shared_slots = SharedSlots(layout.partitions)
         self.executors = {
@@ -133,6 +136,7 @@ class Worker:
                 disk,
                 self._counters,
                 executor=executor,
+                pacer=self.pacer,
                 report=partial(self.report, number),
                 on_busy=self._batching.stir,
                 tell_partitions=self._tell_partitions,
@@ -142,6 +146,7 @@ class Worker:
             )
             partition.peers.first_partition = lambda: self.uplinks[0].own
             partition.condition.dispute = lambda: self.uplinks[0].dispute
+            partition.path.pass_on = partial(_pass_on, self.uplinks[number].to_others)
             try:
                 await partition.run()
             except* Reopen:
@@ -171,7 +176,7 @@ class Worker:
         self, number: int, request: Request, result: type[_T], wait_s: float
     ) -> _T:
         if (partition := self.partitions.get(number)) is not None:
-            return cast(_T, await partition.serve(request))
+            return cast(_T, await serve_own(self.pacer, partition.serve, request))
         if number in self.kept:
             raise unavailable("This node is starting, and waits for its disk.")
         uplink = self.uplinks[number]

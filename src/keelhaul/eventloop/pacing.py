@@ -1,0 +1,146 @@
+"""Holds a tenant's requests back while they take the CPU that everybody's jobs need.
+
+What a request costs cannot be told from its size, so it is measured. Each tenant earns a share of
+the time that passes, and one that has spent more waits. Admission control sheds only jobs, so this
+must act first: the share shrinks as the process runs late, and is least before any job is refused.
+"""
+
+import asyncio
+import time
+import types
+from collections import deque
+from collections.abc import Awaitable, Callable, Generator
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from keelhaul.jobs.problem import unavailable
+
+_T = TypeVar("_T")
+
+# Of a core, for a process that is punctual and for one that is this late. The least is more than
+# reading each job's result takes, so an overload of jobs does not keep callers from their answers.
+_MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
+# A tenant may be this far ahead of its share, which is too brief a rush to get jobs refused.
+_BURST_S = 0.25
+# Streams go on spending without taking turns. Their debt must not outlast them for long.
+_MOST_DEBT_S = 2 * _BURST_S
+# Reading a request and writing its reply, which happen outside its handler.
+_OVERHEAD_S = 0.0001
+_POLL_S = 0.002
+# The most work that is let through at once.
+_BATCH_S = 0.015
+_SMOOTHING = 0.1
+_MOST_WAIT_S = 4.5
+_OVER_SHARE = "This key's requests take more than their share of the node's CPU."
+
+
+@dataclass(slots=True)
+class _Account:
+    # In CPU time, as of `settled_at`.
+    debt_s: float = 0.0
+    settled_at: float = 0.0
+    # What a request has lately cost, and what was spent since the last one began.
+    cost_s: float = 0.0
+    spent_s: float = 0.0
+    # Each waiter, and when it is refused.
+    waiters: deque[tuple[asyncio.Future[bool], float]] = field(default_factory=deque)
+
+    def begin_request(self) -> None:
+        self.cost_s += _SMOOTHING * (self.spent_s - self.cost_s)
+        self.spent_s = _OVERHEAD_S
+        self.debt_s += _OVERHEAD_S
+
+
+class Pacer:
+    def __init__(self, late_s: Callable[[], float] = float) -> None:
+        """`late_s` gives the process's load signal."""
+        self._late_s = late_s
+        # By the tenant of a key, so there are no more than the settings have named.
+        self._accounts: dict[str | None, _Account] = {}
+        self._queues = 0
+        self._is_measuring = False
+
+    async def take_turn(self, tenant: str | None, waited_s: float = 0.0) -> None:
+        """Return when the tenant may begin another request."""
+        loop, account = asyncio.get_running_loop(), self._settled(tenant)
+        if not account.waiters:
+            if account.debt_s <= _BURST_S:
+                account.begin_request()
+                return
+            self._queues += 1
+            loop.call_later(_POLL_S, self._let_through, tenant, loop.time(), 0.0)
+        turn: asyncio.Future[bool] = loop.create_future()
+        account.waiters.append((turn, loop.time() + _MOST_WAIT_S - waited_s))
+        if not await turn:
+            raise unavailable(_OVER_SHARE)
+
+    @types.coroutine
+    def measure(
+        self, tenant: str | None, work: Awaitable[_T], counts: Callable[[], bool] = lambda: True
+    ) -> Generator[Any, Any, _T]:
+        """Await `work`, and charge the tenant for the CPU that it takes, once it `counts`."""
+        steps = work.__await__()
+        resume: Callable[[Any], Any] = steps.send
+        given, cpu_s = None, 0.0
+        while True:
+            is_outermost, self._is_measuring = not self._is_measuring, True
+            began = time.thread_time()
+            try:
+                awaited = resume(given)
+            except StopIteration as end:
+                result: _T = end.value
+                return result
+            finally:
+                # An error's traceback holds this frame, and the cycle would keep the request.
+                given = None
+                if is_outermost:
+                    self._is_measuring = False
+                    cpu_s += time.thread_time() - began
+                    if counts():
+                        self._charge(tenant, cpu_s)
+                        cpu_s = 0.0
+            try:
+                resume, given = steps.send, (yield awaited)
+            except BaseException as error:
+                resume, given = steps.throw, error
+            del awaited
+
+    def _charge(self, tenant: str | None, cpu_s: float) -> None:
+        account = self._settled(tenant)
+        account.debt_s = min(account.debt_s + cpu_s, _MOST_DEBT_S)
+        account.spent_s += cpu_s
+
+    def _share(self) -> float:
+        """The tenants that wait split it."""
+        shortage = min(self._late_s() / _LATE_S, 1.0)
+        return (_MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)) / max(self._queues, 1)
+
+    def _settled(self, tenant: str | None) -> _Account:
+        if (account := self._accounts.get(tenant)) is None:
+            account = self._accounts[tenant] = _Account()
+        now = time.monotonic()
+        account.debt_s = max(account.debt_s - (now - account.settled_at) * self._share(), 0.0)
+        account.settled_at = now
+        return account
+
+    def _let_through(self, tenant: str | None, since: float, allowed_s: float) -> None:
+        """A request's cost shows only later, so each is taken to cost what the last ones did."""
+        loop, account = asyncio.get_running_loop(), self._settled(tenant)
+        now, waiters = loop.time(), account.waiters
+        allowed_s = min(allowed_s + (now - since) * self._share(), _BATCH_S)
+        cost_s = min(max(account.cost_s, _OVERHEAD_S), _BATCH_S)
+        while waiters:
+            turn, refused_at = waiters[0]
+            if turn.done():
+                pass
+            elif allowed_s > 0 and account.debt_s <= _BURST_S:
+                allowed_s -= cost_s
+                account.begin_request()
+                turn.set_result(True)
+            elif now >= refused_at:
+                turn.set_result(False)
+            else:
+                loop.call_later(_POLL_S, self._let_through, tenant, now, allowed_s)
+                return
+            waiters.popleft()
+        self._queues -= 1

@@ -1,0 +1,43 @@
+"""Tells a replica that has fallen behind the others from one that waits for an election with them.
+
+The first hears too late that a job has ended, or never, so its callers must not be kept waiting.
+"""
+
+from keelhaul.api.service import TOO_FAR_BEHIND
+from keelhaul.clock import PauseAwareClock
+from keelhaul.consensus.replica import Replica
+
+NO_ROOM = "This node has no room on its disk for what its leader sends."
+# No read can succeed at a replica that is this far behind.
+_HOPELESS_S = 6.0
+# Callers give up this much later, which is within 10 s of the first news that it may have missed.
+_GRACE_S = 3.0
+# A replica that drops what it is sent will not catch up by waiting.
+_DROPPING_S = 1.0
+
+
+class FallingBehind:
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._clock = PauseAwareClock()
+        self._terms = [0] * len(replica.shards)
+        self._give_up_at = 0.0
+
+    def cause(self, fail_over_s: float, *, is_dropping: bool) -> str | None:
+        """Why no read should wait for this replica, if so. Call on each tick."""
+        replica, now = self._replica, self._replica.detector.stamp
+        self._clock.tick(now)
+        views = [each.following for each in replica.detector.up_peers().values()]
+        terms = [max(view) for view in zip(replica.elections.following, *views, strict=True)]
+        is_new = any(term > known for term, known in zip(terms, self._terms, strict=True))
+        is_electing = is_new or (replica.has_majority and not all(terms))
+        self._terms = list(map(max, terms, self._terms))
+        behind_s = now - min(shard.current_at for shard in replica.shards)
+        # A start, a pause or an election leaves any replica behind, so it begins afresh.
+        if not replica.up or self._clock.has_just_woken or is_electing:
+            self._give_up_at = now + max(_HOPELESS_S + _GRACE_S, fail_over_s + _HOPELESS_S)
+        elif behind_s < _HOPELESS_S:
+            self._give_up_at = max(self._give_up_at, now + _GRACE_S)
+        if is_dropping and behind_s > _DROPPING_S:
+            return NO_ROOM
+        return TOO_FAR_BEHIND if now > self._give_up_at else None

@@ -1,0 +1,64 @@
+"""A tenant's requests are charged for their CPU, and wait once it is past its share."""
+
+import asyncio
+import time
+
+import pytest
+
+from keelhaul.eventloop import pacing
+from keelhaul.eventloop.pacing import Pacer
+from keelhaul.jobs.problem import Problem
+
+
+async def spend(cpu_s):
+    await asyncio.sleep(0)
+    until = time.thread_time() + cpu_s
+    while time.thread_time() < until:
+        pass
+    return cpu_s
+
+
+async def must_wait(pacer, tenant):
+    turn = asyncio.ensure_future(pacer.take_turn(tenant))
+    await asyncio.sleep(0)
+    return turn.cancel()
+
+
+@pytest.mark.parametrize("tenants", ["a", "ab"])
+async def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monkeypatch, tenants):
+    monkeypatch.setattr(pacing, "_BURST_S", 0.02)
+    pacer, spent = Pacer(lambda: 0.2), dict.fromkeys(tenants, 0.0)
+
+    async def poll(tenant):
+        while True:
+            await pacer.take_turn(tenant)
+            cpu_s = await pacer.measure(tenant, spend(0.002))
+            spent[tenant] += cpu_s
+
+    began = time.monotonic()
+    crowd = [asyncio.create_task(poll(tenant)) for tenant in tenants * 10]
+    await asyncio.sleep(1)
+    assert not await must_wait(pacer, "calm")
+    for each in crowd:
+        each.cancel()
+    assert sum(spent.values()) < 0.25 * (time.monotonic() - began) + 0.15
+    assert min(spent.values()) > 0.05
+
+
+async def test_work_is_charged_once_and_only_if_it_counts():
+    pacer = Pacer(lambda: 0.2)
+
+    async def nested():
+        return await pacer.measure("inner", spend(0.4))
+
+    await pacer.measure("free", nested(), counts=lambda: False)
+    assert [await must_wait(pacer, tenant) for tenant in ("free", "inner")] == [False, False]
+    assert await pacer.measure("a", nested()) == 0.4
+    with pytest.raises(Problem, match="share of the node's CPU"):
+        await pacer.take_turn("a", waited_s=4.5)
+
+
+async def test_measured_work_can_time_out():
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(0.01):
+            await Pacer().measure("a", asyncio.sleep(60))

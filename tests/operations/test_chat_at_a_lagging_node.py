@@ -1,0 +1,62 @@
+"""Chats, streams and waits at a node that hears of their jobs' ends late, or never."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support.machines import machines_in
+from support.waiting import within
+
+
+def chat(seconds):
+    return {"model": "auto", "messages": [{"role": "user", "content": f"Take {seconds} s."}]}
+
+
+def slow_down(machines, node, inward_s, outward_s):
+    for other in set(machines.founders) - {node}:
+        machines.way(other, node).lag(inward_s)
+        machines.way(node, other).lag(outward_s)
+
+
+@pytest.mark.parametrize(
+    "lags_s",
+    [
+        (3.2, 3.2),
+        *(pytest.param(each, marks=pytest.mark.heavy) for each in [(0, 7), (7, 0), (4.5, 4.5)]),
+    ],
+    ids=str,
+)
+def test_each_ends_within_10_s_of_its_job(tmp_path, lags_s):
+    with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
+        node, leader = machines.follower(), machines.leader()
+        calls = [threads.submit(machines.call, node, "/v1/chat/completions", chat(4), timeout_s=60)]
+        (job,) = within(10, lambda: machines.call(leader, "/v1/jobs")[1]["jobs"])
+        wait, events = f"/v1/jobs/{job['id']}?wait=40", f"/v1/jobs/{job['id']}/events"
+        calls += [
+            threads.submit(machines.call, node, each, timeout_s=60) for each in (wait, events)
+        ]
+        time.sleep(1)
+        slow_down(machines, node, *lags_s)
+        assert machines.call(leader, wait)[1]["status"] == "completed"
+        ended_at = time.monotonic()
+        assert all(each.result()[0] for each in calls)
+        assert time.monotonic() - ended_at < 10
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("fault", ["slow leader", "pause"])
+def test_a_chat_outlasts_a_lag_that_mends(tmp_path, fault):
+    with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
+        node, leader = machines.follower(), machines.leader()
+        reply = threads.submit(machines.call, node, "/v1/chat/completions", chat(14), timeout_s=90)
+        assert within(10, lambda: machines.call(leader, "/v1/jobs")[1]["jobs"])
+        time.sleep(1)
+        if fault == "pause":
+            machines.pause(node)
+            time.sleep(12)
+            machines.resume(node)
+        else:
+            slow_down(machines, leader, 2.3, 2.3)
+        status, answer = reply.result()
+        # Its step starts again if it ran at the faulty node, and a whole reply allows that.
+        assert status == 200, answer
