@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from keelhaul.jobs.request import DEFAULT_TENANT
 from keelhaul.routing.interface import Completion, Task
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.speed import Speed
@@ -18,7 +19,8 @@ from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.decline import Declines, Histories
 from keelhaul.routing.quality_signals.judging import Judge
 from keelhaul.routing.quality_signals.labels import Labels
-from keelhaul.routing.quality_signals.validity import Evidence, Traces, Validity
+from keelhaul.routing.quality_signals.score_groups import GroupNews, SavedGroup, ScoreGroups
+from keelhaul.routing.quality_signals.validity import Evidence, Traces
 from keelhaul.routing.quality_signals.voting import Voting
 from keelhaul.routing.removals import KnownRemovals
 from keelhaul.routing.statistics import score_scale
@@ -44,6 +46,7 @@ class _Shared(msgspec.Struct, array_like=True):
     traces: Traces
     histories: Histories
     variances: Variances
+    apart: dict[str, GroupNews] = {}
 
 
 class _Saved(msgspec.Struct):
@@ -57,6 +60,7 @@ class _Saved(msgspec.Struct):
     variances: Variances
     histories: Histories
     removals: KnownRemovals = msgspec.field(default_factory=KnownRemovals)
+    apart: dict[str, SavedGroup] = {}
 
 
 class Predictor:
@@ -70,15 +74,15 @@ class Predictor:
         self.agreement = Agreement(models, self._table, regression)
         self._calibration = Calibration(self._table, regression)
         self._declines = Declines(models, regression)
-        self._validity = Validity(models)
+        self.groups = ScoreGroups(models)
         self._stakes = Stakes(self._table, regression)
-        self.judge = Judge(self.quality, self._validity, self._calibration)
+        self.judge = Judge(self.quality, self.groups, self._calibration)
         self.voting = Voting(self.agreement, self.quality, self._calibration, self._declines)
         self._labels = Labels(
             self.lengths, self.quality, self.judge, self.voting, self._calibration, self._stakes
         )
         self._ended: deque[Forecast] = deque(maxlen=CONCLUDED_JOBS)
-        self._ticks = 0
+        self._ticks = self._turn = 0
         # The mean chance, as judged at its end, that a job was wrong: for each tenant that gives
         # labels, and under None for all the others.
         self._risks: dict[int | None, float] = {}
@@ -101,12 +105,13 @@ class Predictor:
         topics = self.quality.regression.topics(features.words, [m.position for m in self._models])
         risk = min(max(self._risks.get(key[1], FIRST_RISK), LEAST_RISK), MOST_RISK)
         noise = self.quality.split_noise(ease)
-        forecast = Forecast(features, size, ease, noise, *shape, topics, risk)
+        tenant = task.request.tenant or DEFAULT_TENANT
+        forecast = Forecast(features, size, ease, noise, *shape, topics, risk, tenant)
         if has_labels:
             forecast.unlabelled = msgspec.structs.replace(forecast, ease=ease.copy())
             forecast.own_topics = self.quality.own_topics(features, self._models)
             forecast.readings = {
-                model.position: self._calibration.own_reading(model, features.owner)
+                model.position: self._calibration.own_reading(model, forecast)
                 for model in self._models
             }
         return forecast
@@ -149,11 +154,16 @@ class Predictor:
             model.sampler.tick()
         # The two are the longest things that a router does, so they never share a tick.
         if self._ticks % CONCLUDING_TICKS:
-            self._calibrate()
+            self._calibrate(None)
+            if apart := sorted(self.groups.apart):
+                self._calibrate(apart[self._turn % len(apart)])
+                self._turn += 1
             return
         self._declines.tick(now)
         self.voting.tick()
-        self._validity.review()
+        if (tenant := self.groups.review()) is not None:
+            for group in [None, tenant] * len(self._models):
+                self._calibrate(group)
         self._calibration.review(self._models)
         self._shapes.clear()
         while self._ended:
@@ -162,20 +172,21 @@ class Predictor:
             self.quality.regression.conclude(words, forecast.ease, forecast.topics)
             self.lengths.conclude(words, forecast.size)
 
-    def _calibrate(self) -> None:
-        score_scale.calibrate([model.scale for model in self._models])
+    def _calibrate(self, tenant: str | None) -> None:
+        score_scale.calibrate([model.scale_of(tenant) for model in self._models])
         self.quality.follow_lengths(self.lengths.variances.step)
-        trace = self._validity.trace
+        trace = self.groups.validity(tenant).trace
         for model in self._models:
-            self._calibration.correct(model, trace)
+            self._calibration.correct(model, model.scale_of(tenant), trace)
 
     def share(self) -> bytes | None:
         lengths, quality = self.lengths.regression.share(), self.quality.regression.share()
-        news = {model.name: news for model in self._models if (news := model.scale.share())}
-        traces, histories = self._validity.share(), self._declines.share()
-        if lengths or quality or news or traces.count or any(histories):
+        news, traces = msgspec.structs.astuple(self.groups.news_of(None))
+        apart, histories = self.groups.share(), self._declines.share()
+        if lengths or quality or news or traces.count or any(histories) or apart:
+            variances = self.lengths.variances
             return msgspec.msgpack.encode(
-                _Shared(FORMAT, lengths, quality, news, traces, histories, self.lengths.variances)
+                _Shared(FORMAT, lengths, quality, news, traces, histories, variances, apart)
             )
         return None
 
@@ -186,11 +197,10 @@ class Predictor:
         self.lengths.regression.absorb(shared.lengths)
         self.quality.regression.absorb(shared.quality)
         self.lengths.adopt(shared.variances)
-        self._validity.absorb(shared.traces)
         self._declines.absorb(shared.histories)
-        for model in self._models:
-            if model.name in shared.scales:
-                model.scale.absorb(shared.scales[model.name])
+        for tenant, news in shared.apart.items():
+            self.groups.absorb(tenant, news)
+        self.groups.absorb(None, GroupNews(shared.scales, shared.traces))
 
     def save(self, removals: KnownRemovals) -> bytes:
         saved = _Saved(
@@ -199,11 +209,12 @@ class Predictor:
             self.quality.regression.save(),
             {model.name: (model.speed, model.scale.save()) for model in self._models},
             {model.name: model.allowance.reserve for model in self._models},
-            self._validity.evidence,
+            self.groups.common.evidence,
             self.quality.traits,
             self.lengths.variances,
             self._declines.save(),
             removals,
+            self.groups.save(),
         )
         return msgspec.msgpack.encode(saved)
 
@@ -216,11 +227,12 @@ class Predictor:
         self.lengths.variances = saved.variances
         self._declines.absorb(saved.histories)
         self.quality.regression.restore(saved.quality)
-        self.quality.traits, self._validity.evidence = saved.traits, saved.validity
+        self.groups.restore(saved.apart)
+        self.quality.traits, self.groups.common.evidence = saved.traits, saved.validity
         for model in self._models:
             if model.name in saved.models:
                 model.speed, histogram = saved.models[model.name]
                 model.scale.restore(histogram)
                 model.allowance.reserve = min(model.allowance.reserve, saved.reserves[model.name])
-                self._calibrate()
+                self._calibrate(None)
         return saved.removals

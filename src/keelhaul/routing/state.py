@@ -73,6 +73,7 @@ class RouterState:
                 self.servers[url] = server
                 model.servers.append(server)
                 model.recount(server)
+        self.predictor.groups.regroup()
         self.rests.hear(now, rests.news(now, old_servers.values()))
         for server in old_servers.values():
             server.slots = 0

@@ -1,6 +1,8 @@
 """What one tenant's labels and scores teach does not take the strong model from the others."""
 
+import itertools
 import random
+from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
@@ -95,21 +97,83 @@ def test_a_weak_score_that_favours_one_tenant_does_not_condemn_the_others():
     assert min(share_on_large(pool), share_on_large(restarted(pool))) > 0.8
 
 
-@pytest.mark.xfail(strict=True, reason="A score is ranked among all tenants' scores.")
-def test_one_tenants_low_scores_do_not_make_anothers_wrong_outputs_look_good():
-    pool, rng, is_right = ScriptedPool(models(4, 16)), random.Random(1), {}
+class ScoredPool(ScriptedPool):
+    """Scores tell right from wrong, except that zenith's are drawn from a range."""
 
-    def score(attempt):
+    def __init__(self, zeniths, seed=1):
+        super().__init__(models(4, 16), seed)
+        self.zeniths, self.rng, self.is_right = zeniths, random.Random(seed), {}
+        self.chances = {"small": 0.7, "large": 0.85}
+        self.score, self.length = self._score, lambda attempt: 20
+
+    def _score(self, attempt):
         if attempt.task.request.tenant == "zenith":
-            return rng.uniform(0.0, 0.1)
-        right = rng.random() < {"small": 0.7, "large": 0.85}[attempt.model]
-        is_right[value := chance((2.5 * (right - 0.5) + rng.gauss(0, 1)) / 2)] = right
+            return self.rng.uniform(*self.zeniths)
+        right = self.rng.random() < self.chances[attempt.model]
+        self.is_right[value := chance((2.5 * (right - 0.5) + self.rng.gauss(0, 1)) / 2)] = right
         return value
 
-    pool.score, pool.length = score, lambda attempt: 20
-    for _ in range(400):
-        for tenant in ("acme", "zenith", "zenith") * 2:
-            pool.submit(tenant=tenant)
-        pool.run(0.1)
-    results = [task.results[0] for task in pool.completed if task.request.tenant == "acme"][-300:]
-    assert sum(is_right[result.quality_score] for result in results) > 0.94 * len(results)
+    def work(self, seconds, tenants):
+        """Six jobs a tick, from the tenants in turn."""
+        self.completed.clear()
+        turns = itertools.cycle(tenants)
+        for _ in range(10 * seconds):
+            for tenant in itertools.islice(turns, 6):
+                self.submit(tenant=tenant)
+            self.run(0.1)
+
+    def check_the_others(self):
+        """With no second attempts 85% would be right. Alone, they take about 1.5 attempts."""
+        results = [t.results[0] for t in self.completed if t.request.tenant != "zenith"][-300:]
+        assert fmean(self.is_right[result.quality_score] for result in results) > 0.94
+        assert fmean(result.attempts for result in results) < 2
+
+    @property
+    def apart(self):
+        return list(self.router.state.predictor.groups.apart)
+
+
+BESIDE_ACME = ("acme", "zenith", "zenith")
+
+
+@pytest.mark.parametrize("zeniths", [(0.0, 0.1), (0.9, 1.0), (0.0, 0.0), (1.0, 1.0), (0.0, 0.3)])
+def test_one_tenants_unusual_scores_do_not_change_how_anothers_are_read(zeniths):
+    pool = ScoredPool(zeniths)
+    pool.work(40, BESIDE_ACME)
+    pool.check_the_others()
+
+
+@pytest.mark.parametrize(
+    "tenants",
+    [BESIDE_ACME, ["acme", *["zenith"] * 19], [t for n in range(500) for t in (f"t{n}", "zenith")]],
+    ids=["one large", "one small", "many small"],
+)
+def test_tenants_that_come_after_an_unusual_one_are_not_read_on_its_scale(tenants):
+    pool = ScoredPool((0.0, 0.1))
+    pool.work(40, ["zenith"])
+    pool.work(20, tenants)
+    pool.work(40, tenants)
+    pool.check_the_others()
+
+
+@pytest.mark.parametrize("source", ["its disk", "another router"])
+def test_a_new_router_keeps_the_tenants_apart(source):
+    first, later = ScoredPool((0.0, 0.1)), ScoredPool((0.0, 0.1), 2)
+    for _ in range(30):
+        first.work(1, BESIDE_ACME)
+        if source == "another router":
+            later.router.absorb(later.now, first.router.share(first.now))
+            later.run(1)
+    assert source != "its disk" or later.router.restore(first.router.save())
+    assert later.apart == first.apart != []
+    later.work(5, ["acme"])
+    later.check_the_others()
+
+
+def test_a_model_that_gets_worse_sets_no_tenant_apart():
+    pool = ScoredPool(None)
+    pool.work(20, ["acme", "birch"])
+    pool.chances["large"] = 0.02
+    for tenants in ["cedar"], ["cedar", "dune"], ["acme"]:
+        pool.work(10, tenants)
+    assert not pool.apart

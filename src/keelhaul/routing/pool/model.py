@@ -32,6 +32,8 @@ class ModelState:
         self.rank = 0
         self.margin = 0.0
         self.scale = Scale()
+        # For the tenants whose scores are unlike the others'.
+        self.own_scales: dict[str, Scale] = {}
         self.scored = False
         self.compared = False
         self.degradation = Degradation()
@@ -87,8 +89,11 @@ class ModelState:
         is_quiet = self.taken < SPARE_BELOW * self.slots and not self.waiting
         return is_quiet and self.config.side_requests and bool(self.open)
 
+    def scale_of(self, tenant: str | None) -> Scale:
+        return self.scale if tenant is None else self.own_scales.get(tenant, self.scale)
+
     def reading(self, forecast: Forecast) -> Reading:
-        return forecast.readings.get(self.position, self.scale)
+        return forecast.readings.get(self.position) or self.scale_of(forecast.tenant)
 
     def recount(self, server: Server) -> None:
         """Call after any change to a server's health, slots or runs."""

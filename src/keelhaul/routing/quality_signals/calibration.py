@@ -20,7 +20,7 @@ from keelhaul.routing.statistics.effects import Lesson
 from keelhaul.routing.statistics.features import CACHED
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.regression import Regression
-from keelhaul.routing.statistics.score_scale import Estimate, Reading
+from keelhaul.routing.statistics.score_scale import Estimate, Reading, Scale
 from keelhaul.routing.statistics.weight_table import CORRECTIONS, MARGINS, Table
 
 # The separation is a power of the trace times a factor, which is greater the wider the histogram's
@@ -72,13 +72,13 @@ class Calibration:
         self._regression = regression
         self._positions = lru_cache(CACHED)(self._locate)
         table.on_eviction.append(self._positions.cache_clear)
-        # By model: the separation before it is kept in its range, and the mean learned margin.
-        self._separations: dict[int, float] = {}
+        # By model: the mean learned margin.
         self._levels: dict[int, float] = {}
         self._fading = 0
 
     def review(self, models: Sequence[ModelState]) -> None:
-        separation = max([model.scale.separation for model in models], default=0.0)
+        scales = [scale for model in models for scale in (model.scale, *model.own_scales.values())]
+        separation = max([scale.separation for scale in scales], default=0.0)
         if separation > TRUSTED:
             self._fading = FADING_REVIEWS
         elif self._fading and 0 < separation < UNTRUSTED:
@@ -86,44 +86,46 @@ class Calibration:
             if self._regression.precisions[self._positions(0).separation[0]] < MEASURED:
                 self._regression.fade(MARGINS, KEPT_A_REVIEW)
 
-    def correct(self, model: ModelState, trace: float) -> None:
-        positions, estimate = self._positions(model.position), model.scale.estimate
-        model.scale.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
+    def correct(self, model: ModelState, scale: Scale, trace: float) -> None:
+        positions, estimate = self._positions(model.position), scale.estimate
+        scale.length_slope = min(LENGTH_UNIT * self._sum(positions.length), 0.0)
         if estimate is None:
             return
         separation = _unaided_separation(estimate, trace)
         if model.config.quality == "logprobs":
             separation = min(separation, LOGPROBS_SEPARATION)
         separation += SEPARATION_UNIT * self._sum(positions.separation)
-        self._separations[model.position] = separation
-        model.scale.read_as(*self._in_range(model, separation, 0.0))
+        scale.free_separation = separation
+        scale.read_as(*self._in_range(model, scale, separation, 0.0))
 
-    def own_reading(self, model: ModelState, owner: int) -> Reading:
+    def own_reading(self, model: ModelState, forecast: Forecast) -> Reading:
+        owner, scale = forecast.features.owner, model.scale_of(forecast.tenant)
         own = self._positions(model.position, owner)
-        separation = self._separation(model, owner)
-        return model.scale.other_reading(
-            *self._in_range(model, separation, self._sum(own.margin)),
-            min(model.scale.length_slope + LENGTH_UNIT * self._sum(own.length), 0.0),
+        separation = self._separation(model, scale, owner)
+        return scale.other_reading(
+            *self._in_range(model, scale, separation, self._sum(own.margin)),
+            min(scale.length_slope + LENGTH_UNIT * self._sum(own.length), 0.0),
         )
 
-    def _separation(self, model: ModelState, owner: int | None) -> float:
-        separation = self._separations.get(model.position, TRUSTED)
+    def _separation(self, model: ModelState, scale: Scale, owner: int | None) -> float:
+        separation = TRUSTED if scale.free_separation is None else scale.free_separation
         if owner is None:
             return separation
         own = self._positions(model.position, owner)
         return separation + SEPARATION_UNIT * self._sum(own.separation)
 
-    def _in_range(self, model: ModelState, separation: float, offset: float) -> tuple[float, float]:
+    def _in_range(
+        self, model: ModelState, scale: Scale, separation: float, offset: float
+    ) -> tuple[float, float]:
         """The margin, which `offset` adds to, and the separation to read its scores with."""
-        scale = model.scale
         margin = scale.expected_margin + self._sum(self._positions(model.position).margin) + offset
         if scale.estimate is not None:
             margin += trust(separation) * (scale.estimate.margin - scale.expected_margin)
         return margin, min(max(separation, LEAST_SEPARATION), MOST_SEPARATION)
 
-    def anchor(self, model: ModelState, learned: float, weight: int) -> None:
+    def anchor(self, model: ModelState, tenant: str, learned: float, weight: int) -> None:
         """Weak scores say so little of a model's level that any bias would carry it away."""
-        scale, position = model.scale, model.position
+        scale, position = model.scale_of(tenant), model.position
         if scale.estimate is not None and (distrust := 1 - trust(scale.separation)):
             level = self._levels.get(position, learned)
             self._levels[position] = level = level + LEVEL_RATE * (learned - level)
@@ -148,7 +150,7 @@ class Calibration:
         positions, learn = self._positions(model.position, owner), self._regression.learn
         if signals.rank is not None:
             # A correction that has reached its limit stops learning in that direction.
-            separation = self._separation(model, owner)
+            separation = self._separation(model, model.scale_of(forecast.tenant), owner)
             if separation < MOST_SEPARATION if lesson[0] * signals.rank > 0 else separation > 0:
                 learn(positions.separation[: 1 + of_output], SEPARATION_UNIT * signals.rank, lesson)
             margin = self._sum(positions.margin)

@@ -217,7 +217,8 @@ def _stratum(draft: Draft, band: float, is_first: bool) -> int:
     """Which model gets the hard steps changes with the load, so like is compared with like."""
     step = draft.run.step
     ease = step.job.forecast.ease.mean - SIZE_HARDSHIP * step.job.forecast.size.mean
-    return _hash(step.request.kind, round(bounded(ease / band, 4)), is_first)
+    apart = [step.job.tenant] * (step.job.tenant in draft.run.choice.model.own_scales)
+    return _hash(step.request.kind, round(bounded(ease / band, 4)), is_first, *apart)
 
 
 @lru_cache(CACHED)

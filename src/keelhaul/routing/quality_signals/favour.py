@@ -6,6 +6,7 @@ tenant's always scoring high, so the weights that it taught would grow without e
 
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.quality_signals.calibration import trust
+from keelhaul.routing.statistics.forecast import Forecast
 
 # A mean rank starts as if from this many ranks of 0, and follows about this many.
 DOUBT, MEMORY = 3, 100
@@ -24,11 +25,11 @@ class Favour:
             del self._ranks[next(iter(self._ranks))]
         self._ranks[owner, model.position] = mean + (rank - mean) / count, count
 
-    def bias(self, owner: int, model: ModelState) -> float:
+    def bias(self, forecast: Forecast, model: ModelState) -> float:
         """In standard deviations of a score's noise."""
-        mean = self._ranks.get((owner, model.position), (0.0, 0))[0]
+        mean = self._ranks.get((forecast.features.owner, model.position), (0.0, 0))[0]
         return (
             mean
             if model.config.quality == "logprobs"
-            else mean * (1 - trust(model.scale.separation))
+            else mean * (1 - trust(model.scale_of(forecast.tenant).separation))
         )

@@ -8,7 +8,7 @@ from keelhaul.routing.prediction.quality import Quality
 from keelhaul.routing.quality_signals import server_decline
 from keelhaul.routing.quality_signals.calibration import Calibration
 from keelhaul.routing.quality_signals.favour import Favour
-from keelhaul.routing.quality_signals.validity import Validity
+from keelhaul.routing.quality_signals.score_groups import ScoreGroups
 from keelhaul.routing.statistics import probability
 from keelhaul.routing.statistics.effects import Effect, Lesson, SlopeLimits
 from keelhaul.routing.statistics.forecast import Forecast
@@ -26,9 +26,9 @@ OWN_NOISE = 0.85
 
 
 class Judge:
-    def __init__(self, quality: Quality, validity: Validity, calibration: Calibration) -> None:
+    def __init__(self, quality: Quality, groups: ScoreGroups, calibration: Calibration) -> None:
         self._calibration = calibration
-        self._validity = validity
+        self._groups = groups
         self._quality = quality
         self._favour = Favour()
 
@@ -59,14 +59,15 @@ class Judge:
             draft.beside_best = probability.second_chances(
                 best.prospect, draft.prospect, same_model
             )
-        if score is not None and weight:
+        if score is not None and weight is not None:
             expected = prior if best is None else _chance_beside(best, draft)
             # A model that is given the hard steps will score low, and its scale allows for that.
-            model.scale.add(
-                score, probability.chance(probability.probit(expected) - draft.prospect.learned)
-            )
+            expected = probability.chance(probability.probit(expected) - draft.prospect.learned)
+            self._groups.note(forecast.tenant, model, score, expected)
+            if weight:
+                model.scale_of(forecast.tenant).add(score, expected)
         # A later attempt is made only on doubtful steps, so it is no fair sample of its signals.
-        rank = model.scale.rank(score) if best is None else None
+        rank = model.scale_of(forecast.tenant).rank(score) if best is None else None
         reading, tokens = model.reading(forecast), draft.completion.output_tokens
         if rank is not None and weight is not None:
             self._note_rank(draft, forecast, rank, weight)
@@ -107,17 +108,18 @@ class Judge:
             self._learn(step, forecast, model, in_margin(lesson, prior, draft.prospect))
 
     def _bias(self, forecast: Forecast, model: ModelState, tokens: int) -> float:
-        by_tenant = self._favour.bias(forecast.features.owner, model)
-        return self._validity.bias(model, tokens) + by_tenant
+        by_tenant = self._favour.bias(forecast, model)
+        return self._groups.validity(forecast.tenant).bias(model, tokens) + by_tenant
 
     def _note_rank(self, draft: Draft, forecast: Forecast, rank: float, weight: int) -> None:
         step, model = draft.run.step, draft.run.choice.model
-        if weight or not self._validity.is_settled:
+        validity = self._groups.validity(forecast.tenant)
+        if weight or not validity.is_settled:
             predicted = self._quality.predicted_ease(forecast, step.index, model)
-            self._validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
+            validity.note(forecast, model, rank, draft.completion.output_tokens, predicted)
         self._favour.note(forecast.features.owner, model, rank)
         if weight:
-            self._calibration.anchor(model, draft.prospect.learned, weight)
+            self._calibration.anchor(model, forecast.tenant, draft.prospect.learned, weight)
         forecast.rank_sum += rank
         forecast.ranked += 1
 
@@ -157,7 +159,8 @@ class Judge:
         overrun: float,
     ) -> tuple[Signals, float]:
         """The signals and the evidence of a recorded output, which teaches nothing this time."""
-        rank, length = model.scale.rank(score), probability.bounded(overrun, MOST_OVERRUN)
+        rank = model.scale_of(forecast.tenant).rank(score)
+        length = probability.bounded(overrun, MOST_OVERRUN)
         reading = model.reading(forecast)
         if score is None or not reading.separation:
             return Signals(rank, length), math.exp(reading.length_slope * length)

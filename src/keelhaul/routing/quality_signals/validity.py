@@ -129,7 +129,7 @@ class Validity:
         rank -= RANK_A_DEVIATION * self._length_bias * length
         self._variance += VARIANCE_RATE * (predicted * predicted + 1e-12 - self._variance)
         predicted /= math.sqrt(self._variance)
-        weight = density(model.scale.expected_margin) / USUAL_DENSITY
+        weight = density(model.scale_of(forecast.tenant).expected_margin) / USUAL_DENSITY
         fresh.squared_weight += weight * weight
         fresh.in_mean += weight * rank * predicted
         fresh.in_variance -= weight * (rank * rank - 1) * (predicted + earlier)

@@ -24,6 +24,7 @@ class Forecast(msgspec.Struct):
     topics: dict[int, float]
     # The chance that one of the pool's jobs ends wrong.
     usual_risk: float
+    tenant: str
     # By model: what its tenant's labels say of jobs with these words. None if it has given none.
     own_topics: dict[int, float] | None = None
     # By model: how those labels say that its outputs should be read.

@@ -71,6 +71,10 @@ _LEVELS = np.linspace(-1.2, 1.2, 13)
 _RANKS = np.linspace(-3.2, 3.2, 65)
 
 
+def bin_of(score: float) -> int:
+    return bisect(_INNER_EDGES, score)
+
+
 def _cdf(x: Floats) -> Floats:
     """As `np.interp`, which would search the even grid for each value."""
     place = ((x - _X[0]) / (_X[1] - _X[0])).clip(0, len(_X) - 1)
@@ -150,6 +154,8 @@ class Scale(Reading):
         self.estimate: Estimate | None = None
         # As it is now read.
         self.margin = 0.0
+        # The separation before it is kept in its range.
+        self.free_separation: float | None = None
         self._reading = math.inf, math.inf
         self._ranks = [0.0] * BINS
         self._unshared: list[tuple[int, float]] = []
@@ -159,7 +165,7 @@ class Scale(Reading):
         self._fit = np.ones((2 * len(_WIDTHS), len(_MARGINS), len(_SEPARATIONS)))
 
     def add(self, score: float, expected_chance: float) -> None:
-        score_bin, is_settled = bisect(_INNER_EDGES, score), self.total >= SETTLED_SCORES
+        score_bin, is_settled = bin_of(score), self.total >= SETTLED_SCORES
         self._count(score_bin, expected_chance, SETTLED_WEIGHT if is_settled else 1.0)
         if not is_settled and len(self._unshared) < MAX_SHARED_SCORES:
             self._unshared.append((score_bin, expected_chance))
