@@ -1,9 +1,13 @@
 """A job goes where it can run, with what is known of it and of its servers."""
 
 import pytest
+from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
 from keelhaul.jobs.ledger import crashes_met
+from keelhaul.jobs.packing import pack_steps
+from keelhaul.jobs.records import Appended
+from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion, Failure, Fault, Probe, Send
 
 
@@ -234,3 +238,18 @@ def test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent():
     partition.add_executor()
     partition.run(5)
     assert len(partition.sent) == 1
+
+
+def test_an_append_to_an_old_job_waits_behind_a_job_that_is_due_sooner():
+    partition = ScriptedPartition(pool((1, 1)))
+    partition.add_executor()
+    record = replace(partition.record("Old.", open=True, deadline_s=60), open_steps=1)
+    old = partition.leader.offer(partition.now, 0, record)
+    partition.run(200, answering=True)
+    partition.submit("Running.")
+    partition.submit("Fresh.", deadline_s=50)
+    more = Appended(record.key_hash, old.nonce, 1, 1, False, pack_steps((StepRequest(),)))
+    assert partition.leader.append(partition.now, old, more)
+    partition.pump()
+    partition.run(0.5, answering=True)
+    assert [attempt.task.request.input for attempt in partition.sent[-2:]] == ["Fresh.", "Old."]

@@ -64,6 +64,7 @@ class RunningJob(Task):
             accepted_at,
             job.results,
             inherited_failures=job.retries_spent,
+            appended_after_s=job.appended_after_s,
             memo=latest_memo(history),
             crashes=crashes_met(history),
             key_hash=record.key_hash,

@@ -33,6 +33,8 @@ class Task:
     results: list[StepResult] = field(default_factory=list)
     # Failed attempts at the current step on other executors, so the budget survives a fail-over.
     inherited_failures: int = 0
+    # From its acceptance until its last append. The request's `deadline_s` includes this.
+    appended_after_s: float = field(default=0.0, kw_only=True)
     # What its failures have shown, here or elsewhere. The router writes it.
     memo: bytes = field(default=b"", kw_only=True)
     # The crashes of servers under the current step, here or elsewhere. The router adds to them.

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.request import JobRequest, SkipIf, StepRequest
 from keelhaul.jobs.trials import Trial
 from keelhaul.routing.interface import Task
 
@@ -21,6 +21,13 @@ def test_a_burst_on_a_cold_pool_is_taken_if_it_will_drain_soon():
         pool.run(0.1)
     pool.run(15)
     assert len(pool.completed) == 500
+
+
+def test_a_flood_is_refused_before_a_cold_model_has_shown_anything():
+    pool = ScriptedPool(models(1, 2, ("only",)))
+    accepted = [task for _ in range(1000) if (task := pool.submit(deadline_s=10))]
+    # At a tenth of a second each, two slots could run 200.
+    assert 20 < len(accepted) < 200
 
 
 def test_slow_servers_cause_refusals_before_any_step_has_finished():
@@ -253,8 +260,13 @@ def test_jobs_that_would_time_out_in_the_queue_are_refused(timeout_s):
         lambda text: (StepRequest(output=text), StepRequest()),
         lambda text: (StepRequest(name="doc", output=text), StepRequest(prompt="Review: {{doc}}")),
         lambda text: (StepRequest(tools=[{"function": {"name": "f", "description": text}}]),),
+        lambda text: (
+            StepRequest(name="doc", output=text),
+            StepRequest(name="copy", prompt="Go.", skip_if=SkipIf("doc", "doc", contains="")),
+            StepRequest(prompt="Review: {{copy}}"),
+        ),
     ],
-    ids=["an output", "an output in a template", "tools"],
+    ids=["an output", "an output in a template", "tools", "a skipped step in a template"],
 )
 def test_long_text_confines_a_step_wherever_it_comes_from(steps):
     pool = ScriptedPool(models(1, 4, contexts=(4096, 32_768)))

@@ -220,3 +220,17 @@ def test_what_the_pool_shows_as_reserved_is_what_routing_counts():
         counted = [server.reserved_tokens, model.running_tokens]
         assert counted == pytest.approx([pool.load("only-0").reserved_tokens] * 2, abs=1)
         assert (counted[0] == 0) == is_stuck
+
+
+def test_hurried_steps_do_not_keep_a_slow_server_idle_beside_a_long_queue():
+    pool = ScriptedPool(models(4, 4, ("only",)))
+    pool.run(20, 8)
+    pool.servers["only-3"].tokens_per_s = 10
+    pool.router.state.servers["only-3"].slowness = 10.0
+    pool.run(2)
+    for number, deadline_s in enumerate([4] * 40 + [600] * 10):
+        request = JobRequest("Add two and two.", (StepRequest("Do it."),), deadline_s=deadline_s)
+        pool.router.advance(pool.now, Task(f"queued_{number}", request, pool.now))
+        pool.perform()
+    pool.run(0.3)
+    assert pool.load("only-3").running == 4

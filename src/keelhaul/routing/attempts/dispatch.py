@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.jobs.request import StepRequest
@@ -204,8 +205,13 @@ class Dispatcher:
             steps = model.queue.next_up(QUEUE_LOOKAHEAD, self._state.backlog.tenants)
             if any(self._take_slot(now, step, model.waiting[step]) for step in steps):
                 continue
-            shunning = [step for step in steps if step.is_choosy]
-            if not shunning or len(model.waiting) < QUEUE_LOOKAHEAD:
+            if len(model.waiting) < QUEUE_LOOKAHEAD:
+                return
+            if hurried := [step for step in steps if step.is_too_hurried]:
+                # They cannot all have a quicker server soon, and hide this one from other steps.
+                hurried[-1].spare_s, hurried[-1].is_too_hurried = math.inf, False
+                continue
+            if not (shunning := [step for step in steps if step.is_choosy]):
                 return
             for step in shunning:
                 self.postpone(step, now + STANDING_ASIDE_S)

@@ -9,6 +9,8 @@ MEMORY = 50
 HALF_TRUSTED = 5
 # A first request may also be waiting on a new connection or on a busy process.
 SETTING_UP_S = 0.5
+# Hardly any model server is quicker, so a flood is limited even before one has shown its speed.
+LEAST_UNMEASURED_S = 0.1
 
 
 class Speed(msgspec.Struct):
@@ -35,10 +37,10 @@ class Speed(msgspec.Struct):
 
     @property
     def least_step_s(self) -> float:
-        """A cautious lower estimate of a step's time. It is 0 if nothing is known."""
+        """A cautious lower estimate of a step's time."""
         if self.samples:
             return self.step_s * self.samples / (self.samples + HALF_TRUSTED)
-        return max(self.longest_unfinished_s - SETTING_UP_S, 0.0)
+        return max(self.longest_unfinished_s - SETTING_UP_S, LEAST_UNMEASURED_S)
 
     @property
     def token_s(self) -> float:

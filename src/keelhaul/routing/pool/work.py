@@ -53,6 +53,8 @@ class RoutedJob:
     remaining_tokens: float = field(init=False)
     most_remaining_tokens: float = field(init=False)
     tenant: str = field(init=False)
+    # Its deadline counts from its acceptance, or from its last append.
+    began_at: float = field(init=False)
     deadline_s: float = field(init=False)
     due_at: float = field(init=False)
     last_chance_at: float = field(init=False)
@@ -76,8 +78,10 @@ class RoutedJob:
         self.remaining_tokens = self.most_remaining_tokens = sum(self.step_tokens)
         self.tenant = self.task.request.tenant or DEFAULT_TENANT
         timeout_s, deadline_s = self.task.request.time_limits_s
-        self.deadline_s = max(min(deadline_s, TIMEOUT_MARGIN * timeout_s), LEAST_DEADLINE_S)
-        self.due_at = self.task.accepted_at + self.deadline_s
+        self.began_at = self.task.accepted_at + self.task.appended_after_s
+        allowed_s = min(deadline_s, TIMEOUT_MARGIN * timeout_s) - self.task.appended_after_s
+        self.deadline_s = max(allowed_s, LEAST_DEADLINE_S)
+        self.due_at = self.began_at + self.deadline_s
         self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s
 
 
@@ -118,6 +122,8 @@ class Step(msgspec.Struct, eq=False):
     # The delay that it can bear, and the doubt in an output, if its policy says.
     spare_s: float = math.inf
     harmless_doubt: float = 0.0
+    # Whether it last declined a free slot because that server is too slow for it.
+    is_too_hurried: bool = False
     # What was last worked out for it, which holds until it has two outputs.
     prospects: dict[ModelState, Prospect] = {}
     plan: Plan | None = None

@@ -81,7 +81,8 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
         output_chars = int(CHARS_PER_TOKEN * tokens) if asked.output is None else len(asked.output)
         written += output_chars
         if asked.name is not None:
-            named[asked.name] = output_chars
+            copied = named.get(asked.skip_if.use, 0) if asked.skip_if else 0
+            named[asked.name] = max(output_chars, copied)
     return wait_s
 
 

@@ -91,7 +91,7 @@ class Pacing(Policy):
             yield_s = min(LATE_DEADLINES * job.deadline_s, MOST_YIELD_S)
             return min(job.due_at + yield_s, job.last_chance_at - run_s)
         lead_s = HEAD_START * run_s * job.most_remaining_tokens / job.remaining_tokens
-        return job.task.accepted_at + TURN * job.pace * job.deadline_s - lead_s
+        return job.began_at + TURN * job.pace * job.deadline_s - lead_s
 
     def patience_s(self, job: RoutedJob, service_s: float) -> float:
         padded_s = (1 + PADDING * self.state.predictor.lengths.spread(job.forecast)) * service_s

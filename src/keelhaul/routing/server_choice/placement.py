@@ -33,7 +33,7 @@ def stall_s(step: Step, model: ModelState, cached_chars: float) -> float:
 
 def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
     """The free server on which the step costs least, or None if it had better wait for another."""
-    model = choice.model
+    model, step.is_too_hurried = choice.model, False
     if step.awaited is not None:
         server, until = step.awaited
         if now < until and server.model is model and server.counted_slots:
@@ -59,6 +59,7 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
         least = min([each.slowness for each in model.servers if each.counted_slots], default=1.0)
         extra_s = (best.slowness - max(least, 1.0)) * choice.seconds
         if extra_s > step.spare_s and now - step.ready_at < extra_s / 2:
+            step.is_too_hurried = True
             return None
     return best
 
