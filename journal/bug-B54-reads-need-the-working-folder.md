@@ -1,16 +1,20 @@
-# B54: ended jobs gave 503 once a node's working folder was removed (open)
+# B54: ended jobs gave 503 once a node's working folder was removed
 
 **Found by** the independent tester of the latest fixes (a model).
 
 **How it showed.** A node with `--data ../data` ran on after its working folder was removed, but some reads of
 ended jobs got 503.
 
-**Cause.** By reading, `database._open` makes the path absolute for each new reader, which needs the working
-folder.
+**Cause.** `database._open` makes the path absolute for each new reader, which needs the working folder. Two other things needed it too.
+A reload of a relative `--config` was refused, so a revoked key went on working. And a node that starts itself again, as after a change
+that was called off, ran its first command line with its relative paths, and exited.
 
-**Fix.** None yet. The command should make `--data` absolute once, as `guard_folder` does for itself.
+**Fix.** `--data`, `--config` and the paths in the file are made absolute once, and resolved through their last `..`. A node starts
+itself again with the command that starts its workers.
 
-**Test.** `test_ended_jobs_are_read_without_a_working_folder` in
-`tests/membership/test_folders_that_change.py`, which is expected to fail.
+**Test.** The three tests named `..._without_a_working_folder` in `tests/membership/test_folders_that_change.py`, which failed without the fix.
 
-**Cost.** None.
+**Cost.** If the working folder is renamed, a reload now looks for the file at its old place.
+
+**Why `absolute()` is not enough.** It keeps `release/../data`, which leads nowhere once `release` is gone. `resolve()` would freeze a
+link to the config file, which Kubernetes and many deployments turn to a new file before a reload.

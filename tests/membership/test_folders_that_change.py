@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from unittest.mock import AsyncMock
 
 import pytest
@@ -15,7 +16,9 @@ from support.reconfiguring import statuses, why_unready
 from support.stored_jobs import only_archived
 from support.waiting import within
 
-from keelhaul.config.schema import Cluster, Config, Node
+from keelhaul.config.error import ConfigError
+from keelhaul.config.paths import anchored
+from keelhaul.config.schema import Cluster, Config, Key, Node
 from keelhaul.membership.formation import Formation
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity
 
@@ -116,7 +119,6 @@ os.rmdir(os.getcwd())
     assert (tmp_path / "data" / "saved").read_text() == "yes"
 
 
-@pytest.mark.xfail(reason="each new reader of the catalog asks for the working folder")
 def test_ended_jobs_are_read_without_a_working_folder(tmp_path, monkeypatch):
     with Machines(tmp_path) as machines, ThreadPoolExecutor(16) as pool:
         (release := tmp_path / "release").mkdir()
@@ -128,3 +130,50 @@ def test_ended_jobs_are_read_without_a_working_folder(tmp_path, monkeypatch):
         jobs = only_archived(machines, ["n1"], 30).values()
         paths = [p for job in jobs for p in (f"/v1/jobs/{job['id']}", "/v1/jobs", "/v1/report")]
         assert set(pool.map(lambda path: machines.call("n1", path)[0], paths * 10)) == {200}
+
+
+def test_a_node_and_a_runner_reload_their_file_without_a_working_folder(tmp_path, monkeypatch):
+    with Machines(tmp_path, cluster=Cluster(workers=2, secret="s" * 32)) as m:
+        m.file(["n1"], keys=(Key("file:token"),))
+        (tmp_path / "token").write_text("a" * 32)
+        (release := tmp_path / "release").mkdir()
+        with monkeypatch.context() as patch:
+            patch.chdir(release)
+            m.start("n1", file="../keelhaul.toml", data="../data-n1")
+            m.start_runner("r1", file="../keelhaul.toml")
+        m.wait_ready("n1", "r1")
+        release.rmdir()
+        m.token = "b" * 32
+        (tmp_path / "token").write_text(m.token)
+        m.reload("n1", "r1")
+        assert within(10, lambda: all(m.call(at, "/v1/jobs")[0] == 200 for at in ["n1", "r1"] * 5))
+
+
+def test_a_node_starts_itself_again_without_a_working_folder(tmp_path, monkeypatch):
+    with machines_in(tmp_path, 2) as m:
+        jobs = m.completed("n1", 1)
+        m.stop("n1", "n2")
+        saved = (identity := m.folder("n1") / "identity").rename(tmp_path / "identity")
+        (release := tmp_path / "release").mkdir()
+        with monkeypatch.context() as patch:
+            patch.chdir(release)
+            m.start("n1", file="../keelhaul.toml", data="../data-n1")
+        assert within(30, lambda: "waits for" in why_unready(m, "n1"))
+        release.rmdir()
+        saved.rename(identity)
+        assert within(10, lambda: "can be read again" in m.log("n1"))
+        m.start("n2")
+        m.wait_ready("n1", "n2", timeout_s=20)
+        assert statuses(m, "n1", jobs) == {200}
+
+
+def test_an_anchored_path_keeps_only_the_links_after_its_last_step_up(tmp_path, monkeypatch):
+    (tmp_path / "releases" / "1").mkdir(parents=True)
+    (tmp_path / "current").symlink_to("releases/1")
+    monkeypatch.chdir(tmp_path)
+    assert anchored(Path("current/data")) == tmp_path / "current" / "data"
+    assert anchored(Path("current/../../current")) == tmp_path / "current"
+    monkeypatch.chdir("current")
+    (tmp_path / "releases" / "1").rmdir()
+    with pytest.raises(ConfigError, match="working folder"):
+        anchored(Path("data"))

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.inspect import LiteralType, StructType, Type, UnionType, VarTupleType, type_info
 
 from keelhaul.config.error import ConfigError
+from keelhaul.config.paths import anchored
 from keelhaul.config.rules import check_rules
 from keelhaul.config.schema import Config
 
@@ -29,7 +30,7 @@ _TOML_WORDS = {
 
 def load_config(path: Path) -> Config:
     """Read and check the file. Secrets come back resolved and paths absolute."""
-    folder = path.absolute().parent
+    folder = anchored(path).parent
     try:
         document = _parse(_read_text(path))
         _refuse_wide_numbers(document, "")
@@ -196,4 +197,4 @@ def _resolve_paths(document: dict[str, Any], folder: Path) -> None:
 def _path(written: str, folder: Path) -> str:
     if "\0" in written:
         raise ConfigError(f"the path {written!r} holds a NUL character")
-    return str(folder / os.path.expanduser(written))
+    return str(anchored(folder / os.path.expanduser(written)))

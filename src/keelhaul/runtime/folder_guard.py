@@ -21,14 +21,8 @@ _EVENTS = frozenset(
 
 def guard_folder(data: Path) -> None:
     """Call once the folder is locked. It lasts as long as the process."""
-    # The working folder may be removed, so the path must not pass through it. Links after the
-    # last `..` are kept, since one of them may come to lead elsewhere.
-    through = max((n for n, part in enumerate(data.parts, 1) if part == ".."), default=0)
-    start = Path(*data.parts[:through])
-    lock = (data if data.is_absolute() else start.resolve() / data.relative_to(start)) / LOCK_NAME
-    locked = lock.stat()
-    spellings = lock, data / LOCK_NAME, data.absolute() / LOCK_NAME
-    inside = tuple(str(path).removesuffix(LOCK_NAME) for path in spellings)
+    lock = data / LOCK_NAME
+    locked, inside = lock.stat(), str(lock).removesuffix(LOCK_NAME)
 
     def look() -> None:
         try:

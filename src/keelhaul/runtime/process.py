@@ -17,6 +17,7 @@ from keelhaul.api.server import ApiServer, start_api
 from keelhaul.config.discovery import Discovery
 from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
+from keelhaul.config.paths import anchored
 from keelhaul.config.schema import Config, Node, split_address
 from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
@@ -56,7 +57,7 @@ class Process(ABC):
         self._discovery.refresh(config, _DISCOVER_S)
         config = self._discovery.apply(config)
         self.service = NodeService(own.name, config, is_runner=profile.is_runner)
-        self._file = file
+        self._file = anchored(file)
         self._own = own
         self._profile = profile
         self._workers = workers or config.cluster.workers or self.count_workers(config)
@@ -129,7 +130,13 @@ class Process(ABC):
     def _start_again_if_wanted(self) -> None:
         if self._starts_again:
             with signals.held_back():
-                os.execv(sys.executable, sys.orig_argv)
+                os.execv(sys.executable, self._command())
+
+    def _command(self) -> list[str]:
+        """The paths in the command that started this process may no longer lead anywhere."""
+        # With -P, no file in the working directory can stand in for a module.
+        program = sys.executable, "-P", "-m", "keelhaul"
+        return [*program, *self.arguments(), "--config", str(self._file)]
 
     async def _run(self) -> None:
         loop, service = asyncio.get_running_loop(), self.service
@@ -172,9 +179,9 @@ class Process(ABC):
         service, workers, layout = self.service, self._workers, await self.join()
         if self._stop.is_set():
             return
-        arguments = [*self.arguments(), "--config", str(self._file), "--workers", str(workers)]
+        command = [*self._command(), "--workers", str(workers)]
         for number in range(1, workers) if self._profile.worker == 0 else ():
-            numbered = [*arguments, "--worker", str(number)]
+            numbered = [*command, "--worker", str(number)]
             tasks.create_task(self._siblings.run(numbered, self._settings))
         worker = Worker(self._profile, workers, layout, lambda: service.config, service.counters)
         service.worker = worker

@@ -6,7 +6,6 @@ import os
 import pickle
 import signal
 import subprocess
-import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -38,7 +37,7 @@ class Siblings:
         # Further descriptors for the workers to inherit.
         self.shared: list[int] = []
 
-    async def run(self, arguments: list[str], settings: Config) -> None:
+    async def run(self, command: list[str], settings: Config) -> None:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
@@ -47,8 +46,7 @@ class Siblings:
         # The event loop's own way to start a process would reset the signals.
         with open(reader, "rb"), signals.held_back():
             process = subprocess.Popen(
-                # With -P, no file in the working directory can stand in for a module.
-                [sys.executable, "-P", "-m", "keelhaul", *arguments],
+                command,
                 stdin=subprocess.PIPE,
                 pass_fds=[*self._barriers, *self.shared, reader],
                 env=os.environ
