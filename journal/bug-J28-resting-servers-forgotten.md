@@ -13,8 +13,10 @@ s takes the rest over.
 **Test.** `test_a_server_is_still_left_alone_after_its_slots_have_moved` in `tests/executor/test_moving_jobs.py`,
 which failed before.
 
-**Cost.** A small message a second while a server rests. A rest that began in its holder's last second is still
+**Cost.** A small message a second while a server rests. A rest that began in the last second before its holder crashed, or before a runner took its slots, is still
 lost, and so is any if all processes restart.
 
-**What remains.** A runner that starts gets its slots before the next news, so it sends its first steps to a resting server, once for each slot. A later tester found that.
-`test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent` is expected to fail. The leader could keep the latest news and send it first, which was not tried.
+**A runner that starts** got its slots before the next news, and sent its first steps to a resting server, as a later tester found. The leader now keeps each
+router's last news for 2 s, and sends it to an executor that attaches before any slot. A holder also sends its news as it begins to stop, and as it attaches to a new leader.
+`test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent` and the test after it failed before. An executor that attaches again to the same leader may learn
+from one second's steps twice.

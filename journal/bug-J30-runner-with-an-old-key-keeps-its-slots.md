@@ -23,5 +23,14 @@ an outage of the servers' authentication, leave all the work to the first execut
 **What failed.** At first a denial counted the same as a missing model. A later tester showed that a passing 404 at the node then handed every slot to a
 runner whose file lacked that model. A missing model now ranks first (`test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model`, which failed before).
 
-**What remains.** Once a node and a runner with an old key have both been denied, they count as equal, and the runner keeps the slots after the node's key begins to work.
-`test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_old_one` is expected to fail. No fix was tried.
+**Once both had been denied.** A node and a runner with an old key then counted as equal, and the runner kept the slots after the node's key began to work,
+since only a holder sends requests. Now the keys of equally denied executors take turns at the slots, and the first that is served keeps them. A turn is 3 s if
+nothing is served, and 60 s if some model works, since each move disturbs its steps. An executor that has been served nothing since its denial counts as denied every model.
+`test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_old_one` and the test after it failed before.
+
+Turns of 10 s failed that test: a lone denied job spends its eight attempts in about 7 s. For the same reason the 6 s before a denial counted were too long. The first job
+that met an old key failed in 5 of 8 runs on the virtual clock, so that is now 3 s (`test_the_first_job_that_an_old_key_meets_moves_before_its_attempts_are_spent`).
+
+Giving a slot to every key at once was not built: a job could stay with the wrong one.
+
+**Limits.** With three or more keys, or while another model works, jobs may fail before the right key has its turn. A denial of more models than the holder's lasts its ten minutes.

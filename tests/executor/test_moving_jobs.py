@@ -226,7 +226,6 @@ def test_one_tenants_ready_steps_do_not_all_go_before_anothers(partition):
     assert {executor.ready.pop().tenant for _ in range(2)} == {"acme", "birch"}
 
 
-@pytest.mark.xfail(strict=True, reason="It gets its slots before it hears which servers rest.")
 def test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent():
     partition = ScriptedPartition(pool((1, 16)))
     node = partition.add_executor(is_runner=False)
@@ -253,3 +252,19 @@ def test_an_append_to_an_old_job_waits_behind_a_job_that_is_due_sooner():
     partition.pump()
     partition.run(0.5, answering=True)
     assert [attempt.task.request.input for attempt in partition.sent[-2:]] == ["Fresh.", "Old."]
+
+
+@pytest.mark.parametrize("event", ["the holder stops", "the leader changes"])
+def test_a_retry_after_is_obeyed_though_the_slots_move_in_its_first_moment(event):
+    partition = ScriptedPartition(pool((1, 16)))
+    holder = partition.add_executor(is_runner=False)
+    other = partition.add_executor(is_runner=False)
+    partition.submit()
+    holder.failed(partition.now, partition.sent[0], Failure(Fault.OVERLOADED, "429", 429, 60))
+    if event == "the holder stops":
+        holder.drain(partition.now)
+    else:
+        partition.elect()
+        partition.kill(holder)
+    partition.run(5)
+    assert other.runs and len(partition.sent) == 1

@@ -17,10 +17,10 @@ def node_and_runner(**older):
     return partition, node, runner
 
 
-def refuse(partition, executor, seconds):
+def refuse(partition, executor, seconds, status=401):
     for _ in range(seconds * 10):
         for attempt in list(executor.attempts):
-            executor.failed(partition.now, attempt, Failure(Fault.DENIED, "HTTP 401", 401))
+            executor.failed(partition.now, attempt, Failure(Fault.DENIED, "denied", status))
         partition.run(0.1)
 
 
@@ -83,7 +83,6 @@ def test_a_node_that_was_denied_keeps_the_work_from_a_runner_that_lacks_a_model(
     assert node.assignment.hold.slots and not runner.assignment.hold.slots
 
 
-@pytest.mark.xfail(strict=True, reason="Two executors that have both been denied count as equal.")
 def test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_old_one():
     partition, node, runner = node_and_runner(api_key="old")
     partition.submit()
@@ -93,4 +92,44 @@ def test_a_node_whose_key_begins_to_work_takes_the_slots_from_a_runner_with_an_o
     for _ in range(60):
         refuse(partition, runner, 1)
         partition.answer(node)
+    assert partition.state(job).status == "completed"
+
+
+def test_so_does_one_that_was_denied_more_models_than_the_runner():
+    small, large = (replace(model, api_key="new") for model in pool((1, 8), (1, 8)))
+    partition = ScriptedPartition([small, large])
+    node = partition.add_executor(is_runner=False)
+    for model in small, large:
+        partition.submit(step=StepRequest(min_model=model.name, max_model=model.name), timeout_s=8)
+    refuse(partition, node, 10)
+    runner = partition.add_executor()
+    runner.configure(partition.now, [replace(model, api_key="old") for model in (small, large)])
+    job = partition.submit(step=StepRequest(max_model=small.name))
+    for _ in range(30):
+        refuse(partition, runner, 1)
+        partition.answer(node)
+    assert partition.state(job).status == "completed"
+    assert node.assignment.hold.slots and not runner.assignment.hold.slots
+
+
+@pytest.mark.parametrize("jobs", [1, 2])
+def test_a_403_costs_the_slots_for_long_only_if_another_job_gets_one_too(jobs):
+    partition, _, runner = node_and_runner(api_key="its own")
+    for _ in range(jobs):
+        partition.submit()
+    refuse(partition, runner, 10, 403)
+    partition.run(30, answering=True)
+    assert bool(runner.assignment.hold.slots) == (jobs == 1)
+
+
+@pytest.mark.parametrize("after_s", range(8))
+def test_the_first_job_that_an_old_key_meets_moves_before_its_attempts_are_spent(after_s):
+    partition, _, runner = node_and_runner(api_key="old")
+    partition.run(after_s * 1.1)
+    for _ in range(after_s):
+        partition.submit()
+        partition.answer(runner)
+    job = partition.submit()
+    refuse(partition, runner, 10)
+    partition.run(1, answering=True)
     assert partition.state(job).status == "completed"

@@ -174,3 +174,36 @@ def test_distant_runners_judge_every_job_of_an_overload(partition, runners, roun
     stages = Counter(job.stage for job in jobs)
     assert stages.keys() == {JobStage.ACCEPTED, JobStage.REFUSED}
     assert stages[JobStage.ACCEPTED] < 150
+
+
+def test_of_two_runners_whose_outputs_take_9_s_to_cross_one_is_waited_for(partition):
+    runners = partition.add_executor(), partition.add_executor()
+    job, executors = partition.submit(), partition.leader.executors
+    for _ in range(2):
+        slow = partition.executors[job.executor]
+        partition.stall_notices(slow)
+        partition.answer(slow)
+        for _ in range(90):
+            now = partition.replica.detector.waking_s
+            executors.hear_link(now, partition.connection(slow), is_runner=True, is_arriving=True)
+            partition.run(0.1)
+        partition.deliver_notices(slow)
+        partition.run(1)
+    assert partition.state(job).status == "completed"
+    assert len(partition.sent) == len(runners)
+
+
+@pytest.mark.parametrize(("is_alive", "wait_s"), [(False, 1), (True, 5)])
+def test_a_new_leader_waits_only_so_long_for_a_runner_that_claims_nothing(
+    partition, is_alive, wait_s
+):
+    node, runner = partition.add_executor(is_runner=False), partition.add_executor()
+    partition.submit()
+    partition.pause(runner)
+    partition.elect()
+    began_at, connection = partition.now, partition.connection(runner)
+    while not node.runs and partition.now < began_at + 10:
+        at = partition.replica.detector.waking_s if is_alive else began_at - 1
+        partition.leader.executors.hear_link(at, connection, is_runner=True, is_arriving=False)
+        partition.run(0.1)
+    assert partition.now - began_at == pytest.approx(wait_s, abs=0.3)

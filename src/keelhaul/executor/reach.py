@@ -13,6 +13,10 @@ _LASTING_S = 6.0
 _MOST_LACKED = 0.2
 # The server may have died meanwhile, so being cut off from it is then taken to be over.
 _CUT_OFF_S = 600.0
+# A step that is denied may have spent its attempts in 4.5 s, and must move before that.
+_DENIED_S = 3.0
+# Long enough for a job that may itself be what is denied to be tried elsewhere.
+_ONE_JOB_S = 30.0
 
 
 class Reach:
@@ -28,6 +32,9 @@ class Reach:
         # servers have only denied this machine.
         self._short_of_options: dict[str, float] = {}
         self._denied: dict[str, float] = {}
+        # By model: the one job that may account for all of those denials.
+        self._denied_job: dict[str, bytes | None] = {}
+        self._served_at = -math.inf
 
     def compare(self, now: float, models: Sequence[Model], pool: Pool | None = None) -> None:
         """`pool` is the leader's, if it has changed."""
@@ -51,15 +58,27 @@ class Reach:
         if self.access != (access := hashlib.sha256(named).digest()[:8]):
             self.access, self._denied = access, {}
 
-    def note_denied(self, now: float, model: str) -> None:
-        self._denied.setdefault(model, now)
+    def note_denied(self, now: float, model: str, job: bytes | None) -> None:
+        """`job` is given if it may be the cause."""
+        if model not in self._denied:
+            self._denied[model], self._denied_job[model] = now, job
+        elif job != self._denied_job[model]:
+            self._denied_job[model] = None
 
-    def note_served(self, model: str) -> None:
+    def note_served(self, now: float, model: str) -> None:
+        self._served_at = now
         self._denied.pop(model, None)
 
     def denied_models(self, now: float) -> int:
         self._denied = {name: at for name, at in self._denied.items() if now - at < _CUT_OFF_S}
-        return sum(now - at > _LASTING_S for at in self._denied.values())
+        since = [
+            at
+            for name, at in self._denied.items()
+            if _DENIED_S < now - at < (_ONE_JOB_S if self._denied_job[name] else _CUT_OFF_S)
+        ]
+        # If nothing has been served since, it says little which models jobs happened to ask for.
+        is_shut_out = since and self._served_at < min(since)
+        return max(len(since), len(self._pool.servers)) if is_shut_out else len(since)
 
     def note_cut_off(self, now: float, urls: Iterable[str]) -> None:
         self.cut_off = dict.fromkeys(urls, now) | self.cut_off

@@ -91,6 +91,17 @@ class Guests:
         self._leader.executors.disconnected(number)
         self._pump()
 
+    def listen(self, waking_s: float) -> None:
+        """Call often, so that the leader can tell a slow link from a silent executor."""
+        for number, link in self._by_number.items():
+            if (guest := self.links[link]).has_executor:
+                self._leader.executors.hear_link(
+                    waking_s - link.silent_s,
+                    number,
+                    is_runner=guest.profile.is_runner,
+                    is_arriving=link.is_in_mid_message,
+                )
+
     def send(self, number: int, orders: list[Order]) -> None:
         if (link := self._by_number.get(number)) is not None:
             link.write(_encode(Orders(orders)))
