@@ -33,7 +33,6 @@ async def seconds_beside_a_busy_loop(call, most_s):
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="each checked page takes the GIL, and each new tag is in another page")
 def test_jobs_with_tags_of_their_own_are_stored_as_fast_as_they_end(tmp_path):
     interval_s = sys.getswitchinterval()
     with closing(Archive(tmp_path)) as archive:

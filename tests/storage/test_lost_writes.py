@@ -149,15 +149,16 @@ def test_no_kind_of_read_believes_such_a_page(tmp_path, stale_pages, read):
     assert refused
 
 
-def test_a_deletion_that_is_stored_over_such_a_page_leaves_no_text(tmp_path, stale_pages):
-    deletions = [deletion_row(402 + n, f"0-{201 + n}") for n in range(200)]
+@pytest.mark.parametrize("count", [1, 200])
+def test_a_deletion_that_is_stored_over_such_a_page_leaves_no_text(tmp_path, stale_pages, count):
+    deletions = [deletion_row(402 + n, f"0-{201 + n}") for n in range(count)]
     for folder, lose_the_write in copies(tmp_path, stale_pages):
         with closing(Archive(folder)) as archive:
             lose_the_write()
             with suppress(Damaged):
                 archive.store([RowRange(0, deletions, 601, after=401)])
             if archive.archived()[0].through == 601:
-                assert next(folder.glob("rows/*")).read_bytes().count(b"<text") == 200
+                assert next(folder.glob("rows/*")).read_bytes().count(b"<text") == 400 - count
 
 
 def test_a_damaged_page_elsewhere_does_not_stop_the_checking(tmp_path, stale_pages):
@@ -238,3 +239,42 @@ def test_reads_beside_commits_raise_no_false_alarm(tmp_path):
         stored = threads.submit(store)
         for each in stored, threads.submit(read_until_done), threads.submit(read_until_done):
             each.result()
+
+
+def test_a_commit_is_refused_if_such_a_page_leads_it_into_another_table(tmp_path):
+    numbers = "WITH RECURSIVE n (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM n LIMIT 60)"
+    schema = f"""
+    CREATE TABLE a (n INTEGER PRIMARY KEY, value); CREATE TABLE b (n INTEGER PRIMARY KEY, value);
+    {numbers} INSERT INTO a SELECT n, zeroblob(900) FROM n
+    """
+    with closing(database.Database(tmp_path, schema)) as catalog:
+        root = (tmp_path / CATALOG).read_bytes()[PAGE : 2 * PAGE]
+        # The pages that the first table frees go to the second.
+        with catalog.transaction():
+            catalog.execute("DELETE FROM a WHERE n BETWEEN 10 AND 50")
+            catalog.execute(f"{numbers} INSERT INTO b SELECT -n, zeroblob(900) FROM n")
+        catalog.settle()
+        catalog._writer.release_memory()
+        overwrite(tmp_path / CATALOG, PAGE, root)
+        with pytest.raises(StalePage), catalog.transaction():
+            catalog.execute("INSERT INTO a VALUES (30, 'new')")
+
+
+def test_an_expiry_over_such_a_page_frees_no_file_of_kept_jobs(tmp_path, monkeypatch):
+    monkeypatch.setattr(writer, "FILE_BYTES", 1)
+    catalog = tmp_path / CATALOG
+    with closing(Archive(tmp_path)) as archive:
+        # While there is a gap, an expiry takes no row out of the catalog.
+        archive.store([RowRange(0, ROWS[:2], 2), RowRange(1, [], 9, after=8)])
+        before = catalog.read_bytes()
+        for row in ROWS[2:4]:
+            archive.store([RowRange(0, [row], row.index, after=row.index - 1)])
+        sql = "SELECT rootpage - 1 FROM sqlite_schema WHERE name = 'rows'"
+        at = archive._database.query(sql)[0][0] * PAGE
+        archive.expire(0, ROWS[1].ended_s)
+        archive._database._writer.release_memory()
+        overwrite(catalog, at, before[at : at + PAGE])
+        with suppress(Damaged):
+            archive.purge()
+    kept = b"".join(path.read_bytes() for path in tmp_path.glob("rows/*"))
+    assert all(row.records in kept for row in ROWS[2:4])

@@ -22,7 +22,7 @@ import apsw
 import apsw.sqlite_extra
 
 from keelhaul.storage import files
-from keelhaul.storage.archive.checked_vfs import CheckedVfs, switching_quickly
+from keelhaul.storage.archive.checked_vfs import CheckedVfs
 from keelhaul.storage.archive.page_hashes import CHECKSUM_BYTES, PAGE_BYTES, PageHashes
 from keelhaul.storage.errors import Damaged, StalePage
 
@@ -78,17 +78,15 @@ class Database:
             if not progress.commits:
                 _create(folder, schema)
                 progress = read_progress(folder)
-            self._pages, self._copier = opened.enter_context(
+            self._pages, self._writer = opened.enter_context(
                 _opened(folder, apsw.SQLITE_OPEN_READWRITE)
             )
             self._recover(progress)
-            self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page, folder / LOG_FILE)
+            self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page)
             opened.callback(self._vfs.unregister)
-            self._writer = opened.enter_context(closing(self._connect(apsw.SQLITE_OPEN_READWRITE)))
-            self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
             self.execute(
-                "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0;"
-                "PRAGMA secure_delete = FAST; PRAGMA journal_size_limit = 16777216"
+                "PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = FAST;"
+                "PRAGMA journal_size_limit = 16777216"
             )
             self._opened = opened.pop_all()
 
@@ -96,7 +94,7 @@ class Database:
     def is_damaged(self) -> bool:
         return bool(self._damage)
 
-    def query(self, sql: str, *values: Any) -> list[Any]:
+    def query(self, sql: str, *values: Any, from_disk: bool = False) -> list[Any]:
         """Reads committed data. Each row returned takes the GIL once, so aggregate many."""
         if self._is_closed:
             raise RuntimeError("the archive is closed")
@@ -105,9 +103,11 @@ class Database:
             try:
                 reader = self._idle_readers.pop()
             except IndexError:
-                reader = self._connect(apsw.SQLITE_OPEN_READONLY)
+                reader = _open(self._folder / MAIN_FILE, apsw.SQLITE_OPEN_READONLY, self._vfs.name)
                 reader.pragma("cache_size", _READER_CACHE_PAGES)
             try:
+                if from_disk:
+                    reader.release_memory()
                 return reader.execute(sql, values).fetchall()
             finally:
                 self._idle_readers.append(reader)
@@ -116,15 +116,30 @@ class Database:
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
-        """Durable on a normal exit. Call `settle` next."""
+        """Durable on a normal exit. Call `settle` next.
+
+        It fails if it has changed a stale page, or gone through one to a page that it changed. If
+        it acts on what some other page holds, it must `check` that.
+        """
         self._require_current()
-        with translated_errors(self._folder), switching_quickly():
+        with translated_errors(self._folder), self._noting_staleness():
             self._report_finished_copy()
             try:
                 self._writer.execute("BEGIN IMMEDIATE")
+                # The hashes leave out the header, which says which pages are free.
+                if self._writer.pragma("user_version") < self._commits:
+                    raise self._pages.stale()
                 yield
+                self._writer.cache_flush()
+                self._pages.check_replaced()
                 self._writer.execute(f"PRAGMA user_version = {self._commits + 1}", can_cache=False)
                 self._writer.execute("COMMIT")
+            except apsw.IOError as error:
+                # SQLite does not take a spent quota for a lack of room.
+                is_write = getattr(error, "extendedresult", None) == apsw.SQLITE_IOERR_WRITE
+                if is_write and self._writer.system_errno == errno.EDQUOT:
+                    raise apsw.FullError(os.strerror(errno.EDQUOT)) from error
+                raise
             finally:
                 if self._writer.in_transaction:
                     self._writer.execute("ROLLBACK")
@@ -132,6 +147,10 @@ class Database:
 
     def execute(self, sql: str, *values: Any) -> list[Any]:
         return self._writer.execute(sql, values).fetchall()
+
+    def check(self, sql: str, *values: Any) -> None:
+        """Raises if a page that this query needs is stale, as the last commit left the database."""
+        self.query(sql, *values, from_disk=True)
 
     def changes(self) -> int:
         return self._writer.changes()
@@ -150,10 +169,10 @@ class Database:
     def settle(self) -> None:
         """Copies SQLite's log to the main file, unless a backup is still reading an older view."""
         with translated_errors(self._folder):
-            self._pages.follow(_log_frames(self._copier), self._commits)
+            self._pages.follow(_log_frames(self._writer), self._commits)
         self._report(is_copying=True)
         with translated_errors(self._folder), suppress(apsw.BusyError):
-            self._copier.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
+            self._writer.wal_checkpoint(mode=apsw.SQLITE_CHECKPOINT_FULL)
             self._pages.copied()
             self._copy_is_unreported = True
         self._report_finished_copy()
@@ -163,11 +182,8 @@ class Database:
         self._require_current()
         if self._damage:
             raise Damaged(self._damage)
-        try:
+        with self._noting_staleness():
             self._pages.scrub()
-        except StalePage as error:
-            self._staleness = str(error)
-            raise
 
     def sizes(self) -> tuple[int, int]:
         """The bytes of all its files, and of the free pages among them."""
@@ -182,12 +198,14 @@ class Database:
             self._idle_readers.pop().close()
         self._opened.close()
 
-    def _connect(self, flags: int) -> apsw.Connection:
-        return _open(self._folder / MAIN_FILE, flags, self._vfs.name)
-
     def _read_page(self, size: int, offset: int) -> bytes:
-        try:
+        with self._noting_staleness():
             return self._pages.read(size, offset)
+
+    @contextmanager
+    def _noting_staleness(self) -> Iterator[None]:
+        try:
+            yield
         except StalePage as error:
             self._staleness = str(error)
             raise
@@ -207,17 +225,17 @@ class Database:
             self._copy_is_unreported = False
 
     def _recover(self, progress: Progress) -> None:
-        folder, self._commits = self._folder, self._copier.pragma("user_version")
-        self._damage = _check(folder, self._copier, self._pages, progress)
+        folder, self._commits = self._folder, self._writer.pragma("user_version")
+        self._damage = _check(folder, self._writer, self._pages, progress)
         if files.format_of(folder / PROGRESS_FILE) < files.FORMAT_VERSION:
             # Not in place, since the file of an earlier format is shorter. From here on, the
             # release that wrote it refuses this database.
             files.write_atomically(folder / PROGRESS_FILE, progress.pack())
-        self._copier.set_busy_timeout(_WAIT_FOR_READERS_MS)
-        self._copier.pragma("synchronous", "FULL")
+        self._writer.set_busy_timeout(_WAIT_FOR_READERS_MS)
+        self._writer.pragma("synchronous", "FULL")
         # SQLite's log may have been created just now.
         files.sync(folder)
-        if _log_frames(self._copier):
+        if _log_frames(self._writer):
             # A killed process may have left its last commit in the page cache only.
             files.sync(self._folder / LOG_FILE)
             # A full disk must not stop us from opening for reads.

@@ -41,7 +41,9 @@ def placed(
     for row_id, row in verdicts.items():
         start = row.key_hash[:SHARED_KEY_BYTES]
         unindexed = as_json([*arriving[start], *recent.row_ids(start)])
-        found = database.execute(_JOB, start, start.ljust(16, b"\xff"), unindexed, row_id)
+        search = _JOB, start, start.ljust(16, b"\xff"), unindexed, row_id
+        if not (found := database.execute(*search)):
+            database.check(*search)
         # A job that has expired may have lost its file.
         with suppress(Damaged):
             for job in map(with_facts, read_rows(folder, found)):

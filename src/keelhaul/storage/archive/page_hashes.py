@@ -3,18 +3,22 @@
 A page's own checksum cannot: if a disk loses a write, the earlier version is still valid, and so is
 a page of zeros. So a hash of each page is taken from SQLite's log as it is committed. Their total
 is saved outside the database, and a start reads every page to arrive at the same. From then on,
-each page is compared with its hash as it is read.
+a reader compares each page with its hash as it reads it, and a commit compares all at once.
 """
 
+import ctypes
 import os
 import struct
 from array import array
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from keelhaul.storage.archive.parents import Parents, is_interior
 from keelhaul.storage.errors import Damaged, StalePage, is_unreadable
 
 PAGE_BYTES = 4096
@@ -26,10 +30,17 @@ _HEADER_BYTES = 100
 _USER_VERSION = slice(60, 64)
 LOG_HEADER_BYTES = 32
 _LOG_SALT = slice(16, 24)
-# A page's number, and whether its frame ends a commit (https://sqlite.org/fileformat.html, 4.1).
-_FRAME_HEADER = struct.Struct(">II16x")
+# A page's number, the count of pages if its frame ends a commit, and the log's salt
+# (https://sqlite.org/fileformat.html, 4.1).
+_FRAME_HEADER = struct.Struct(">II8s8x")
 FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
 _ZEROS = bytes(PAGE_BYTES - CHECKSUM_BYTES)
+
+# `os.pread` gives up the GIL, and to get it back from a busy loop takes a hundred times as long as
+# to read a page that is in memory. This keeps it.
+_pread = ctypes.PyDLL(None).pread
+_pread.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int64
+_pread.restype = ctypes.c_ssize_t
 
 
 class PageHashes:
@@ -42,6 +53,7 @@ class PageHashes:
         self._main, self._log = main, log
         self._descriptor = os.open(main, os.O_RDONLY)
         self._hashes = array("I")
+        self._parents = Parents()
         # The pages whose newest version may be only in the log, with the hashes of the earlier
         # versions that the main file may hold meanwhile.
         self._logged: dict[int, list[int]] = {}
@@ -61,9 +73,12 @@ class PageHashes:
         """Hashes the database as it stood at `commit`. The log has `frames` valid frames."""
         self.total, self._frames_seen = 0, 0
         self._hashes, self._logged, self._unknown = array("I"), {}, set()
-        for first in self._chunks():
+        count = os.fstat(self._descriptor).st_size // PAGE_BYTES
+        for first in range(0, count, _CHUNK_PAGES):
             for number, page in self._read(first, _CHUNK_PAGES):
                 self._take(number, _hash(number, page))
+                if is_interior(page):
+                    self._parents.note({number: page}, count)
                 if not _passes_checksum(page):
                     self._unknown.update([number] if page else range(first, first + _CHUNK_PAGES))
         self.follow(frames, commit)
@@ -84,11 +99,37 @@ class PageHashes:
         if size == PAGE_BYTES:
             if not _passes_checksum(page):
                 raise Damaged(f"page {number + 1} of {self._main} is damaged")
-            # In this order, since `follow` may move a hash from the first to the second.
-            versions = self._newest(number), *self._logged.get(number, ())
-            if _hash(number, page) not in versions and number not in self._unknown:
-                raise self._stale()
+            if not self._is_current(number, page):
+                raise self.stale()
         return page[start : start + size]
+
+    def check_replaced(self) -> None:
+        """Checks what a transaction has built on, once the pages that it changed are in the log.
+
+        That is the version of each that the main file holds, and the pages that lead there. SQLite
+        has just read nearly all of them, so they are in memory.
+        """
+        replaced = []
+        with self._open_log() as (log, salt, _):
+            while len(frame := log.read(FRAME_BYTES)) == FRAME_BYTES:
+                number, _, own_salt = _FRAME_HEADER.unpack_from(frame)
+                # The rest is from before the log started again. SQLite may leave a frame without
+                # its salt until the commit.
+                if not number or own_salt not in (salt, bytes(len(salt))):
+                    break
+                replaced.append(number - 1)
+        buffer = ctypes.create_string_buffer(PAGE_BYTES)
+        for number in self._parents.with_ancestors(replaced):
+            if number >= len(self._hashes) or number in self._unknown:
+                continue
+            if _pread(self._descriptor, buffer, PAGE_BYTES, number * PAGE_BYTES) == PAGE_BYTES:
+                page = buffer.raw
+            else:
+                # This raises the error, if there was one.
+                page = os.pread(self._descriptor, PAGE_BYTES, number * PAGE_BYTES)
+            # SQLite has refused one that fails its checksum, unless it had no use for the content.
+            if not self._is_current(number, page) and _passes_checksum(page):
+                raise self.stale()
 
     def copied(self) -> None:
         """Notes that the main file has all that the log has."""
@@ -110,12 +151,17 @@ class PageHashes:
         if self._turn >= len(self._hashes):
             self._turn = 0
 
+    def stale(self) -> StalePage:
+        return StalePage(f"the disk has lost a write to {self._main}")
+
     def close(self) -> None:
         """Call this last, since closing a file drops the locks that SQLite holds on it."""
         os.close(self._descriptor)
 
-    def _chunks(self) -> range:
-        return range(0, os.fstat(self._descriptor).st_size // PAGE_BYTES, _CHUNK_PAGES)
+    def _is_current(self, number: int, page: bytes) -> bool:
+        # In this order, since `follow` may move a hash from the first to the second.
+        versions = self._newest(number), *self._logged.get(number, ())
+        return _hash(number, page) in versions or number in self._unknown
 
     def _find_damage(self, first: int, count: int) -> int | None:
         """A page with evident damage, if there is one. Raises `StalePage` for the other kind."""
@@ -125,11 +171,8 @@ class PageHashes:
             if not page or (is_known and not _passes_checksum(page)):
                 damaged = number
             elif is_known and _hash(number, page) != self._hashes[number]:
-                raise self._stale()
+                raise self.stale()
         return damaged
-
-    def _stale(self) -> StalePage:
-        return StalePage(f"the disk has lost a write to {self._main}")
 
     def _read(self, first: int, count: int) -> Iterator[tuple[int, bytes]]:
         """Yields no bytes for a page that cannot be read."""
@@ -148,25 +191,36 @@ class PageHashes:
         hashes: list[tuple[int, int]] = []
         if frames <= 0:
             return hashes
-        with self._log.open("rb", buffering=_CHUNK_PAGES * PAGE_BYTES) as log:
-            salt = log.read(LOG_HEADER_BYTES)[_LOG_SALT]
-            # The salt changes when the log starts again.
-            seen = self._frames_seen if salt == self._salt else 0
-            log.seek(LOG_HEADER_BYTES + seen * FRAME_BYTES)
+        with self._open_log() as (log, salt, seen):
             pending: list[tuple[int, int]] = []
+            interior: dict[int, bytes] = {}
             found = 0
             for count in range(seen + 1, frames + 1):
-                number, ends_commit = _FRAME_HEADER.unpack(log.read(_FRAME_HEADER.size))
+                number, size, _ = _FRAME_HEADER.unpack(log.read(_FRAME_HEADER.size))
                 page = log.read(PAGE_BYTES)
                 # Every commit puts its number in the first page.
                 if number == 1 and (found := int.from_bytes(page[_USER_VERSION])) > commit:
                     break
                 pending.append((number - 1, _hash(number - 1, page)))
-                if ends_commit:
+                if is_interior(page):
+                    interior[number - 1] = page
+                if size:
+                    self._parents.note(interior, size)
+                    interior.clear()
                     hashes += pending
                     pending, seen, self.last_commit = [], count, found
         self._salt, self._frames_seen = salt, seen
         return hashes
+
+    @contextmanager
+    def _open_log(self) -> Iterator[tuple[BinaryIO, bytes, int]]:
+        """At its first frame that is new. Also gives its salt, and how many frames come before."""
+        with self._log.open("rb", buffering=_CHUNK_PAGES * PAGE_BYTES) as log:
+            salt = log.read(LOG_HEADER_BYTES)[_LOG_SALT]
+            # The salt changes when the log starts again.
+            seen = self._frames_seen if salt == self._salt else 0
+            log.seek(LOG_HEADER_BYTES + seen * FRAME_BYTES)
+            yield log, salt, seen
 
     def _newest(self, number: int) -> int:
         return self._hashes[number] if number < len(self._hashes) else 0
