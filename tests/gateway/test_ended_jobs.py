@@ -1,6 +1,7 @@
 """Which archive answers while a node's own is short of jobs."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -10,8 +11,12 @@ from support.archive_rows import job_row
 
 from keelhaul.gateway import ended_jobs
 from keelhaul.gateway.ended_jobs import EndedJobs
+from keelhaul.gateway.local_jobs import LocalJobs
+from keelhaul.gateway.naming import deletion_name
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.row import Row
+from keelhaul.peers.calls import Interrupted
 from keelhaul.peers.requests import ReadArchive
 
 ROW = job_row(0, 7)
@@ -52,3 +57,28 @@ async def test_only_a_row_that_is_newer_than_the_gap_needs_no_peer(monkeypatch):
     assert await backfilling_node({}, None, own=newer).find(0, newer.key_hash) == newer
     with pytest.raises(Problem, match="still copying"):
         await backfilling_node({}, None, own=older).find(0, older.key_hash)
+
+
+def search_for_a_drawn_key(node):
+    ledger = SimpleNamespace(live={}, newest_row={}, rows_after=12)
+    jobs = LocalJobs(SimpleNamespace(shards=[SimpleNamespace(ledger=ledger)]), node)
+    return jobs.job_or_deletion(0, ROW.key_hash, is_drawn=True)
+
+
+GAP = deletion_name(Row(9, ROW.key_hash, math.inf))
+
+
+async def test_a_keyless_job_does_not_wait_for_a_peer_that_has_only_part_of_the_gap():
+    search = search_for_a_drawn_key(backfilling_node({"short": 8}, None))
+    assert await asyncio.wait_for(search, 1) == GAP
+
+
+async def test_a_keyless_job_is_not_refused_if_the_last_whole_peer_goes_meanwhile(monkeypatch):
+    monkeypatch.setattr(ended_jobs, "_LAST_TRY_S", 0.01)
+
+    async def call(*_):
+        node._replica.detector.in_reach().clear()
+        raise Interrupted
+
+    node = backfilling_node({"whole": 9}, call)
+    assert await search_for_a_drawn_key(node) == GAP

@@ -41,9 +41,13 @@ class EndedJobs:
         return self._archiver.may_hold(key_hash) or self._replica.shards[number].lacks_rows
 
     def stranded_through(self, number: int) -> int:
-        """The end of the rows that this node lacks, if no peer in reach has them. Otherwise 0."""
+        """The end of the rows that this node lacks, if no peer in reach has them all. Else 0."""
         missing_through = self._replica.shards[number].missing_through
-        return missing_through if missing_through and self._replica.is_stranded else 0
+        if missing_through and not self._replica.is_stranded:
+            peers = self._replica.detector.in_reach().values()
+            if any(_reaches(peer.archived, {number: missing_through}) for peer in peers):
+                return 0
+        return missing_through
 
     async def find(self, number: int, key_hash: bytes, after: int = 0) -> Row | None:
         """The newest row. If that is not past the index `after`, any older one or None will do."""
