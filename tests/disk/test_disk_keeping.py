@@ -5,17 +5,20 @@ import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from support.archive_rows import deletion_row, job_row
 from support.disk_faults import flip_bit
 from support.scripted_api import until
 
-from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.membership import Membership, Stage
 from keelhaul.consensus.messages import Page
 from keelhaul.disk import archiver, space
 from keelhaul.disk.thread import DiskThread
 from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
 from keelhaul.jobs.coverage import RowRange
+from keelhaul.jobs.row import LOST
 from keelhaul.storage.archive import Archive, row_files, writer
 
 GB = 1 << 30
@@ -171,6 +174,54 @@ async def test_copied_jobs_wait_for_room_but_a_gap_can_be_closed_without_any(tmp
     await disk_monitor.close()
 
 
+async def test_a_node_that_is_far_behind_frees_its_expired_jobs_for_those_that_it_copies(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(archiver, "_ROUND_S", 0.001)
+    monkeypatch.setattr(writer, "FILE_BYTES", 1)
+    rows = [job_row(0, index, size=1000) for index in range(1, 21)]
+
+    def node(name, held, expired_through_s):
+        archive = Archive(tmp_path / name)
+        for row in held:
+            archive.store([RowRange(0, [row], row.index, after=row.index - 1)])
+        ledger = SimpleNamespace(expired_through_s=expired_through_s)
+        shard = SimpleNamespace(number=0, has_skipped=False, ledger=ledger)
+        replica = Mock(electing=False, shards=[shard], unarchived=list)
+        return archive, archiver.Archiver(archive, replica, pump=list, ask_peers=None)
+
+    _, source = node("source", rows, rows[8].ended_s)
+    archive, behind = node("behind", rows[:10], -1.0)
+    behind.room_bytes = lambda: 15_000 - sum(f.stat().st_size for f in tmp_path.glob("b*/rows/*"))
+    running = asyncio.create_task(behind.run())
+    behind.store_page(await source.read_page(0, 10, 1 << 20))
+    await until(lambda: archive.archived()[0].through == 20)
+    assert archive.page(0, 0, 1 << 20)[0] == rows[9:]
+    running.cancel()
+    await behind.close()
+    await source.close()
+
+
+async def test_a_change_waits_for_a_leaving_node_that_may_have_a_lost_job(tmp_path, caplog):
+    archive, stand_in = Archive(tmp_path), replace(job_row(0, 1), records=LOST)
+    archive.store([RowRange(0, [stand_in], 1)])
+    stable, reached = Membership.founding(("a", "b", "c")), {1: Mock()}
+    replica = Mock(electing=False, me=0, membership=stable, shards=[Mock()])
+    replica.detector.in_reach = lambda: reached
+
+    async def ask_peers(_):
+        return [msgspec.msgpack.encode([])] * len(reached)
+
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=ask_peers)
+    assert await keeper.read_page(0, 0, 1 << 20)
+    replica.membership = replace(stable, stage=Stage.LEARNING, after=frozenset({0, 1}))
+    assert await keeper.read_page(0, 0, 1 << 20) is None
+    assert "wait for c" in caplog.text and stand_in.job_id in caplog.records[-1].cause
+    reached[2] = Mock()
+    assert await keeper.read_page(0, 0, 1 << 20)
+    await keeper.close()
+
+
 def test_outputs_are_limited_by_the_room_of_a_majority_and_not_of_one_disk():
     detector = SimpleNamespace(membership=Membership.founding(("a", "b", "c")), waking_s=0.0)
     detector.me, detector.up_peers = 0, lambda: {1: Mock(), 2: Mock()}
@@ -213,7 +264,7 @@ async def test_a_damaged_job_fails_no_look_up_that_was_made_with_it(tmp_path):
 async def test_the_rows_of_a_bad_range_are_waited_for_together(tmp_path, monkeypatch):
     archive = Archive(tmp_path)
     archive.store([RowRange(0, [job_row(0, index) for index in range(1, 31)], 30)])
-    replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)))
+    replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)), shards=[Mock()])
     replica.detector.in_reach = dict
     keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
     unreadable = Mock(side_effect=OSError(errno.EIO, "bad sector"))

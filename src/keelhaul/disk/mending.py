@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import msgspec
 
+from keelhaul.consensus.membership import Stage
 from keelhaul.consensus.replica import Replica
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.row import Row
@@ -66,7 +67,8 @@ class Mender:
                     continue
                 if not self._note_failure(wanted, damage):
                     waiting.append(damage)
-                if to_keep and (len(waiting) >= _MOST_WAITING or not self._are_all_empty(replies)):
+                is_lost = self._are_all_empty(replies, self._replica.membership.voters)
+                if to_keep and (len(waiting) >= _MOST_WAITING or not is_lost):
                     raise
                 lost = await thread.run(partial(self._archive.stand_in, damage.shard, damage.index))
                 if lost is None:
@@ -88,6 +90,21 @@ class Mender:
         wanted = CopyRow(shard, index)
         return await self._take(wanted, await self._ask_peers(wanted))
 
+    async def recover_to_keep(self, shard: int, lost: Row) -> bool:
+        """The same, for a peer to keep. Raises while a node that is leaving may have a copy."""
+        wanted = CopyRow(shard, lost.index)
+        if await self._take(wanted, replies := await self._ask_peers(wanted)):
+            return True
+        membership = self._replica.membership
+        leaving = membership.before - membership.after
+        is_last_chance = membership.stage is Stage.LEARNING and leaving
+        if not is_last_chance or self._are_all_empty(replies, leaving):
+            return False
+        name = lost.job_id or "the feedback on a job"
+        damage = DamagedRow(f"{name} was unreadable when this node copied it", shard, lost.index)
+        self._note_failure(wanted, damage)
+        raise damage
+
     async def _take(self, wanted: CopyRow, replies: list[msgspec.Raw]) -> bool:
         for reply in replies:
             for row in msgspec.msgpack.decode(reply, type=list[Row]):
@@ -95,12 +112,12 @@ class Mender:
                     return True
         return False
 
-    def _are_all_empty(self, replies: list[msgspec.Raw]) -> bool:
-        """Whether every other voter has answered, and no node has a copy."""
+    def _are_all_empty(self, replies: list[msgspec.Raw], nodes: frozenset[int]) -> bool:
+        """Whether those of these nodes that are peers have answered, and no node has a copy."""
         replica = self._replica
         asked = replica.detector.in_reach().keys()
         return (
-            replica.membership.voters - {replica.me} <= asked
+            nodes - {replica.me} <= asked
             and len(replies) == len(asked)
             and not any(msgspec.msgpack.decode(reply) for reply in replies)
         )
