@@ -19,6 +19,7 @@ from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.membership.identity import CannotStart
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.files import copies_set_aside, set_aside
@@ -89,6 +90,34 @@ def test_a_vouch_begins_no_copy_that_cannot_fit_of_an_archive_that_may_be_put_ba
     with closing(Archive(folder)) as archive:
         keep_what_is_left(folder, archive, RowRange(0, [], 25))
         assert archive.archived() == {0: Coverage(25, ((0, 25),))}
+
+
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_abandoning_jobs_begins_no_copy_that_cannot_fit(tmp_path, monkeypatch, is_sound):
+    rows = [job_row(0, index, size=100_000) for index in range(1, 21)]
+    copy = set_aside_with(folder := tmp_path / "worker-0" / "archive", RowRange(0, rows, 20))
+    if not is_sound:
+        flip_bit(copy / "progress", 14)
+    usage = SimpleNamespace(free=1.9e6, total=5e6)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
+    with closing(Archive(folder)) as archive:
+        with pytest.raises(CannotStart if is_sound else OSError, match="room"):
+            keep_what_is_left(folder, archive, RowRange(0, [], 25), abandons=True)
+        assert not archive.archived()
+        usage.free = 2.2e6
+        keep_what_is_left(folder, archive, RowRange(0, [], 25), abandons=True)
+        assert all_rows(archive, 0) == rows
+
+
+def test_a_vouch_brings_back_no_expired_job(tmp_path):
+    with closing(Archive(folder := tmp_path / "archive")) as archive:
+        # While there is a gap, expired rows stay in the catalog, as they may in a freed page.
+        archive.store([RowRange(0, ROWS, 20), RowRange(1, [], 9, after=8)])
+        archive.expire(0, ROWS[9].ended_s)
+    set_aside(folder)
+    with closing(Archive(folder)) as archive:
+        keep_what_is_left(folder, archive, RowRange(0, [], 20))
+        assert all_rows(archive, 0) == ROWS[10:]
 
 
 def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):

@@ -1,11 +1,14 @@
 """Closes a lone node's gap, which no peer could fill, with what its damaged archives still hold."""
 
+import errno
+import fcntl
 import heapq
 import logging
+import os
 import shutil
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, suppress
-from itertools import groupby
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import accumulate, groupby
 from operator import attrgetter
 from pathlib import Path
 
@@ -14,6 +17,8 @@ from keelhaul.disk.salvage import is_sound, left_to_copy
 from keelhaul.disk.space import reserve_bytes
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
+from keelhaul.membership.identity import CannotStart
+from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.catalog import LAST_INDEX
 from keelhaul.storage.archive.loose_pages import loose_rows
@@ -23,6 +28,8 @@ from keelhaul.storage.files import can_be_read, copies_set_aside
 
 _log = logging.getLogger(__name__)
 _BATCH_ROWS, _BATCH_BYTES = 2048, 4 << 20
+# The least that a row takes beyond its text.
+_ROW_BYTES = 200
 _index = attrgetter("index")
 
 
@@ -40,8 +47,10 @@ def keep_what_is_left(
     with ExitStack() as opened:
         copies = {source: _open(source, opened) for source in _sources(folder)}
         if is_final:
-            found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, forks)]
-            for run in _covering(gap, _merged(found)):
+            if too_large:
+                opened.enter_context(_alone_on_the_disk(folder))
+                _require_room(folder, _merged(copies, gap, forks), too_large)
+            for run in _covering(gap, _merged(copies, gap, forks)):
                 archive.store([run])
             _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
             return
@@ -83,6 +92,27 @@ def _share_of_room(folder: Path) -> float:
     return max(0, usage.free - reserve_bytes(usage.total)) / max(1, partitions)
 
 
+@contextmanager
+def _alone_on_the_disk(folder: Path) -> Iterator[None]:
+    """Partitions take turns, so that no two count on the same room."""
+    with files.opened(folder.parent.parent, os.O_RDONLY) as descriptor:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+
+
+def _require_room(folder: Path, rows: Iterable[Row], sources: list[Path]) -> None:
+    """A part of a copy would fill the disk, and then nothing could be put back."""
+    free = shutil.disk_usage(folder).free
+    if all(size <= free for size in accumulate(len(row.records) + _ROW_BYTES for row in rows)):
+        return
+    if any(map(is_sound, sources)):
+        raise CannotStart(
+            f"{folder}: the archive that was set aside reads again, and there is no room to copy "
+            "it. Start without --abandon-missing-jobs, and it is put back whole"
+        )
+    raise OSError(errno.ENOSPC, "No room to copy the jobs that can be read", str(folder))
+
+
 def _sources(folder: Path) -> list[Path]:
     # A start that failed may have set an empty one aside.
     return [source for source in copies_set_aside(folder) if any(source.glob("rows/*"))]
@@ -114,14 +144,16 @@ def _rows_of(
     source: Path, remains: Remains | None, gap: RowRange, forks: Forks
 ) -> Iterator[Iterator[Row]]:
     """Each way of finding a copy's rows. Only the catalog knows of those that are damaged."""
-    place = gap.shard, gap.after, _end(_held(remains, gap.shard), gap, forks)
+    after = max(gap.after, remains.expired(gap.shard) if remains else 0)
+    place = gap.shard, after, _end(_held(remains, gap.shard), gap, forks)
     if remains is not None:
         yield (row for run in remains.all_that_is_left(*place) for row in run.rows)
     yield loose_rows(source, *place)
 
 
-def _merged(found: Iterable[Iterator[Row]]) -> Iterator[Row]:
+def _merged(copies: dict[Path, Remains | None], gap: RowRange, forks: Forks) -> Iterator[Row]:
     """No copy is believed about what is absent, since the part that says so may be the damage."""
+    found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, forks)]
     for _, versions in groupby(heapq.merge(*found, key=_index), _index):
         yield min(versions, key=attrgetter("is_lost"))
 

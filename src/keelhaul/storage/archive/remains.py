@@ -31,6 +31,12 @@ class Remains:
         state = catalog.decode_state(self._query(catalog.READ_STATE)[0][0])
         return state.coverage(self._query(catalog.READ_SHARDS))
 
+    def expired(self, shard: int) -> int:
+        """The index through which rows have expired. Damage can only make it too low."""
+        with suppress(Damaged):
+            return int(self._query(catalog.READ_EXPIRED, shard)[0][0])
+        return 0
+
     def last_jobs(self) -> dict[int, Row]:
         """By shard, as far as the catalog describes them."""
         jobs = {}
@@ -94,10 +100,7 @@ class Remains:
             return RowRange(shard, [lost] if lost else [], damage.index, after)
 
     def _page(self, shard: int, after: int, through: int, most: int) -> RowRange:
-        expired = 0
-        with suppress(Damaged):
-            ((expired,),) = self._query(catalog.READ_EXPIRED, shard)
-        first, last = row_id(shard, max(after, expired)), row_id(shard, through)
+        first, last = row_id(shard, max(after, self.expired(shard))), row_id(shard, through)
         addresses = decode_addresses(self._query(catalog.PAGE, first, last, most)[0][0])
         rows = self._rows.read_up_to(_PAGE_BYTES, addresses, NO_STAND_INS)
         is_last = len(rows) == len(addresses) < most
