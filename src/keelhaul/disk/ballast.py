@@ -25,6 +25,8 @@ class Ballast:
         self._folder = folder
         self._share = _SHARE / partitions
         self._whole_bytes = _MOST_BYTES
+        # What writes that may not have all of it have had, since it was whole.
+        self._lent = 0
         self._file: IO[bytes] | None = None
         self._is_closed = False
         self._lock = threading.Lock()
@@ -45,7 +47,7 @@ class Ballast:
             if usage.free > _ROOM_TO_GROW * self._whole_bytes and not self._is_closed:
                 self._file = self._file or tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
                 os.posix_fallocate(self._file.fileno(), 0, self._whole_bytes)
-                self.size = self._whole_bytes
+                self.size, self._lent = self._whole_bytes, 0
 
     def spend_on(self, write: Callable[[], None], *, all_of_it: bool) -> None:
         """Repeats the write for as long as it lacks room and some can be given up."""
@@ -64,8 +66,11 @@ class Ballast:
 
     def _shrink(self, *, all_of_it: bool) -> bool:
         with self._lock:
-            piece = min(_PIECE_BYTES, self.size if all_of_it else self.spare_bytes)
+            # The log's writes come first, and must not use up the archive's half by that alone.
+            share = min(self._whole_bytes // 2 - self._lent, self.size - self._whole_bytes // 8)
+            piece = max(0, min(_PIECE_BYTES, self.size if all_of_it else share))
             if piece and self._file is not None:
                 self.size -= piece
+                self._lent += 0 if all_of_it else piece
                 os.ftruncate(self._file.fileno(), self.size)
             return bool(piece)
