@@ -6,15 +6,17 @@
 
 **Cause.** Every partition needs a slot of every model, and takes one whether or not there is one.
 
-**Fix.** With such a model, every partition's leader chooses the same machine, and a process holds back its
-requests to that model until one of its slots is free. This is only partly fixed: each worker of that machine
-counts by itself, and so do two machines while the work moves between them.
+**Fix.** With such a model, every partition's leader chooses the same process, which holds back its requests to that
+model until one of its slots is free. At first each worker of the machine counted by itself. Now a machine's first worker runs an executor for
+every partition if the file that it starts with has such a model. After a reload that first brings one, the workers count apart until a restart,
+and so do two machines while the work moves between them.
 
 **Test.** `test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled` in
-`tests/operations/test_jobs_beside_trouble.py`. Its case with four workers is expected to fail.
+`tests/operations/test_jobs_beside_trouble.py`. Its case with four workers failed before the second fix.
 
-**Cost.** One machine then runs all the jobs. A router takes a request that is held back for a slow one, and
+**Cost.** One process then runs all the jobs. A router takes a request that is held back for a slow one, and
 `/v1/pool` counts it as running.
 
 **Options.** The whole fix is for partitions to lend each other slots, which needs messages between their leaders.
 `repartition` reads no config file, and a reload can shrink a model later, so refusing there would not do.
+Giving the first worker those executors always would cost every large cluster their upkeep.

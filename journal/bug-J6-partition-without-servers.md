@@ -6,13 +6,16 @@
 
 **Cause.** Each partition had slots on a part of the servers only.
 
-**Fix.** Each has slots on every server. This is only partly fixed: where a server has fewer slots than there are
-partitions, each partition still depends on some of them.
+**Fix.** Each has slots on every server, if a server has as many as there are partitions. If it has fewer, and the whole pool has at most 256 slots,
+[one process runs every job](bug-J6-more-partitions-than-slots.md). A partition whose own servers are all down then gets a slot on each of the
+others, and that process keeps their requests within each server's slots. This is only partly fixed: in a larger pool of such servers, a partition still depends on its own.
 
-**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`. The test
-after it shows what remains, and is expected to fail.
+**Test.** `test_a_partition_can_use_whichever_servers_are_up` in `tests/leader/test_slot_assignment.py`, and the test after it, whose large pool
+is expected to fail. `test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_pool` in `tests/operations/test_jobs_beside_trouble.py`
+failed before the second fix.
 
-**Cost.** Every partition watches and probes every server. That was not measured on a large pool.
+**Cost.** Every partition watches and probes every server. That was not measured on a large pool. In such a small pool, further runners stand by.
+While slots are borrowed, each router takes them for its own, so it admits too much and `/v1/pool` counts them twice.
 
-**Options.** A partition could use a slot that is not its own, but then a server gets more than its slots. Lending
-needs messages between the partitions' leaders, which do not exist.
+**Options.** A partition could use a slot that is not its own, but then a server gets more than its slots. One process cannot run a large pool's jobs. Lending
+there needs the leaders to agree on who is starved and when a lent slot is free, and no message passes between them.

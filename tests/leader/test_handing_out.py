@@ -125,6 +125,24 @@ def test_a_draining_executor_finishes_its_steps_and_no_slot_is_used_twice(partit
     assert len(partition.sent) == 40
 
 
+def test_slots_that_a_draining_executor_fills_stay_taken_through_a_change_of_leader(partition):
+    leaving = partition.add_executor()
+    for _ in range(20):
+        partition.submit(deadline_s=9999)
+    staying = partition.add_executor()
+    leaving.drain(partition.now)
+    partition.run(0.5)
+    partition.resign()
+    partition.stall_notices(leaving)
+    partition.elect()
+    partition.run(0.3)
+    assert (len(leaving.attempts), len(staying.attempts)) == (16, 0)
+    partition.deliver_notices(leaving)
+    partition.answer(leaving)
+    partition.run(0.3)
+    assert len(staying.attempts) == 4
+
+
 def test_the_only_executor_keeps_its_jobs_while_it_drains(partition):
     executor = partition.add_executor()
     job = partition.submit(steps=3)

@@ -7,6 +7,8 @@ from hypothesis import strategies as st
 from support.scripted_partition import pool
 
 from keelhaul.config.schema import Model
+from keelhaul.leader.executors import Executors
+from keelhaul.leader.protocol import Attach, Profile, Status
 from keelhaul.leader.sizing import (
     Demand,
     default_partitions,
@@ -133,12 +135,26 @@ def test_a_partition_can_use_whichever_servers_are_up(partitions):
         assert partition_slots(models, partition, partitions)[0].keys() == set(model.servers)
 
 
-@pytest.mark.xfail(strict=True, reason="Partitions cannot lend each other slots.")
-def test_a_partition_can_use_the_others_servers_when_each_has_one_slot():
-    (model,) = models = pool((6, 1))
-    own = partition_slots(models, 0, 2)[0]
-    (share,) = assign([own], [{}], down=set(own))
-    assert share.keys() & (set(model.servers) - own.keys())
+@pytest.mark.parametrize(
+    "servers",
+    [
+        6,
+        pytest.param(
+            300, marks=pytest.mark.xfail(strict=True, reason="Only a small pool's slots are lent.")
+        ),
+    ],
+)
+def test_a_partition_uses_the_others_servers_while_its_own_are_down(servers):
+    (model,) = models = pool((servers, 1))
+    own, executors = partition_slots(models, 0, 2)[0], Executors(0, 2, lambda executor: None)
+    executors.configure(models)
+    executors.connected(-1)
+    executors.lead(0.0, 1)
+    holder = executors.attach(0.0, -1, Attach(1, Profile("n1", 0), Status(), {}, [], False))
+    for down, usable in ([], own), ([*own][1:], own), ([*own], model.servers), ([], own):
+        executors.hear(holder, Status(down=down))
+        executors.review(2.0)
+        assert holder.slots == dict.fromkeys(usable, 1)
 
 
 def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():

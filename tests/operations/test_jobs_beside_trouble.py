@@ -8,7 +8,7 @@ import time
 import aiohttp
 import pytest
 from msgspec.structs import replace
-from support.machines import job, machines_in, unique_answer
+from support.machines import Machines, job, machines_in, unique_answer
 from support.scripted_server import DONE, END, HANG, HEAD, delta, finish, framed
 from support.waiting import repeating, within
 
@@ -97,16 +97,7 @@ def test_a_runner_that_outlives_a_restore_commits_nothing_from_before_it(tmp_pat
         assert {m.call("n1", f"{path}?wait=14")[1]["output"] for path in paths} == {"About dogs."}
 
 
-@pytest.mark.parametrize(
-    ("nodes", "workers"),
-    [
-        (1, 1),
-        (3, 1),
-        pytest.param(
-            1, 4, marks=pytest.mark.xfail(reason="Processes cannot lend each other slots.")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("nodes", "workers"), [(1, 1), (3, 1), (1, 4)])
 def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled(
     tmp_path, nodes, workers
 ):
@@ -126,6 +117,30 @@ def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled(
         m.completed("n1", 32, deadline_s=600)
     assert len(spans) == 32
     assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 2
+
+
+def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_pool(tmp_path):
+    spans = []
+
+    def answer(body):
+        began_at = time.monotonic()
+        yield from (HEAD, framed(delta("Well")), 0.1)
+        spans.append((began_at, time.monotonic()))
+        yield framed(finish() + DONE) + END
+
+    cluster = Cluster(workers=2, partitions=2)
+    with Machines(tmp_path, answer=answer, models={"only": {"slots": 1}}, cluster=cluster) as m:
+        # No server listens at these addresses.
+        dead = [f"http://{m.host('away')}:{port}/v1" for port in range(7601, 7606)]
+        (model,) = m.models
+        m.start(
+            "n1", file=m.file(["n1"], models=(replace(model, servers=(*model.servers, *dead)),))
+        )
+        m.wait_ready("n1")
+        m.completed("n1", 8, "first", timeout_s=20)
+        spans.clear()
+        m.completed("n1", 24, timeout_s=20)
+    assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 1
 
 
 @pytest.mark.heavy

@@ -1,14 +1,13 @@
 """Keeps a process's executors together within the slots of a model that has too few to divide.
 
-Every partition needs a slot of every model, so such a model's slots have several holders. Their
-leaders then choose the same machine, where the requests take turns.
+Every partition needs a working slot of every model, so such a model's slots may have several
+holders. Their leaders then choose the same process, where the requests take turns.
 """
 
 from collections import defaultdict
 from collections.abc import Callable
 
 from keelhaul.config.schema import Model
-from keelhaul.leader.slots import is_scarce
 from keelhaul.routing.interface import Attempt
 
 _Call = Callable[[], object]
@@ -26,7 +25,7 @@ class SharedSlots:
 
         `preempt` is called if it is a background job's, and a normal one needs its slot.
         """
-        if self._partitions == 1 or not is_scarce(model, self._partitions):
+        if model.slots >= self._partitions:
             return True
         if len(running := self._running[attempt.server]) < model.slots:
             running[attempt] = preempt

@@ -30,6 +30,7 @@ from keelhaul.gateway.leader_calls import RELAY_S, in_time
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
+from keelhaul.leader.slots import shares_slots
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
 from keelhaul.membership.rivals import Rivals
@@ -80,6 +81,9 @@ class Worker:
         self.pacer = Pacer(lambda: load.late_s)
         self.model_ids = ModelIds()
         shared_slots = SharedSlots(layout.partitions)
+        if profile.worker == 0 and shares_slots(config().models, layout.partitions):
+            # Requests can take turns at a slot only within one process.
+            own = range(layout.partitions)
         self.executors = {
             number: ExecutorHost(
                 profile, config(), counters, self._load, self.stir, self.model_ids, shared_slots
