@@ -1,22 +1,41 @@
-# B53: a busy node archives jobs with many distinct tags too slowly (open)
+# B53: a busy node archived jobs with many distinct tags ever more slowly
 
 **Found by** an independent tester of the last fixes (a model).
 
 **How it showed.** With four new tags on every job and a busy node, two commits took 29 s at 85,000 jobs and over 40 s
-from 120,000, where they had taken 5 to 10 s. Memory grows and deleted text waits meanwhile. This came with the second
+from 120,000, where they had taken 5 to 10 s. Memory grew and deleted text waited meanwhile. This came with the second
 fix of L14.
 
-**Cause.** Each tag falls in a page of its own, and each page that passes through the checking VFS takes the GIL several
-times.
+**Cause.** Each tag falls in a page of its own. The writer went through a VFS in Python, so each such page took the GIL
+several times, and each time waited for the event loop to let go.
 
-**Fix.** Only in part. Python's switch interval is shortened to 0.01 ms during a commit. In the test, one run each, a
-commit took over 12 s at 0.2 ms, 4.2 s at 0.02 ms and 3.7 s at 0.005 ms. On a real node with crowded cores, two commits then took 17 s up to
-180,000 jobs and over 40 s from 220,000, and no job was refused in 295,000. The fix of L14 stays, since it prevents wrong answers.
+**Fix.** Only readers use that VFS now. The writer runs in SQLite alone, as in 0.4.0, and its pages are checked all at
+once just before the commit, with the GIL kept throughout:
 
-**What failed.** Sorting the tags and gathering adjacent writes to SQLite's log took a commit of 100 such jobs beside a
-busy loop from 1.54 s to 1.07 s, in one run of each. Alone, both took 0.12 s. That was too little to justify the risk.
-Buffering tags as keys are buffered, or a VFS in C, should remove the cause.
+- SQLite flushes the changed pages to its log, which gives their numbers. The version of each in the main file is
+  compared with its hash.
+- So are the interior pages that lead to them, or did before (`storage/archive/parents.py`). A stale one can send an
+  insert into a page that another table has had since.
+- Three statements act on what an unchanged page lacks: a deletion's search for its job, the freeing of a file, and an
+  early verdict's search for its job. A checked reader repeats those searches.
 
-**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which is expected to fail.
+**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which was an expected failure. Three cases in
+`tests/storage/test_lost_writes.py` are new, and each was seen to fail with its check taken out: a single deletion, an
+expiry, and an insert into another table.
 
-**Cost.** Threads switch more often during a commit.
+MEASURED
+
+**Cost.** The parents take 8 bytes a page. A page that has left the page cache, such as a free one that is used again, is
+read with the GIL held. Former parents are forgotten at a start. So a commit can be misled, until a read or the scrub
+meets that page, if a write was lost before a start which still found the right version in the page cache.
+
+**What failed.**
+
+- A switch interval of 0.01 ms during commits was about three times faster, and still fell behind from 220,000 jobs.
+- Sorting the tags and gathering adjacent writes took a commit of 100 such jobs from 1.54 s to 1.07 s, in one run of each.
+
+**Options.** These were only reasoned.
+
+- Buffering tags as keys are buffered changes the format, and in a large catalog each entry has its own page all the same.
+- A VFS in C needs a compiler, and a writer in another process is a large new mechanism.
+- Pausing the event loop for a commit keeps the cause, and makes requests pay for it.

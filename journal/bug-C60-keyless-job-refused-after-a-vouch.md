@@ -1,18 +1,20 @@
-# C60: a keyless job is refused just after a vouch (open)
+# C60: a keyless job was refused just after a vouch
 
 **Found by** the project's own test, in a full run.
 
 **How it showed.** Two nodes were vouched for without their ended jobs. Both were ready, but in about 1 run of
 25 the first job got 503 `unavailable`.
 
-**Cause.** Not found. In both logs that were read, the leader still thought that a peer had those jobs, and
-the other node knew that none had.
+**Cause.** A leader skips its gap for a keyless job only if no peer could fill any of it. But a search needs a peer that
+has all of it. So while a peer had a part, or seemed about to archive some, the leader waited for a search that nobody
+could make. Filling that part also moves the gap's end, which the job's second and last try had named.
 
-**Fix.** None yet. Looking again, if the leader learns during its search that no peer has them, still failed
-in 1 of 36 runs, and was undone. The gap's end may also change between the two tries in `runtime/service.py`.
+**Fix.** The gap is skipped whenever no peer in reach has all of it, also if the last such peer goes during the search.
+The job has up to five tries. None follows a try that is in doubt.
 
-**Test.** `test_a_keyless_job_is_accepted_as_soon_as_the_vouched_nodes_are_ready` in
-`tests/consensus/test_restored_clusters.py`, which is expected to fail now and then. The other tests of
-missing jobs first wait up to the promised 10 s for one job to be accepted.
+**Test.** The two tests of a keyless job in `tests/gateway/test_ended_jobs.py`, which failed without the fix, and
+`test_a_keyless_job_is_accepted_as_soon_as_the_vouched_nodes_are_ready` in `tests/consensus/test_restored_clusters.py`.
 
-**Cost.** None.
+**What failed.** Only looking again after a failed search still failed in 1 of 36 runs.
+
+**Cost.** While no peer has the whole gap, a keyless job with a try in doubt gets 504 at once, without waiting for one.

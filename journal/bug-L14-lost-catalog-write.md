@@ -12,8 +12,8 @@ second jobs for their keys, and handed the hole to peers.
 
 - A start, a backup and a restore read every page and compare.
 - A running node rereads two chunks of 1 MiB a second from the disk: one that was written lately, and the next in turn.
-- Every page that a read or a commit takes from the file is compared with its hash first, in a VFS
-  (`storage/archive/checked_vfs.py`). This came second: see below.
+- Every page that a read takes from the file is compared with its hash first, in a VFS
+  (`storage/archive/checked_vfs.py`). This came second: see below. Commits went through it too, until B53.
 - After a mismatch no read is answered. A folder of an earlier format gets `PRAGMA integrity_check` once.
 
 **Test.** `tests/storage/test_lost_writes.py`, which puts back each changed page in turn, and the two tests of a lost

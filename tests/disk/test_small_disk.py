@@ -174,6 +174,28 @@ def test_a_node_recovers_from_a_crash_beside_one_whose_smaller_disk_has_filled(t
         machines.wait_ready("n1")
 
 
+@pytest.mark.heavy
+def test_a_lower_retention_gives_a_full_follower_its_room_back_under_load(tmp_path):
+    with small_disk(tmp_path, 60) as (machines, start, _):
+        machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
+        start()
+        machines.wait_ready("n1", "n2", "n3")
+
+        def under_load(condition):
+            machines.post("n2", os.urandom(200_000).hex())
+            return within(0.2, condition)
+
+        def is_behind():
+            return "too far behind" in str(machines.call("n1", "/readyz"))
+
+        for _ in range(220):
+            machines.post("n2", os.urandom(200_000).hex())
+        assert within(150, lambda: under_load(is_behind))
+        machines.file(["n1", "n2", "n3"], cluster=Cluster(workers=1, retention_s=5))
+        machines.reload("n1", "n2", "n3")
+        assert within(130, lambda: under_load(lambda: machines.is_ready("n1")))
+
+
 def test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits(tmp_path):
     with small_disk(tmp_path, 30) as (machines, start, disk), ThreadPoolExecutor() as threads:
         machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
