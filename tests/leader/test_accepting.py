@@ -195,3 +195,19 @@ async def test_a_new_leader_lets_a_chats_repeat_speak_before_it_cancels(alone, m
         )
     await cancelling
     assert alone.jobs.live(0, key_hash) is not None
+
+
+@pytest.mark.parametrize("code", ["not_ended", "key_ended"])
+async def test_a_crowds_refusals_wait_for_their_read_index_together(alone, monkeypatch, code):
+    job = await alone.accept("Why?")
+    late_try = Accept(0, alone.record("Why not?", 1, "tenant"), True, follows=7)
+    waiting, confirmed = [], asyncio.Event()
+    monkeypatch.setattr(
+        alone.read_barrier, "catch_up", lambda *_: waiting.append(None) or confirmed.wait()
+    )
+    request = Erase(*job) if code == "not_ended" else late_try
+    crowd = asyncio.gather(*map(alone.requests.serve, [request] * 20), return_exceptions=True)
+    await asyncio.sleep(0.01)
+    together = len(waiting)
+    confirmed.set()
+    assert ([refusal.code for refusal in await crowd], together) == ([code] * 20, 20)
