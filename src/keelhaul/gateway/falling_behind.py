@@ -18,10 +18,12 @@ _DROPPING_S = 1.0
 
 class FallingBehind:
     def __init__(self, replica: Replica) -> None:
+        # Whether no read can succeed just now, and nothing explains it that will pass.
+        self.is_hopeless = False
         self._replica = replica
         self._clock = PauseAwareClock()
         self._terms = [0] * len(replica.shards)
-        self._give_up_at = 0.0
+        self._excused_until = self._give_up_at = 0.0
 
     def cause(self, fail_over_s: float, *, is_dropping: bool) -> str | None:
         """Why no read should wait for this replica, if so. Call on each tick."""
@@ -35,9 +37,10 @@ class FallingBehind:
         behind_s = now - min(shard.current_at for shard in replica.shards)
         # A start, a pause or an election leaves any replica behind, so it begins afresh.
         if not replica.up or self._clock.has_just_woken or is_electing:
-            self._give_up_at = now + max(_HOPELESS_S + _GRACE_S, fail_over_s + _HOPELESS_S)
-        elif behind_s < _HOPELESS_S:
-            self._give_up_at = max(self._give_up_at, now + _GRACE_S)
+            self._excused_until = now + _HOPELESS_S + max(_GRACE_S, fail_over_s)
+        if behind_s < _HOPELESS_S:
+            self._give_up_at = now + _GRACE_S
+        self.is_hopeless = behind_s >= _HOPELESS_S and now > self._excused_until
         if is_dropping and behind_s > _DROPPING_S:
             return NO_ROOM
-        return TOO_FAR_BEHIND if now > self._give_up_at else None
+        return TOO_FAR_BEHIND if self.is_hopeless and now > self._give_up_at else None
