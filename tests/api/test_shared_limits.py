@@ -22,6 +22,7 @@ from support.scripted_server import answering
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.api import feed_waits, limits, submitting
 from keelhaul.config.schema import Key, Tls, split_address
+from keelhaul.eventloop.pacing import Pacer
 from keelhaul.eventloop.room import Room
 from keelhaul.jobs.problem import outcome_unknown
 from keelhaul.jobs.request import JobRequest
@@ -283,3 +284,35 @@ async def test_a_pause_while_a_large_body_is_decoded_holds_up_no_later_one(api, 
     await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"v": [0] * 20_000}})
     await asyncio.sleep(0.5)
     assert api.server.shared.capacity.decoding.is_free(limits.DECODED_BYTES_A_TURN)
+
+
+async def test_costly_streams_wait_and_leave_their_tenant_its_reads_and_cancels(api, monkeypatch):
+    def costly_render(job):
+        renders.append(time.thread_time())
+        while job.id == followed and time.thread_time() < renders[-1] + 0.005:
+            pass
+        return render(job)
+
+    async def change():
+        while True:
+            api.service._touch(api.service.jobs[followed], "in_progress")
+            await asyncio.sleep(0.01)
+
+    followed, other = await api.submit(), await api.submit()
+    renders, render = [], api.service._render
+    monkeypatch.setattr(api.service, "_render", costly_render)
+    api.service.pacer = Pacer(lambda: 0.2)
+    streams = [await api.http.get(f"{api.url}/v1/jobs/{followed}/events") for _ in range(10)]
+    changing = asyncio.create_task(change())
+    await until(lambda: len(renders) > 120)
+    began, before = time.monotonic(), len(renders)
+    replies = [await api.ask("GET", f"/v1/jobs/{other}") for _ in range(5)]
+    replies.append(await api.ask("POST", f"/v1/jobs/{other}/cancel"))
+    await until(lambda: len(renders) > before + 46)
+    took_s = time.monotonic() - began
+    changing.cancel()
+    for stream in streams:
+        stream.close()
+    assert {reply.status for reply in replies} == {200}
+    # 40 events take 0.2 s of CPU.
+    assert took_s > 0.4

@@ -32,7 +32,7 @@ async def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monke
     async def poll(tenant):
         while True:
             await pacer.take_turn(tenant)
-            cpu_s = await pacer.measure(tenant, spend(0.002))
+            cpu_s = await pacer.measure(spend(0.002), lambda: tenant)
             spent[tenant] += cpu_s
 
     began = time.monotonic()
@@ -45,15 +45,15 @@ async def test_a_late_process_gives_its_busy_tenants_a_quarter_of_its_time(monke
     assert min(spent.values()) > 0.05
 
 
-async def test_work_is_charged_once_and_only_if_it_counts():
+async def test_work_is_charged_once_and_only_to_a_payer():
     pacer = Pacer(lambda: 0.2)
 
     async def nested():
-        return await pacer.measure("inner", spend(0.4))
+        return await pacer.measure(spend(0.4), lambda: "inner")
 
-    await pacer.measure("free", nested(), counts=lambda: False)
-    assert [await must_wait(pacer, tenant) for tenant in ("free", "inner")] == [False, False]
-    assert await pacer.measure("a", nested()) == 0.4
+    await pacer.measure(nested(), lambda: None)
+    assert not await must_wait(pacer, "inner")
+    assert await pacer.measure(nested(), lambda: "a") == 0.4
     with pytest.raises(Problem, match="share of the node's CPU"):
         await pacer.take_turn("a", waited_s=4.5)
 
@@ -61,4 +61,4 @@ async def test_work_is_charged_once_and_only_if_it_counts():
 async def test_measured_work_can_time_out():
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0.01):
-            await Pacer().measure("a", asyncio.sleep(60))
+            await Pacer().measure(asyncio.sleep(60), lambda: "a")

@@ -101,6 +101,7 @@ async def _follow(
                 if job.ended:
                     return
                 version, job = job.version, None
+            await call.pace_event()
             job = await next_change(call, call.id, version)
 
 

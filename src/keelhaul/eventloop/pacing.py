@@ -11,18 +11,22 @@ import types
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass, field
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from keelhaul.jobs.problem import unavailable
 
 _T = TypeVar("_T")
+# A tenant's kinds of request are paced apart, so that its crowd of readers cannot hold up the
+# cancel that would end the load.
+Kind = Literal["reads", "events", "changes", "submits"]
+Payer = tuple[str | None, Kind]
 
 # Of a core, for a process that is punctual and for one that is this late. The least is more than
 # reading each job's result takes, so an overload of jobs does not keep callers from their answers.
 _MOST_SHARE, _LEAST_SHARE, _LATE_S = 0.9, 0.25, 0.025
 # A tenant may be this far ahead of its share, which is too brief a rush to get jobs refused.
 _BURST_S = 0.25
-# Streams go on spending without taking turns. Their debt must not outlast them for long.
+# A crowd may have begun before its cost showed. That must not shut its tenant out for long.
 _MOST_DEBT_S = 2 * _BURST_S
 # Reading a request and writing its reply, which happen outside its handler.
 _OVERHEAD_S = 0.0001
@@ -55,20 +59,20 @@ class Pacer:
     def __init__(self, late_s: Callable[[], float] = float) -> None:
         """`late_s` gives the process's load signal."""
         self._late_s = late_s
-        # By the tenant of a key, so there are no more than the settings have named.
-        self._accounts: dict[str | None, _Account] = {}
+        # Tenants are those of keys, so there are no more than the settings have named.
+        self._accounts: dict[Payer, _Account] = {}
         self._queues = 0
         self._is_measuring = False
 
-    async def take_turn(self, tenant: str | None, waited_s: float = 0.0) -> None:
+    async def take_turn(self, payer: Payer, waited_s: float = 0.0) -> None:
         """Return when the tenant may begin another request."""
-        loop, account = asyncio.get_running_loop(), self._settled(tenant)
+        loop, account = asyncio.get_running_loop(), self._settled(payer)
         if not account.waiters:
             if account.debt_s <= _BURST_S:
                 account.begin_request()
                 return
             self._queues += 1
-            loop.call_later(_POLL_S, self._let_through, tenant, loop.time(), 0.0)
+            loop.call_later(_POLL_S, self._let_through, payer, loop.time(), 0.0)
         turn: asyncio.Future[bool] = loop.create_future()
         account.waiters.append((turn, loop.time() + _MOST_WAIT_S - waited_s))
         if not await turn:
@@ -76,9 +80,9 @@ class Pacer:
 
     @types.coroutine
     def measure(
-        self, tenant: str | None, work: Awaitable[_T], counts: Callable[[], bool] = lambda: True
+        self, work: Awaitable[_T], find_payer: Callable[[], Payer | None]
     ) -> Generator[Any, Any, _T]:
-        """Await `work`, and charge the tenant for the CPU that it takes, once it `counts`."""
+        """Await `work`, and charge for all the CPU that it takes, once it has a payer."""
         steps = work.__await__()
         resume: Callable[[Any], Any] = steps.send
         given, cpu_s = None, 0.0
@@ -96,8 +100,8 @@ class Pacer:
                 if is_outermost:
                     self._is_measuring = False
                     cpu_s += time.thread_time() - began
-                    if counts():
-                        self._charge(tenant, cpu_s)
+                    if (payer := find_payer()) is not None:
+                        self._charge(payer, cpu_s)
                         cpu_s = 0.0
             try:
                 resume, given = steps.send, (yield awaited)
@@ -105,27 +109,27 @@ class Pacer:
                 resume, given = steps.throw, error
             del awaited
 
-    def _charge(self, tenant: str | None, cpu_s: float) -> None:
-        account = self._settled(tenant)
+    def _charge(self, payer: Payer, cpu_s: float) -> None:
+        account = self._settled(payer)
         account.debt_s = min(account.debt_s + cpu_s, _MOST_DEBT_S)
         account.spent_s += cpu_s
 
     def _share(self) -> float:
-        """The tenants that wait split it."""
+        """The payers that wait split it."""
         shortage = min(self._late_s() / _LATE_S, 1.0)
         return (_MOST_SHARE - shortage * (_MOST_SHARE - _LEAST_SHARE)) / max(self._queues, 1)
 
-    def _settled(self, tenant: str | None) -> _Account:
-        if (account := self._accounts.get(tenant)) is None:
-            account = self._accounts[tenant] = _Account()
+    def _settled(self, payer: Payer) -> _Account:
+        if (account := self._accounts.get(payer)) is None:
+            account = self._accounts[payer] = _Account()
         now = time.monotonic()
         account.debt_s = max(account.debt_s - (now - account.settled_at) * self._share(), 0.0)
         account.settled_at = now
         return account
 
-    def _let_through(self, tenant: str | None, since: float, allowed_s: float) -> None:
+    def _let_through(self, payer: Payer, since: float, allowed_s: float) -> None:
         """A request's cost shows only later, so each is taken to cost what the last ones did."""
-        loop, account = asyncio.get_running_loop(), self._settled(tenant)
+        loop, account = asyncio.get_running_loop(), self._settled(payer)
         now, waiters = loop.time(), account.waiters
         allowed_s = min(allowed_s + (now - since) * self._share(), _BATCH_S)
         cost_s = min(max(account.cost_s, _OVERHEAD_S), _BATCH_S)
@@ -140,7 +144,7 @@ class Pacer:
             elif now >= refused_at:
                 turn.set_result(False)
             else:
-                loop.call_later(_POLL_S, self._let_through, tenant, now, allowed_s)
+                loop.call_later(_POLL_S, self._let_through, payer, now, allowed_s)
                 return
             waiters.popleft()
         self._queues -= 1

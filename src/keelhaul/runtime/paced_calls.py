@@ -3,7 +3,8 @@
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from keelhaul.eventloop.pacing import Pacer
+from keelhaul.eventloop.pacing import Pacer, Payer
+from keelhaul.jobs.problem import Problem
 from keelhaul.peers.requests import ListJobs, Read, ReadFeed, Request, Stop, SumUp
 
 _Serve = Callable[[Request], Awaitable[Any]]
@@ -13,16 +14,27 @@ _SCANS = ListJobs, ReadFeed, SumUp
 
 def serve_own(pacer: Pacer, serve: _Serve, request: Request) -> Awaitable[Any]:
     """For a request that has had its turn in this process's API."""
-    work = serve(request)
-    return pacer.measure(request.tenant, work) if isinstance(request, _SCANS) else work
+    if not isinstance(request, _SCANS):
+        return serve(request)
+    return pacer.measure(serve(request), lambda: (request.tenant, "reads"))
 
 
 async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
     """A runner or a sibling spends little on a read, so its pace does not protect this process."""
-    read = request.job if isinstance(request, Stop) and not request.delay_s else request
-    if not isinstance(read, (Read, *_SCANS)):
+    if (payer := _payer(request)) is None:
         return await serve(request)
-    # A stream or chat that is under way is not broken off.
-    if not (isinstance(read, Read) and read.after_version is not None):
-        await pacer.take_turn(read.tenant)
-    return await pacer.measure(read.tenant, serve(request))
+    try:
+        await pacer.take_turn(payer)
+    except Problem:
+        # A stream or chat that is under way is not broken off.
+        if payer[1] != "events":
+            raise
+    return await pacer.measure(serve(request), lambda: payer)
+
+
+def _payer(request: Request) -> Payer | None:
+    if isinstance(request, Stop):
+        return None if request.delay_s else (request.job.tenant, "changes")
+    if isinstance(request, Read) and request.after_version is not None:
+        return request.tenant, "events"
+    return (request.tenant, "reads") if isinstance(request, (Read, *_SCANS)) else None
