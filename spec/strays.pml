@@ -49,6 +49,11 @@ byte m, n, s;
 hidden byte i, j, fits, said, ids, best;
 hidden byte cluster_takes_nothing_unwanted, unwanted_history_stays_idle, entry_is_on_the_members;
 
+#ifdef OLD_IS_HIGHER    /* it comes of an earlier restore, which drew the higher epoch */
+#define rank(m) (log[m] == OLD -> NEW + 1 : log[m])
+#else
+#define rank(m) log[m]
+#endif
 #define is_new(m) (log[m] == NEW || forks[m])
 #define cut(m, n) (log[m] == OLD && knows[m] && is_new(n))
 #define apart(m, n) (cut(m, n) || cut(n, m))
@@ -80,7 +85,7 @@ inline check() {
 }
 inline copy(from) {
     if
-    :: log[from] > log[m] -> log[m] = log[from]; knows[m] = knows[from]
+    :: rank(from) > rank(m) -> log[m] = log[from]; knows[m] = knows[from]
     :: else -> knows[m] = knows[m] || log[from] == log[m] && knows[from]
     fi;
     check()
@@ -94,8 +99,10 @@ inline gather() {
         if
         :: in(i, s) ->
             fits = fits && hears(m, i) && hears(i, m) && !in(id(i), ids); ids = ids | 1 << id(i);
-            best = (log[i] > log[best] || log[i] == log[best] && knows[i] -> i : best);
+            best = (rank(i) > rank(best) || log[i] == log[best] && knows[i] -> i : best);
+#ifndef REPORTERS_MAY_DIFFER
             for (j : 0 .. M - 1) { fits = fits && !(in(j, s) && apart(i, j)) }
+#endif
         :: else
         fi
     }

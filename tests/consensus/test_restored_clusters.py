@@ -454,6 +454,26 @@ def test_a_rehearsed_restore_costs_an_idle_cluster_nothing(tmp_path, rehearsed, 
 
 
 @pytest.mark.heavy
+def test_a_node_that_has_long_been_alone_does_not_follow_a_rehearsal(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        back_up(m, "n1", "n2")
+        m.kill("n1", "n2")
+        copies = {name: f"copy-{name}" for name in ("n1", "n2", "n4")}
+        for name in "n1", "n2":
+            restore(m, copies[name], name)
+            m.start(copies[name], name=name, file=m.file(copies, "rehearsal"), vouch=True)
+        m.wait_ready("copy-n1", "copy-n2")
+        # After this long, it allows that its peers may have been replaced.
+        time.sleep(5)
+        change_to(m, copies, "copy-n1", title="rehearsal")
+        assert not within(3, lambda: not m.alive("n3"))
+        m.kill(*copies.values())
+        m.start("n1", "n2", file=m.root / "keelhaul.toml")
+        m.wait_ready(*ALL, timeout_s=15)
+        assert statuses(m, "n3", m.completed("n1", 3)) == {200}
+
+
+@pytest.mark.heavy
 def test_a_rehearsed_restore_restarts_no_node_of_a_bare_majority(tmp_path):
     with machines_in(tmp_path, 3) as m:
         m.stop("n1")
@@ -481,3 +501,57 @@ def test_a_node_that_missed_a_vouch_and_the_replacement_of_its_peers_returns_una
         m.start("n3")
         m.wait_ready("n3", timeout_s=25)
         assert statuses(m, "n3", jobs) == {200}
+
+
+def alone_since_a_restore(m):
+    m.founders = ALL[:1]
+    m.start("n1", file=m.file(["n1"]))
+    m.wait_ready("n1")
+    back_up(m, "n1")
+    restore_a_majority(m)
+    shutil.rmtree(m.root / "backup-n1")
+    return m.completed("n1", 10)
+
+
+@pytest.mark.heavy
+def test_no_partition_of_a_once_restored_disk_leads_alone_after_a_growth_that_it_lacks(tmp_path):
+    with Machines(tmp_path, cluster=TWO_PARTITIONS) as m:
+        alone_since_a_restore(m)
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), m.root / "snapshot")
+        m.resume("n1")
+        grown = change_to(m, ALL, "n1")
+        jobs = m.completed("n2", 20, "later")
+        m.kill(*ALL)
+        shutil.rmtree(m.folder("n1"))
+        shutil.copytree(m.root / "snapshot", m.folder("n1"))
+        seen = len(m.log("n1"))
+        m.start("n1", file=grown)
+        assert within(20, lambda: "who votes. If" in m.log("n1")[seen:])
+        # Only the first partition's membership is asked for, so that is all that n2 tells.
+        m.start("n2", file=grown)
+        assert within(20, lambda: "membership changed" in m.log("n1")[seen:])
+        m.kill("n2")
+        assert not within(4, lambda: "took over" in m.log("n1")[seen:])
+        assert statuses(m, "n1", jobs) == {503}
+        m.start("n2", "n3", file=grown)
+        m.wait_ready(*ALL)
+        assert statuses(m, "n1", jobs) == statuses(m, "n2", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_a_second_restore_takes_backups_from_before_and_after_a_growth(tmp_path):
+    with Machines(tmp_path, cluster=TWO_PARTITIONS) as m:
+        jobs = alone_since_a_restore(m)
+        back_up(m, "n1")
+        grown = change_to(m, ALL, "n1")
+        m.completed("n2", 10, "later")
+        back_up(m, "n2")
+        m.kill(*ALL)
+        restore(m, "n1")
+        restore(m, "n2")
+        m.start("n1", file=grown, vouch=True)
+        # Its second worker listens later than its first.
+        m.start("n2", file=m.file(ALL, "larger", cluster=Cluster(workers=2)), vouch=True)
+        m.wait_ready("n1", "n2", timeout_s=30)
+        assert statuses(m, "n1", jobs) == statuses(m, "n2", jobs) == {200}

@@ -30,10 +30,11 @@ def restore_a_majority(cluster, backups):
     write(cluster)
 
 
-def beside_a_stray(size, seed, *, restores, stray_is_up, stops=False):
+def beside_a_stray(size, seed, *, restores, stray_is_up, stops=False, commits_before=0):
     """The last node has the history that the last restore gave up. Returns the backups too."""
     cluster = Script(size, shards=1, seed=seed)
     cluster.checks, stray = Unchecked(), cluster.nodes[-1]
+    write(cluster, commits_before)
     backups = [copy(node.disk) for node in cluster.nodes]
     for backup in backups:
         backup.damaged = True
@@ -60,15 +61,20 @@ def beside_a_stray(size, seed, *, restores, stray_is_up, stops=False):
 
 
 @pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("disk", ["empty", "restored"])
+@pytest.mark.parametrize("disk", ["empty", "restored", "intact"])
 @pytest.mark.parametrize("stray_is_up", [False, True])
 @pytest.mark.parametrize("restores", [1, 2])
 @pytest.mark.parametrize("alone_s", [0, 0.3, 3])
-def test_a_lost_disk_takes_nothing_from_a_stray(alone_s, restores, stray_is_up, disk, seed):
+def test_a_lost_or_older_disk_takes_nothing_from_a_stray(
+    alone_s, restores, stray_is_up, disk, seed
+):
     """It hears only the stray for a while. Either history may have drawn the higher epoch."""
-    cluster, backups = beside_a_stray(5, seed, restores=restores, stray_is_up=stray_is_up)
+    cluster, backups = beside_a_stray(
+        5, seed, restores=restores, stray_is_up=stray_is_up, commits_before=3 * (disk == "intact")
+    )
     node, live = cluster.nodes[3], cluster.replica(0)
     epoch = newest_epoch(live.history.forks)
+    backups[3].damaged = disk != "intact"
     cluster.empty_disk(node) if disk == "empty" else cluster.restore_disk(node, backups[3])
     mend = cluster.cut([3], [0, 1, 2])
     cluster.start(node)
@@ -78,7 +84,22 @@ def test_a_lost_disk_takes_nothing_from_a_stray(alone_s, restores, stray_is_up, 
     write(cluster)
     assert cluster.replica(3).history.commit == live.history.commit
     assert cluster.replica(3).apart == {4}
-    assert newest_epoch(live.history.forks) == epoch
+    # An intact disk takes any term, and one from a later epoch costs the cluster an election.
+    assert disk == "intact" or newest_epoch(live.history.forks) == epoch
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_intact_disk_does_not_add_a_stray_to_too_few_live_nodes(seed):
+    cluster, backups = beside_a_stray(5, seed, restores=2, stray_is_up=True, commits_before=3)
+    backups[3].damaged = False
+    cluster.restore_disk(node := cluster.nodes[3], backups[3])
+    mend = cluster.cut([3], [0])
+    cluster.start(node)
+    cluster.wait(3)
+    assert "differ since a restore" in cluster.replica(3).recovery.waiting_for
+    mend()
+    assert cluster.within(5, lambda: node.up)
+    assert cluster.replica(3).apart == {4}
 
 
 @pytest.mark.parametrize("seed", range(2))

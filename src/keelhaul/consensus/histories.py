@@ -22,11 +22,20 @@ class Histories:
         # Until they do it takes nothing from them, since a stray's entries would keep it apart for
         # good, and a stray's terms and crash vector would reach the cluster through it.
         self.is_undecided = False
+        # Whether it recovers, and has yet to hear enough peers of one history. A stray's entries
+        # would keep even an intact disk apart.
+        self.awaits_guides = False
         # While it recovers: the last word of the peers whose history it is to take.
         self._guides: list[Heartbeat] = []
         self._shards = shards
         self._detector = detector
         self._outbox = outbox
+
+    @property
+    def is_torn(self) -> bool:
+        """Whether it awaits guides while its peers differ, so that their reports do not add up."""
+        heartbeats = self._detector.in_reach().values() if self.awaits_guides else ()
+        return any(_differ(*pair) for pair in combinations(heartbeats, 2))
 
     def admits(self, node: int, heartbeat: Heartbeat) -> bool:
         """Whether the heartbeat may be read. If not, all that its sender said is forgotten."""
@@ -41,6 +50,7 @@ class Histories:
         """Judge the peers again, since this node's history may have grown, and read its logs."""
         is_guided = is_recovering and not self.is_vouched
         self._guides = (self._find_guides(has_listened) or self._guides) if is_guided else []
+        self.awaits_guides = is_guided and not self._guides
         if self.is_undecided and self._guides:
             self.is_undecided = False
             # Their heartbeats were read only in part, so none of those may count as a report.
