@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 from support.machines import Machines, machines_in
+from support.scripted_server import DONE, END, HEAD, delta, finish, framed
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -106,3 +107,21 @@ def test_a_node_whose_change_was_just_called_off_obeys_sigterm(tmp_path):
         pool.submit(m.call, "n5", "/v1/ended?wait=100", timeout_s=100)
         assert within(40, lambda: "called off" in m.log("n5"))
         assert m.stop("n5") == [0]
+
+
+def test_a_workers_schema_checker_does_not_hold_up_a_stop(tmp_path):
+    def answer(_):
+        return [HEAD, framed(delta('{"ok": true}') + finish() + DONE) + END]
+
+    schema = {"type": "json_schema", "json_schema": {"name": "a", "schema": {"type": "object"}}}
+    body = {"input": "A question.", "steps": [{"response_format": schema}]}
+    with machines_in(tmp_path, 1, answer=answer, cluster=Cluster(workers=2, partitions=2)) as m:
+        children = psutil.Process(m.children["n1"].pid).children()
+        (worker,) = [child for child in children if "--worker" in child.cmdline()]
+        while not worker.children():
+            path = "/v1/jobs/" + m.call("n1", "/v1/jobs", body)[1]["id"]
+            assert m.call("n1", f"{path}?wait=10")[1]["status"] == "completed"
+        assert not [f for f in worker.children()[0].open_files() if f.path.endswith("lock")]
+        began_at = time.monotonic()
+        assert m.stop("n1") == [0]
+        assert time.monotonic() - began_at < 8

@@ -16,7 +16,7 @@ from keelhaul.membership.identity import CannotStart
 from keelhaul.runtime import signals
 
 _log = logging.getLogger(__name__)
-_BARRIERS = "KEELHAUL_STOP_BARRIERS"
+_DESCRIPTORS = "KEELHAUL_DESCRIPTORS"
 _PARENT = "KEELHAUL_FIRST_WORKER"
 _SETTINGS = "KEELHAUL_FIRST_SETTINGS"
 _MEETINGS = 2
@@ -30,7 +30,7 @@ class Siblings:
         self._barriers = (
             [end for _ in range(_MEETINGS) for end in os.pipe()]
             if first
-            else [int(end) for end in os.environ[_BARRIERS].split()]
+            else _inherited_descriptors()[: 2 * _MEETINGS]
         )
         self._processes: list[subprocess.Popen[bytes]] = []
         self._stopping = False
@@ -41,16 +41,16 @@ class Siblings:
         """Run one worker. If it dies, the whole node must, or a partition could lack a copy."""
         if self._stopping:
             return
-        reader, writer = os.pipe()
+        passed, (reader, writer) = [*self._barriers, *self.shared], os.pipe()
         on_own_thread(lambda: _send(settings, writer))
         # The event loop's own way to start a process would reset the signals.
         with open(reader, "rb"), signals.held_back():
             process = subprocess.Popen(
                 command,
                 stdin=subprocess.PIPE,
-                pass_fds=[*self._barriers, *self.shared, reader],
+                pass_fds=[*passed, reader],
                 env=os.environ
-                | {_BARRIERS: " ".join(map(str, self._barriers)), _PARENT: str(os.getpid())}
+                | {_DESCRIPTORS: " ".join(map(str, passed)), _PARENT: str(os.getpid())}
                 | {_SETTINGS: str(reader)},
             )
         self._processes.append(process)
@@ -92,6 +92,14 @@ class Siblings:
             if process.returncode is None:
                 _log.error("a worker did not stop in time, and is killed")
                 process.kill()
+
+
+def _inherited_descriptors() -> list[int]:
+    """A worker's own child that kept them would hold up a stop, and keep the folder locked."""
+    descriptors = [int(each) for each in os.environ[_DESCRIPTORS].split()]
+    for descriptor in descriptors:
+        os.set_inheritable(descriptor, False)
+    return descriptors
 
 
 def _send(settings: Config, pipe: int) -> None:
