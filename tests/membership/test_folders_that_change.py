@@ -19,6 +19,7 @@ from support.waiting import within
 from keelhaul.config.error import ConfigError
 from keelhaul.config.paths import anchored
 from keelhaul.config.schema import Cluster, Config, Key, Node
+from keelhaul.membership.data_folder import settle_in
 from keelhaul.membership.formation import Formation
 from keelhaul.membership.identity import ClusterLayout, Identity, read_identity
 
@@ -177,3 +178,14 @@ def test_an_anchored_path_keeps_only_the_links_after_its_last_step_up(tmp_path, 
     (tmp_path / "releases" / "1").rmdir()
     with pytest.raises(ConfigError, match="working folder"):
         anchored(Path("data"))
+
+
+def test_a_node_that_joins_afresh_keeps_what_a_cut_repartition_left(tmp_path):
+    for name in "worker-1", "split-4/worker-0", "split-4/worker-1", "split-4/worker-3":
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "jobs").write_text(name)
+    before = sorted(contents(tmp_path).values())
+    blank = Identity.blank("n1", Config((Node("n1", "a:1", "a:2"),), ()))
+    settle_in(tmp_path, replace(blank, layout=ClusterLayout(b"cluster", 2, ())))
+    assert sorted(p.read_bytes() for p in tmp_path.glob("worker-[01].damaged-*/jobs")) == before
+    assert not (tmp_path / "split-4").exists()

@@ -158,3 +158,13 @@ def test_a_node_that_returns_after_its_removal_serves_no_wait(tmp_path):
             m.start("n3")
             assert m.children["n3"].wait(60) == 0
         assert {status for *_, status in reads} == {0, 503}
+
+
+@pytest.mark.heavy
+def test_a_node_that_is_far_away_can_be_added(tmp_path):
+    with machines_in(tmp_path, 2, relays=True) as m:
+        for node in m.founders:
+            m.way(node, "n3").lag(0.5)
+            m.way("n3", node).lag(0.5)
+        change_to(m, NODES, "n1")
+        assert voters(m, "n1") == NODES

@@ -23,7 +23,7 @@ from keelhaul.storage.errors import Damaged
 from keelhaul.storage.log import WriteAheadLog
 
 _log = logging.getLogger(__name__)
-_WORKER = re.compile(r"worker-[0-9]+(\.damaged-[0-9]+)?")
+_WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
 _DRAFT = re.compile(r"split-[0-9]+")
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
 _NO_DATA = {"lost+found", ".snapshot", ".zfs", files.LOCK_NAME, "identity", "identity.new"}
@@ -146,9 +146,15 @@ def wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Id
 def settle_in(data: Path, identity: Identity) -> None:
     """Gives a node that has just joined its partitions' folders, and then saves that it has."""
     assert identity.layout is not None
+    partitions = identity.layout.partitions
+    # A repartition that was cut short may have left the only copy of a partition in its draft.
     for draft in repartition_drafts(data):
+        for path in sorted(draft.iterdir()):
+            if named := _WORKER.fullmatch(path.name):
+                files.set_aside(folder := worker_folder(data, int(named[1]) % partitions))
+                path.rename(folder)
         files.remove(draft)
-    for partition in range(identity.layout.partitions):
+    for partition in range(partitions):
         folder = worker_folder(data, partition)
         files.set_aside(folder)
         files.make_private_folder(folder)

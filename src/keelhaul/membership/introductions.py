@@ -31,12 +31,24 @@ class Introductions:
         self._addresses = addresses
         self._on_greeting = on_greeting
         self._heard: dict[str, tuple[float, Identity]] = {}
+        self._answered_at: dict[str, float] = {}
 
     @property
     def heard(self) -> dict[str, Identity]:
         """The nodes that are in reach, by name, whichever end dialled."""
         since = asyncio.get_running_loop().time() - _FRESH_S
         return {name: peer for name, (at, peer) in self._heard.items() if at > since}
+
+    @property
+    def believed(self) -> dict[str, Identity]:
+        """Those of `heard` that cannot be a backup which was restored elsewhere.
+
+        Such a copy calls the addresses that it has saved, with an epoch that no member has.
+        """
+        since = asyncio.get_running_loop().time() - _FRESH_S
+        answers = {n: self.answered[n][0] for n, at in self._answered_at.items() if at > since}
+        epochs = {0, *(peer.age[0] for peer in answers.values())}
+        return {name: peer for name, peer in self.heard.items() if peer.age[0] in epochs} | answers
 
     @property
     def has_heard_all(self) -> bool:
@@ -70,6 +82,7 @@ class Introductions:
             if hello.partition or address is None or split_address(address) != link.address:
                 raise Unwelcome(hello.describe())
             self.answered[peer.name] = peer, link.token
+            self._answered_at[peer.name] = asyncio.get_running_loop().time()
         raise Unwelcome("")
 
     def connected(self, peer: int, link: Link) -> None:

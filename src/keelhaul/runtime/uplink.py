@@ -126,6 +126,10 @@ class Uplink:
         if self._guest.profile.is_runner:
             self._books[node] = members.book
             self._keep_to_one_history()
+        elif self.own is not None:
+            # A backup that is restored elsewhere calls the live nodes, and must not run their jobs.
+            epoch = self.own.book.epoch
+            self._ignore({name for name, told in self._told.items() if told.book.epoch != epoch})
 
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
@@ -167,14 +171,22 @@ class Uplink:
 
     def _keep_to_one_history(self) -> None:
         members, self._members = self._members, set(self._nodes())
-        before, self._strays = self._strays, strays(self._books, self._told, self._listed())
+        self._ignore(strays(self._books, self._told, self._listed()))
+        # A removed node's calls then go to another.
+        self._hang_up_on(members - self._members)
+
+    def _ignore(self, names: set[str]) -> None:
+        before, self._strays = self._strays, names
         for name in self._strays - before:
             facts = {"peer": name, "partition": self._guest.partition}
             _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
             if self._executor is not None:
                 self._executor.disconnected(name)
-        # A leader invites again on a new connection, and a removed node's calls go to another.
-        for name in ((before - self._strays) | (members - self._members)) & self._told.keys():
+        # A leader invites again on a new connection.
+        self._hang_up_on(before - self._strays)
+
+    def _hang_up_on(self, names: set[str]) -> None:
+        for name in names & self._told.keys():
             if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
                 link.close()
 

@@ -1,0 +1,51 @@
+"""Backups that are restored elsewhere, with the live secret, call the nodes that they lack."""
+
+import shutil
+
+from msgspec.structs import replace
+from support.machines import machines_in
+from support.reconfiguring import statuses, why_unready
+from support.waiting import within
+
+from keelhaul.membership.data_folder import is_a_members
+
+
+def rehearse(m, names, **settings):
+    copies = {name: f"copy-{name}" for name in names}
+    for name, copy in copies.items():
+        backup = m.root / f"backup-{name}"
+        assert m.run("backup", "--data", m.folder(name), "--to", backup).returncode == 0
+        assert m.run("restore", "--from", backup, "--data", m.folder(copy)).returncode == 0
+    file = m.file(copies, "rehearsal", **settings)
+    for name, copy in copies.items():
+        m.start(copy, name=name, file=file, vouch=True)
+    m.wait_ready(*copies.values())
+    return list(copies.values())
+
+
+def test_an_empty_node_does_not_join_one_while_its_own_peers_are_away(tmp_path):
+    with machines_in(tmp_path, 3) as m:
+        rehearsals = m.completed(rehearse(m, ["n1", "n2"])[0], 1, "rehearsal")
+        m.kill("n3")
+        shutil.rmtree(m.folder("n3"))
+        m.pause("n1", "n2")
+        m.start("n3")
+        assert within(20, lambda: why_unready(m, "n3"))
+        has_joined = within(2, lambda: is_a_members(m.folder("n3")))
+        m.resume("n1", "n2")
+        m.wait_ready(*m.founders, timeout_s=20)
+        assert statuses(m, "n3", m.completed("n1", 1)) == {200}
+        assert statuses(m, "n3", rehearsals) == {404}
+        assert not has_joined
+
+
+def test_one_that_has_no_leader_runs_no_live_job(tmp_path):
+    # So many slots that a leader uses every executor.
+    with machines_in(tmp_path, 3, models={"only": {"slots": 10_000}}) as m:
+        leader, models = m.leader(), (replace(m.models[0], model="rehearsal"),)
+        left, lost = rehearse(m, set(m.founders) - {leader}, models=models)
+        m.kill(lost)
+        assert within(20, lambda: not m.is_ready(left))
+        m.completed(leader, 40)
+        chats = [request.body for request in m.servers["only"].requests if request.body]
+        assert "rehearsal" not in {chat["model"] for chat in chats}
