@@ -161,6 +161,15 @@ def test_a_streamed_response_repeats_its_format(running):
     assert (last["type"], last["response"]["text"]) == ("response.completed", {"format": form})
 
 
+def test_a_response_keeps_only_the_type_and_name_of_a_large_format(running):
+    form = {"type": "json_schema", "name": "Verdict", "schema": {"description": "d" * 20_000}}
+    body = {"model": "auto", "input": "Hi", "stream": True, "text": {"format": form}}
+    events = post(running, "responses", body)[1]
+    last = json.loads(events.rpartition("data: ")[2])
+    assert last["response"]["text"] == {"format": form | {"schema": {}}}
+    assert len(events) < 20_000
+
+
 def test_a_reference_to_a_stored_item_is_refused_with_its_remedy(running):
     body = {"model": "auto", "input": [{"type": "item_reference", "id": "msg_1"}]}
     status, refusal = post(running, "responses", body)

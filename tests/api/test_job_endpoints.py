@@ -78,6 +78,22 @@ async def test_the_limit_on_nesting_is_exact(api, levels, status):
     assert (await api.ask("POST", "/v1/jobs", data=body)).status == status
 
 
+@pytest.mark.parametrize(
+    ("value", "status"),
+    [(10**400 - 1, 202), (10**400, 422), (-(10**400), 422), ("7" * 4000, 202)],
+    ids=["longest", "too long", "negative", "text"],
+)
+async def test_a_number_has_at_most_400_digits(api, value, status):
+    response = await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"a": value}})
+    assert response.status == status
+
+
+@pytest.mark.parametrize(("count", "status"), [(4, 200), (5, 400)])
+async def test_the_headers_have_a_limit_in_all(api, count, status):
+    headers = {f"X-{number}": "v" * 8000 for number in range(count)}
+    assert (await api.ask("GET", "/v1/jobs", headers=headers)).status == status
+
+
 async def test_a_body_of_many_tiny_values_is_refused(api):
     response = await api.ask("POST", "/v1/jobs", json=JOB | {"metadata": {"a": [0] * 100_001}})
     assert_problem(response, 413, "too_large", "100000")

@@ -6,6 +6,7 @@ import re
 import threading
 from pathlib import Path
 
+import msgspec
 import pytest
 from support.machines import job, machines_in, unique_answer
 from support.waiting import within
@@ -13,7 +14,7 @@ from support.waiting import within
 from keelhaul.jobs import packing
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, StepDone
-from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import object_bytes
 
@@ -115,6 +116,8 @@ def test_parsed_schemas_count_for_what_they_take():
     step = StepRequest(response_format=NESTED)
     assert object_bytes([step]) > 30 * len(json.dumps(NESTED))
     assert object_bytes([StepRequest("{[,]}")]) == 0
+    for text in "{" * 1000, '"{' * 1000, '\\"[,' * 1000 + "\\":
+        assert object_bytes([StepRequest(sampling={"stop": [text, text]})]) == 450
 
 
 def test_a_background_jobs_appends_and_outputs_count_toward_its_tenant():
@@ -146,3 +149,12 @@ def test_an_appended_schema_keeps_its_order_and_a_repeat_need_not(machines):
         r.body["tools"] for r in machines.servers["only"].requests if "tools" in (r.body or ())
     ]
     assert list(tools[0]["function"]["parameters"]["properties"]) == ["why", "answer"]
+
+
+def test_a_jobs_messages_are_counted_once_for_all_its_steps(monkeypatch):
+    body = {"messages": [{"role": "user", "content": "Hi"}] * 3, "steps": [{}] * 32}
+    request, counted = msgspec.convert(body, JobRequest), []
+    monkeypatch.setattr(
+        type(request.messages[0]), "chars", property(lambda _: counted.append(1) or 2)
+    )
+    assert ({request.prompt_chars(index) for index in range(32)}, len(counted)) == ({6}, 3)

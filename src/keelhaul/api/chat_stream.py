@@ -51,7 +51,7 @@ class ChatStream:
             if self._ends_by_closing:
                 self._call.connection.reset_at_close(resets=True)
             await self.response.prepare(self._call.http)
-            events = self._opening + events
+            events, self._opening = self._opening + events, b""
         if events:
             await self.response.write(events)
 

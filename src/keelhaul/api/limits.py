@@ -4,6 +4,12 @@ BODY_BYTES = 8 * 2**20
 BODY_DEPTH = 64
 # Commas and brackets outside strings. Decoding millions of tiny values would stall the node.
 BODY_MARKS = 100_000
+# Converting an integer to or from text takes quadratic time. The largest float has 309 digits.
+NUMBER_DIGITS = 400
+# A wait keeps its request's headers.
+HEADER_BYTES = 32 * 2**10
+# And a response its format, which it repeats.
+ECHOED_FORMAT_BYTES = 16 * 2**10
 BODY_SILENCE_S = 9.0
 BODY_TOTAL_S = 60.0
 

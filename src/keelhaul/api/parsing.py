@@ -3,7 +3,7 @@
 import codecs
 import difflib
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import takewhile
 from typing import Any, TypeVar
 from urllib.parse import unquote_to_bytes
@@ -14,12 +14,15 @@ import msgspec.inspect
 from keelhaul.api import limits
 from keelhaul.jobs.problem import Problem, invalid
 from keelhaul.jobs.request import JobBody
+from keelhaul.jobs.sizes import without_strings
 from keelhaul.jobs.steps import Objection, first_objection, first_repeating
 
 T = TypeVar("T")
 
 _NOT_MARKS = bytes(set(range(256)) - set(b"[{]},"))
 _BYTES_A_MARK = 128
+_DIGITS_TO_ZERO = bytes.maketrans(b"123456789", b"0" * 9)
+_TOO_MANY_DIGITS = b"0" * (limits.NUMBER_DIGITS + 1)
 _UNKNOWN = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MISSING = re.compile(r"Object missing required field `(\w+)`")
 
@@ -34,6 +37,12 @@ def decoding_work(body: bytes) -> int:
     """As a size of plain text that takes as long. Each value costs far more than its bytes."""
     marks = min(len(body.translate(None, _NOT_MARKS)), limits.BODY_MARKS)
     return len(body) + _BYTES_A_MARK * marks
+
+
+def check_headers(headers: Iterable[tuple[bytes, bytes]]) -> None:
+    if sum([len(name) + len(value) for name, value in headers]) > limits.HEADER_BYTES:
+        detail = f"The headers pass the limit of {limits.HEADER_BYTES} bytes in all."
+        raise Problem(400, "malformed_http", detail)
 
 
 def check_target(target: str) -> None:
@@ -69,8 +78,8 @@ def decode_body(body: bytes, shape: type[T]) -> T:
     # A mark is a comma or a bracket. This quick count includes those inside strings, and is usually
     # low enough to settle both limits.
     most_marks = len(body.translate(None, _NOT_MARKS))
-    if most_marks > limits.BODY_MARKS:
-        _check_marks(body)
+    if most_marks > limits.BODY_MARKS or _has_many_digits(body):
+        _check_values(body)
     try:
         value = msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=shape)
         if most_marks > 2 * limits.BODY_DEPTH and _is_too_deep(msgspec.to_builtins(value)):
@@ -136,15 +145,20 @@ def _is_too_deep(value: Any) -> bool:
     return True
 
 
-def _check_marks(body: bytes) -> None:
-    """Bound the number of values before the decoder builds any of them."""
-    unescaped = body.replace(b"\\\\", b"").replace(b'\\"', b"")
+def _check_values(body: bytes) -> None:
+    """Bound the number of values, and the work for each, before the decoder builds any of them."""
     # Each mark separates at most two strings, so a body with more quotes than that has too many
     # marks as well.
-    outside_strings = unescaped.split(b'"', 4 * limits.BODY_MARKS)[::2]
-    if len(b"".join(outside_strings).translate(None, _NOT_MARKS)) > limits.BODY_MARKS:
+    bare = without_strings(body, 4 * limits.BODY_MARKS)
+    if len(bare.translate(None, _NOT_MARKS)) > limits.BODY_MARKS:
         raise Problem(
             413,
             "too_large",
             f"The body passes the limit of {limits.BODY_MARKS} commas and brackets outside text.",
         )
+    if _has_many_digits(bare):
+        raise invalid(f"A number in the body passes the limit of {limits.NUMBER_DIGITS} digits.")
+
+
+def _has_many_digits(text: bytes) -> bool:
+    return _TOO_MANY_DIGITS in text.translate(_DIGITS_TO_ZERO)

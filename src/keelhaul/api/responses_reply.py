@@ -5,9 +5,11 @@ from typing import Any, Literal
 
 import msgspec
 
+from keelhaul.api import limits
 from keelhaul.api.chat_reply import Heading, Outcome
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.request import MAX_LABEL_CHARS
 
 _Status = Literal["in_progress", "completed", "incomplete"]
 _Item = dict[str, Any]
@@ -36,8 +38,7 @@ class Response(msgspec.Struct):
 class ResponsesFormat:
     def __init__(self, heading: Heading, text_format: dict[str, Any] | None) -> None:
         self._heading = heading
-        # Encoded, since a schema takes far more memory as objects.
-        self._text = {"format": msgspec.Raw(msgspec.json.encode(text_format or {"type": "text"}))}
+        self._text = {"format": _echo_of(text_format or {"type": "text"})}
         self._numbers = itertools.count()
         self._message_id = f"msg_{heading.id}"
         self._in_text = {"item_id": self._message_id, "output_index": 0, "content_index": 0}
@@ -131,6 +132,14 @@ class ResponsesFormat:
     def _encoded(self, kind: str, fields: dict[str, Any]) -> bytes:
         data = msgspec.json.encode({"type": kind, "sequence_number": next(self._numbers)} | fields)
         return b"event: %b\ndata: %b\n\n" % (kind.encode(), data)
+
+
+def _echo_of(text_format: dict[str, Any]) -> msgspec.Raw:
+    """Encoded, since a schema takes far more memory as objects. Clients go by its `type`."""
+    if len(encoded := msgspec.json.encode(text_format)) > limits.ECHOED_FORMAT_BYTES:
+        labels = {key: str(text_format.get(key, ""))[:MAX_LABEL_CHARS] for key in ("type", "name")}
+        encoded = msgspec.json.encode(labels | {"schema": {}})
+    return msgspec.Raw(encoded)
 
 
 def _part(text: str) -> _Item:

@@ -1,5 +1,6 @@
 """A job as a client submits it."""
 
+from functools import cached_property
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -92,7 +93,9 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return self.is_bounded or bool(self.sampling and extra_options(self.sampling))
 
 
-class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class JobBody(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True
+):
     """The fields that a client may send."""
 
     # Empty when the job has `messages`. `input_text` serves for both kinds of job.
@@ -134,9 +137,12 @@ class JobBody(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     @property
     def input_chars(self) -> int:
         """The size of the input, or of all the messages."""
-        if self.messages is None:
-            return len(self.input)
-        return sum(message.chars for message in self.messages)
+        return len(self.input) if self.messages is None else self._messages_chars
+
+    @cached_property
+    def _messages_chars(self) -> int:
+        """It is asked for again for each step, and there may be thousands of messages."""
+        return sum(message.chars for message in self.messages or ())
 
     def prompt_chars(self, step_index: int) -> int:
         """The size of a step's prompt, apart from the earlier outputs."""

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.result import StepResult
 
@@ -24,6 +25,17 @@ def shown_bytes(result: StepResult) -> int:
     return len(_to_json(result.output)) + calls
 
 
+def too_many_values() -> Problem:
+    detail = "The job's tools, schemas and sampling options would hold too many values."
+    return Problem(413, "too_large", detail)
+
+
+def without_strings(json: bytes, most_quotes: int = -1) -> bytes:
+    """Past `most_quotes`, which must be even, the rest is left as it is."""
+    unescaped = json.replace(b"\\\\", b"").replace(b'\\"', b"")
+    return b"".join(unescaped.split(b'"', most_quotes)[::2])
+
+
 def object_bytes(steps: Iterable[StepRequest]) -> int:
     """The memory that their free-form fields take once parsed, which can be 40 times their text."""
     free_form = [
@@ -38,5 +50,5 @@ def object_bytes(steps: Iterable[StepRequest]) -> int:
         )
         if value
     ]
-    encoded = _to_json(free_form) if free_form else b""
+    encoded = without_strings(_to_json(free_form)) if free_form else b""
     return sum([size * encoded.count(mark) for mark, size in _BYTES_BY_MARK.items()])
