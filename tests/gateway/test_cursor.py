@@ -5,18 +5,20 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from keelhaul.gateway.cursor import read_cursor, write_cursor
+from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.jobs.problem import Problem
 
 LAYOUT = SimpleNamespace(id=b"one cluster's id", partitions=2)
 ANOTHER = SimpleNamespace(id=b"another cluster", partitions=2)
 POSITIONS = [[70_000, 3], [0, 12]]
+# A partition's epochs are unknown in the first sealed cursors.
+PLACES = [Place(POSITIONS[0], [0, 1 << 30]), Place(POSITIONS[1], [])]
 
 
 @pytest.mark.parametrize("maker", [None, "acme", "default"])
 def test_a_cursor_serves_only_its_tenant_and_its_cluster(maker):
-    cursor = write_cursor(LAYOUT, maker, POSITIONS)
-    assert read_cursor(LAYOUT, maker, cursor) == POSITIONS
+    cursor = write_cursor(LAYOUT, maker, PLACES)
+    assert read_cursor(LAYOUT, maker, cursor) == PLACES
     others = [(LAYOUT, tenant) for tenant in {None, "acme", "default"} - {maker}]
     for layout, tenant in [*others, (ANOTHER, maker)]:
         with pytest.raises(Problem, match="`cursor` is not"):
@@ -24,7 +26,10 @@ def test_a_cursor_serves_only_its_tenant_and_its_cluster(maker):
 
 
 def test_a_cursor_shows_nothing_of_its_indexes():
-    cursors = [write_cursor(LAYOUT, "acme", [[index], [0]]) for index in (1, 2, 70_000, 1 << 40)]
+    cursors = [
+        write_cursor(LAYOUT, "acme", [Place([index], [index >> 12]), Place([0], [0])])
+        for index in (1, 2, 70_000, 1 << 40)
+    ]
     assert len(set(map(len, cursors))) == 1
     assert sum(a == b for a, b in zip(*cursors[:2], strict=True)) < len(cursors[0]) / 4
 
@@ -32,7 +37,7 @@ def test_a_cursor_shows_nothing_of_its_indexes():
 def test_a_cursor_of_0_4_0_goes_on_where_it_was():
     mark = int.from_bytes(hashlib.blake2b(LAYOUT.id, digest_size=4).digest())
     kept = base64.urlsafe_b64encode(msgspec.msgpack.encode((mark, POSITIONS))).decode().rstrip("=")
-    assert read_cursor(LAYOUT, "acme", kept) == POSITIONS
+    assert read_cursor(LAYOUT, "acme", kept) == [Place(shards, [0, 0]) for shards in POSITIONS]
     with pytest.raises(Problem):
         read_cursor(ANOTHER, "acme", kept)
 

@@ -1,4 +1,4 @@
-"""A place in the feed of ended jobs: an index in each shard of each partition.
+"""A place in the feed of ended jobs: an index in each shard of each partition, and its epoch.
 
 A cursor is sealed for its tenant. For any other it would skip jobs, and its indexes would show how
 much the others write.
@@ -6,7 +6,7 @@ much the others write.
 
 import base64
 import hashlib
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -15,42 +15,60 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.identity import ClusterLayout
 
-_INDEX_BYTES = 6
+_INDEX_BYTES, _EPOCH_BYTES = 6, 4
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 8 * _INDEX_BYTES)]
 _decode_unsealed = msgspec.msgpack.Decoder(tuple[int, list[list[_Index]]]).decode
 
 
-def write_cursor(layout: ClusterLayout, tenant: str | None, positions: list[list[int]]) -> str:
+class Place(NamedTuple):
+    """In one partition, by shard. Both are empty at first, and the epochs if they are unknown."""
+
+    positions: list[int]
+    epochs: list[int]
+
+
+def write_cursor(layout: ClusterLayout, tenant: str | None, places: list[Place]) -> str:
     # Of one width, so that the cursor's length says nothing either.
-    indexes = [[index.to_bytes(_INDEX_BYTES) for index in shards] for shards in positions]
-    sealed = _cipher(layout).encrypt(msgspec.msgpack.encode(indexes), _purpose(tenant))
+    packed = [
+        [
+            (epochs[shard].to_bytes(_EPOCH_BYTES) if epochs else b"") + index.to_bytes(_INDEX_BYTES)
+            for shard, index in enumerate(positions)
+        ]
+        for positions, epochs in places
+    ]
+    sealed = _cipher(layout).encrypt(msgspec.msgpack.encode(packed), _purpose(tenant))
     return base64.urlsafe_b64encode(sealed).decode().rstrip("=")
 
 
-def read_cursor(layout: ClusterLayout, tenant: str | None, cursor: str) -> list[list[int]]:
+def read_cursor(layout: ClusterLayout, tenant: str | None, cursor: str) -> list[Place]:
     if not cursor:
-        return [[] for _ in range(layout.partitions)]
+        return [Place([], []) for _ in range(layout.partitions)]
     try:
-        positions = _positions(layout, tenant, base64.urlsafe_b64decode(f"{cursor}=="))
+        places = _places(layout, tenant, base64.urlsafe_b64decode(f"{cursor}=="))
     except (ValueError, msgspec.DecodeError):
-        positions = []
-    if not positions or layout.partitions % len(positions):
+        places = []
+    if not places or layout.partitions % len(places):
         detail = "`cursor` is not one that this cluster made for this `tenant`."
         raise Problem(400, "invalid_request", detail)
     # A partition that was split since has passed its indexes on to each of its parts.
-    return positions * (layout.partitions // len(positions))
+    return places * (layout.partitions // len(places))
 
 
-def _positions(layout: ClusterLayout, tenant: str | None, data: bytes) -> list[list[int]]:
+def _places(layout: ClusterLayout, tenant: str | None, data: bytes) -> list[Place]:
     try:
         opened = _cipher(layout).decrypt(data, _purpose(tenant))
     except InvalidTag:
         # Readers keep their cursors, and those of 0.4.0 are not sealed. They name only the cluster.
         mark, positions = _decode_unsealed(data)
         is_own = mark == int.from_bytes(hashlib.blake2b(layout.id, digest_size=4).digest())
-        return positions if is_own else []
-    indexes = msgspec.msgpack.decode(opened, type=list[list[bytes]])
-    return [[int.from_bytes(index) for index in shards] for shards in indexes]
+        return [Place(shards, [0] * len(shards)) for shards in positions] if is_own else []
+    return [
+        Place(
+            [int.from_bytes(each[-_INDEX_BYTES:]) for each in shards],
+            [int.from_bytes(epoch) for each in shards if (epoch := each[:-_INDEX_BYTES])],
+        )
+        for shards in msgspec.msgpack.decode(opened, type=list[list[bytes]])
+    ]
 
 
 def _cipher(layout: ClusterLayout) -> AESSIV:

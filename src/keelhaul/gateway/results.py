@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from keelhaul.consensus.epochs import epoch_of
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.eventloop.room import Room
@@ -37,6 +38,7 @@ class FeedPart(msgspec.Struct, array_like=True):
     positions: list[int]
     is_at_end: bool
     size: int = 0
+    epochs: list[int] = []
 
 
 class Results:
@@ -63,6 +65,11 @@ class Results:
             raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
         async with in_time():
             await self._read_barrier.catch_up_all()
+            part.epochs = [epoch_of(shard.log.at(shard.commit).term) for shard in shards]
+            for shard, then, now in zip(shards, read.epochs, part.epochs, strict=False):
+                if then != now:
+                    position = part.positions[shard.number]
+                    part.positions[shard.number] = min(position, _shared_through(shard, then))
             # Starting with the one that is furthest behind, so that none is starved.
             for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
                 end = shard.commit
@@ -175,6 +182,17 @@ class Results:
         )
         job.correct = verdict
         return job.render()
+
+
+def _shared_through(shard: Shard, epoch: int) -> int:
+    """How far the log surely is as it was in that epoch. A vouch uses lost entries' indexes again.
+
+    Nothing says where an epoch that a restore gave up began, so jobs may be repeated after that.
+    """
+    forks = shard.forks
+    if any(epoch_of(fork.term) == epoch for fork in forks):
+        forks = tuple(fork for fork in forks if epoch_of(fork.term) > epoch)
+    return max(forks[0].index - 1, forks[0].rows[1]) if forks else shard.commit
 
 
 def _jobs_among(
