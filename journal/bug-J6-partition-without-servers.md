@@ -19,3 +19,6 @@ While slots are borrowed, each router takes them for its own, so it admits too m
 
 **Options.** A partition could use a slot that is not its own, but then a server gets more than its slots. One process cannot run a large pool's jobs. Lending
 there needs the leaders to agree on who is starved and when a lent slot is free, and no message passes between them.
+
+**What failed.** The new test at first overfilled the server in 2 runs of 12. A starved executor reaches no server, so its leader moved the slots to another worker
+of the machine. The leader now chooses the machine, and then always its first worker. Between machines such a move can still happen, for the seconds until the starved one finds a live server.

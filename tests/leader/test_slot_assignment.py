@@ -157,6 +157,18 @@ def test_a_partition_uses_the_others_servers_while_its_own_are_down(servers):
         assert holder.slots == dict.fromkeys(usable, 1)
 
 
+def test_shared_slots_stay_with_the_first_worker_while_it_looks_for_a_live_server():
+    executors = Executors(1, 2, lambda executor: None)
+    executors.configure(pool((6, 1)))
+    executors.lead(0.0, 1)
+    for worker in 0, 1:
+        executors.connected(-1 - worker)
+        status = Status(reaches_servers=worker == 1)
+        executors.attach(0.0, -1 - worker, Attach(1, Profile("n1", worker), status, {}, [], False))
+    executors.review(2.0)
+    assert [holder.profile.worker for holder in executors.holders] == [0]
+
+
 def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():
     capacity = {"a": 4, "b": 4}
     shares = assign([capacity], [capacity, {}], down={"a", "b"})
