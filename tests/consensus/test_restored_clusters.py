@@ -258,7 +258,7 @@ def test_a_node_that_was_left_alone_can_be_vouched_for(tmp_path):
         assert statuses(m, "n1", jobs) == {200}
 
 
-def vouched_without_the_ended_jobs(m, *, until_it_accepts=True):
+def vouched_without_the_ended_jobs(m):
     """n3 is down with the only archive. Returns a job that is kept and one that was deleted."""
     kept, deleted = m.completed("n1", 2).values()
     assert m.call("n1", f"/v1/jobs/{deleted['id']}", method="DELETE")[0] == 204
@@ -272,16 +272,13 @@ def vouched_without_the_ended_jobs(m, *, until_it_accepts=True):
         shutil.rmtree(m.folder(machine) / "worker-0" / "archive")
     m.start("n1", "n2", vouch=True)
     m.wait_ready("n1", "n2")
-    # Requests may be refused for this long after a node returns.
-    assert not until_it_accepts or within(10, lambda: m.post("n1")[0] == 202)
     return {"kept": kept}, {"deleted": deleted}
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="now and then it is refused, while the nodes learn what each lacks")
 def test_a_keyless_job_is_accepted_as_soon_as_the_vouched_nodes_are_ready(tmp_path):
     with machines_in(tmp_path, 3) as m:
-        vouched_without_the_ended_jobs(m, until_it_accepts=False)
+        vouched_without_the_ended_jobs(m)
         status, reply = m.post("n1")
         assert status == 202, reply
 
@@ -331,7 +328,7 @@ def test_only_what_may_be_among_the_missing_jobs_is_refused(tmp_path):
 
 def test_the_operator_can_abandon_missing_jobs(tmp_path):
     with machines_in(tmp_path, 3) as m:
-        kept, _ = vouched_without_the_ended_jobs(m, until_it_accepts=False)
+        kept, _ = vouched_without_the_ended_jobs(m)
         assert statuses(m, "n1", kept) == {503}
         m.stop("n2")
         words = ["node", "--config", m.root / "keelhaul.toml", "--name", "n2"]
