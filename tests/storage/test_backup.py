@@ -22,7 +22,14 @@ from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Entry
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.membership.identity import DISK_FORMAT, ClusterLayout, Identity, read_identity
+from keelhaul.membership.data_folder import require_own_or_empty
+from keelhaul.membership.identity import (
+    DISK_FORMAT,
+    CannotStart,
+    ClusterLayout,
+    Identity,
+    read_identity,
+)
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.row_files import removal_paused
@@ -251,6 +258,20 @@ def test_neither_command_writes_into_a_folder_with_files(data, backup):
     assert "is not empty" in keelhaul("restore", "--from", backup, "--data", data).output
     assert "is inside" in keelhaul("backup", "--data", data, "--to", data / "copy").output
     assert (names_in(data), names_in(backup)) == before
+
+
+@pytest.mark.parametrize("name", ["lost+found", ".snapshot", ".zfs"])
+def test_an_empty_volume_can_be_restored_to(backup, tmp_path, name):
+    (tmp_path / "volume" / name).mkdir(parents=True)
+    restore(backup, tmp_path / "volume")
+    require_own_or_empty(tmp_path / "volume")
+
+
+def test_no_node_starts_on_a_backup_unless_one_has_run_there(backup):
+    with pytest.raises(CannotStart, match="keelhaul restore"):
+        require_own_or_empty(backup)
+    Archive(backup / "worker-0" / "archive").close()
+    require_own_or_empty(backup)
 
 
 def test_the_folder_of_a_whole_cluster_is_named_as_the_mistake(data, tmp_path_factory):

@@ -19,6 +19,7 @@ from keelhaul.membership.identity import (
     worker_folder,
 )
 from keelhaul.storage import files
+from keelhaul.storage.backup import CONTENTS_FILE
 from keelhaul.storage.errors import Damaged
 from keelhaul.storage.log import WriteAheadLog
 
@@ -26,7 +27,7 @@ _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
 _DRAFT = re.compile(r"split-[0-9]+")
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
-_NO_DATA = {"lost+found", ".snapshot", ".zfs", files.LOCK_NAME, "identity", "identity.new"}
+_NO_DATA = {*files.SYSTEM_NAMES, files.LOCK_NAME, "identity", "identity.new"}
 _NAMES_SHOWN = 3
 
 
@@ -44,6 +45,12 @@ def require_own_or_empty(data: Path) -> None:
     """
     names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
     _require_same_user(data)
+    # Once a node has run there, it has left SQLite's log, and there is no backup left to spoil.
+    if (data / CONTENTS_FILE).is_file() and not any(data.glob("worker-*/archive/*-wal")):
+        raise CannotStart(
+            f"{data} has a file `{CONTENTS_FILE}`, and so is a backup, which a node would spoil. "
+            "Use `keelhaul restore`, and start on the restored folder"
+        )
     if any(map(_WORKER.fullmatch, names)):
         return
     identity = readable_identity(data)

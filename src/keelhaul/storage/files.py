@@ -16,6 +16,8 @@ from keelhaul.storage.errors import Damaged, FolderInUse, UnknownFormat
 
 FORMAT_VERSION = 3
 OLDEST_FORMAT_VERSION = 1
+# What file systems put in an empty volume.
+SYSTEM_NAMES = frozenset({"lost+found", ".snapshot", ".zfs"})
 LOCK_NAME = "lock"
 
 # Every future format keeps this header and the checksum at the end. The checksum covers the
