@@ -23,7 +23,9 @@ once just before the commit, with the GIL kept throughout:
 `tests/storage/test_lost_writes.py` are new, and each was seen to fail with its check taken out: a single deletion, an
 expiry, and an insert into another table.
 
-MEASURED
+On a lone node that took all the jobs it could, with four new tags each, the longest time between two commits in each
+half minute was 6.7 to 10.1 s up to 227,000 jobs. For 0.4.0 it was 6.0 to 12.6 s up to 222,000. That was one run of each, on
+three cores that tests shared.
 
 **Cost.** The parents take 8 bytes a page. A page that has left the page cache, such as a free one that is used again, is
 read with the GIL held. Former parents are forgotten at a start. So a commit can be misled, until a read or the scrub

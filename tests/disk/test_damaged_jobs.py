@@ -1,11 +1,13 @@
 """Real nodes whose archives hold wrong bytes."""
 
+import os
 import shutil
 from contextlib import closing
 
 import pytest
 from support.disk_faults import PAGE, WornDisk, flip_bit, overwrite
 from support.machines import Machines, job, machines_in
+from support.relay import Wire
 from support.stored_jobs import (
     archive_of,
     compact_logs,
@@ -26,6 +28,21 @@ THREE = ["n1", "n2", "n3"]
 def reconfigure(machines, nodes):
     file = machines.file(nodes, "changed")
     return machines.run("reconfigure", "--config", file, "--url", machines.url("n1"))
+
+
+@pytest.mark.heavy
+def test_a_large_job_is_repaired_over_a_slow_link(tmp_path):
+    models = {"only": {"slots": 8, "context_tokens": 1_000_000}}
+    with machines_in(tmp_path, 3, relays=True, models=models) as machines:
+        large = machines.submit("n1", os.urandom(400_000).hex())
+        assert machines.call("n1", f"/v1/jobs/{large}?wait=20")[1]["status"] == "completed"
+        only_archived(machines, THREE, 2)
+        damaged = machines.follower()
+        rows, at = place_of(machines, damaged, large)
+        flip_bit(rows, at + 200)
+        for other in set(THREE) - {damaged}:
+            machines.way(other, damaged).wire = Wire(125_000)
+        assert within(30, lambda: machines.call(damaged, f"/v1/jobs/{large}")[0] == 200)
 
 
 def test_on_a_lone_node_a_damaged_job_is_named_and_can_be_deleted(tmp_path):

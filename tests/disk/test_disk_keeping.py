@@ -276,6 +276,21 @@ async def test_the_rows_of_a_bad_range_are_waited_for_together(tmp_path, monkeyp
     await keeper.close()
 
 
+async def test_a_page_ends_within_a_long_bad_range(tmp_path):
+    archive = Archive(tmp_path)
+    archive.store([RowRange(0, [job_row(0, index) for index in range(1, 401)], 400)])
+    (path,) = tmp_path.glob("rows/*")
+    path.write_bytes(bytes(path.stat().st_size))
+    replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)), shards=[Mock()])
+    replica.detector.in_reach = dict
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
+    first = await keeper.read_page(0, 0, 1 << 20)
+    assert first.through == len(first.rows) == 256
+    second = await keeper.read_page(0, first.through, 1 << 20)
+    assert [row.index for row in first.rows + second.rows] == list(range(1, 401))
+    await keeper.close()
+
+
 async def test_a_slow_disk_does_no_work_for_requests_that_have_given_up():
     thread, unstuck, done = DiskThread("test"), threading.Event(), []
     thread.run(unstuck.wait)

@@ -21,8 +21,6 @@ _log = logging.getLogger(__name__)
 _LASTING_S = 10.0
 # Failures that are further apart than this say nothing of the time between them.
 _FORGOTTEN_S = 30.0
-# A bad range holds many rows, so one read begins that wait for up to this many.
-_MOST_WAITING = 256
 
 _T = TypeVar("_T")
 
@@ -65,10 +63,10 @@ class Mender:
                     mended.add(wanted)
                     _log.warning("repaired a job from another node", extra={"cause": str(damage)})
                     continue
+                # A bad range holds many rows, and one read begins the wait for all in its page.
                 if not self._note_failure(wanted, damage):
                     waiting.append(damage)
-                is_lost = self._are_all_empty(replies, self._replica.membership.voters)
-                if to_keep and (len(waiting) >= _MOST_WAITING or not is_lost):
+                if to_keep and not self._are_all_empty(replies, self._replica.membership.voters):
                     raise
                 lost = await thread.run(partial(self._archive.stand_in, damage.shard, damage.index))
                 if lost is None:
