@@ -1,22 +1,25 @@
-# C54: a chat behind a slow link stays open 13 s after its job has ended (open)
+# C54: a chat, stream or wait stayed open long after its job had ended
 
-**Found by** the independent tester of the core (a model).
+**Found by** the independent tester of the core (a model). A later one showed it for waits at a full disk.
 
-**How it showed.** A follower's links slowed to 3.2 s each way during a chat. The chat ended in a 504 that names
-its job, 13 s after that completed. A node that is cut off answers after 5 s.
+**How it showed.** A follower's links slowed to 3.2 s each way, and its chat ended in a 504 13 s after the job. At a
+follower with a full disk, chats took 18 s, and a wait slept for all of its time.
 
-**Cause.** The node hears of the end late. It is not current, so it needs a read index, which takes longer than a
-read may. It then tries again, as it must through a fail-over.
+**Cause.** Waiters left a replica only when it followed no leader. One that follows but has fallen behind hears of the
+end late, and then tries to read as if through a fail-over. Since C37's fix a full follower drops entries and never
+hears of it, so that half was a regression.
 
-**Fix.** None.
+**Fix.** `gateway/falling_behind.py` gives up once a replica has been 6 s behind, at which no read can succeed, for 3
+s. A start, a pause or an election restarts that count. A read that times out after the job's end is known is not
+repeated. A node that drops entries passes reads and cancels on to another node, once, so its callers get their
+answers.
 
-**Test.** `tests/operations/test_chat_behind_a_slow_link.py` is expected to fail.
+**Test.** `tests/operations/test_chat_at_a_lagging_node.py`, which was an expected failure, and
+`test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits` in `tests/disk/test_small_disk.py`.
 
-**Cost.** None.
+**Cost.** A chat now fails after a lag of 9 s that no pause or election explains, where it might have outlasted 12 to
+22 s. `Read` has a new field with a default.
 
-**Tried.** Allowing only 2.5 s of further tries after a read that timed out still gave 13.5 s in one run, and would
-fail more chats in a slow fail-over, so it was undone. By reasoning: answering from the node's own copy could serve
-a job over 5 s after its deletion.
-
-Failing a chat's reads as soon as its node is 5 s behind should meet the 10 s. It was not built: any lag of 10 s,
-as after a pause or on full cores, would then fail every chat at that node, where most now get their answers.
+**Tried.** Allowing only 2.5 s of further tries still gave 13.5 s. With the limit on lag alone, a link that slowed
+gradually to 7 s one way gave 11.8 s. By reasoning only: answering from the node's own copy could serve a job over 5 s
+after its deletion, and a limit of 5 s would fail every chat beside a leader with round trips of 2.7 s.

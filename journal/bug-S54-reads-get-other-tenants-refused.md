@@ -1,23 +1,30 @@
-# S54: one tenant's reads or uploads got another's jobs refused (partly fixed)
+# S54: one tenant's reads or uploads got another's jobs refused
 
 **Found by** the independent tester of clients and tenants (a model).
 
-**How it showed.** Beside 30 clients that polled one job with 90 KB of nested metadata, 27 to 30% of another
-tenant's jobs got `busy`. Beside uploads of 6.7 MB, up to 6% did.
+**How it showed.** Beside 30 clients that polled one job with 90 KB of nested metadata, 27 to 30% of another tenant's
+jobs got `busy`. Beside uploads of 6.7 MB, up to 6% did.
 
-**Cause.** Lateness from any source lowers the limit on jobs in flight toward 8, and only tenants with jobs pay for
-that.
+**Cause.** Lateness from any source lowers the limit on jobs in flight, and only tenants with jobs pay for that. The
+limit also counts a job of 7 MB as one job.
 
-**Fix.** While a partition has under 64 jobs, a tenant with under 1 MiB of text in flight is not refused for CPU.
-In one run of each of the tester's scripts, none of 98 and none of 70 were then refused. A larger steady load still
-is, since reads are never shed.
+**Fix.** `eventloop/pacing.py` measures the CPU of each step of a request, in the API and where a runner or sibling
+passes it on. A tenant past its share waits, and gets 503 after 4.5 s. The share falls from 90% to 25% of a core as
+lateness nears the point at which jobs are shed. Small submits and appends are left to admission control, but the
+reply to an invalid or repeated one is held back. A leader that begins to run late refuses, with 429, a tenant that
+has just sent over 4 MiB of large jobs, if another tenant with far less has jobs. An earlier floor of 64 small jobs
+stays.
 
-**Test.** `test_small_jobs_are_not_refused_for_lateness_that_they_do_not_cause` in
-`tests/admission/test_controller.py`. Its case of 50 jobs failed before the fix, and that of 200 is expected to
-fail.
+**Test.** `tests/api/test_busy_neighbour.py` on real processes, `tests/gateway/test_pacing.py`, and
+`test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are` in `tests/admission/test_controller.py`.
+On three nodes with about 250 jobs in flight, none of 739, 718 and 819 jobs was refused beside costly reads, 3,000
+pollers and large uploads (one run each).
 
-**Cost.** Up to 64 small jobs that are costly in some other way can be in flight at a late process, in place of 8.
+**Cost.** Two readings of the CPU clock for each step of a request. A tenant's reads get at most 90% of a process, and
+a quarter of a late one, even if no other tenant is there. In the run with uploads, 41 were accepted in 15 s, against
+202 with pacing alone.
 
-**Tried.** A floor of 128 failed the test in which steps queue for their worker. By reasoning only: sizing the
-turns of reads by the loop's lateness would starve every tenant's reads when jobs are the cause. The whole fix must
-measure each tenant's time in the API, and pace it by that.
+**Tried.** Pacing alone still refused 10 of 160 jobs beside uploads, whose cost falls on the leader. With invalid
+submits left unpaced, 3,000 such callers got 301 of 737 jobs refused. A floor of 128 jobs failed the test in which
+steps queue for their worker. By reasoning only: pacing valid submits would turn a flood's `busy` into `unavailable`.
+The first version caused B58.

@@ -192,7 +192,7 @@ def _shared_through(shard: Shard, epoch: int) -> int:
     forks = shard.forks
     if any(epoch_of(fork.term) == epoch for fork in forks):
         forks = tuple(fork for fork in forks if epoch_of(fork.term) > epoch)
-    return max(forks[0].index - 1, forks[0].rows[1]) if forks else shard.commit
+    return forks[0].index - 1 if forks else shard.commit
 
 
 def _jobs_among(
