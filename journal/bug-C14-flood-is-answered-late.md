@@ -29,3 +29,9 @@ to be accepted, at 256 a turn. Accepting more gave 10.0 and 9.8 s. The slack for
 finds no queue counts up to 2.5 s of its wait in the kernel, where both were 1.5 s. Two runs then gave 7.1 and 9.4 s.
 The margin is still thin, since no limit shortens a turn of the loop on a starved core. The cost is a 504 up to a
 second sooner, in a flood or after a pause.
+
+**Where the time goes.** A later run took 10.7 s. Probes showed turns of the loop of up to 2.3 s, with no one cause: HTTP took over half of their CPU, and
+routing a fifth. The slowest request had waited 6.6 s to be read, found the queue just shed, and so was taken to have sat through a pause. Others were
+answered up to 3.1 s after their limit. Now, once a queued change has been read over 0.5 s late, every change for 5 s counts as queued and has 1 s less.
+Two runs then gave 6.9 and 8.2 s, where two with probes had given 10.7 and 9.0 s. A new connection takes several turns to be read, 9 s at worst, which
+no limit shortens. `test_a_change_that_is_read_late_is_served_after_a_pause_but_not_in_a_flood` shows the rule.

@@ -43,13 +43,16 @@ class Room:
         """Whether `take` would return at once."""
         return not self._waiters and self._fits(size)
 
+    def refuse_if_late(self, waited_s: float) -> None:
+        if waited_s >= _MOST_WAIT_S:
+            raise unavailable(self._cause)
+
     async def take(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
         """A claim that passes the limit by itself is granted when the room is empty."""
         if self.is_free(size):
             self._used += size
             return
-        if waited_s >= _MOST_WAIT_S:
-            raise unavailable(self._cause)
+        self.refuse_if_late(waited_s)
         loop, queue = asyncio.get_running_loop(), (tenant, size > _LARGE_BYTES)
         finish = self._last_finish.get(queue, self._served) + max(size, 1)
         self._last_finish[queue] = finish
