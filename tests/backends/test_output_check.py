@@ -260,6 +260,32 @@ async def test_reasoning_that_a_stop_string_ended_is_no_answer(
     assert outcome.text == answer if answer else "all reasoning" in outcome[1]
 
 
+@pytest.mark.parametrize(
+    ("sampling", "ending", "is_answer"),
+    [
+        ({"stop_token_ids": [198]}, {"stop_reason": 198}, False),
+        ({"stop_token_ids": [198]}, {"matched_stop": 198}, False),
+        ({"stop_token_ids": [0]}, {"matched_stop": 0}, False),
+        ({"stop_token_ids": [198]}, {}, False),
+        ({"stop_regex": [r"\n+"]}, {"matched_stop": r"\n+"}, False),
+        ({"stop_token_ids": [198]}, {"matched_stop": 2}, True),
+    ],
+)
+async def test_reasoning_that_a_stop_token_or_pattern_ended_is_no_answer(
+    harness, sampling, ending, is_answer
+):
+    asked = task(sampling=sampling)
+    outcome = await harness.play(stopped("Maybe 41?", **ending), task=asked, reasoning_tag="think")
+    assert outcome.text == "Maybe 41?" if is_answer else "all reasoning" in outcome[1]
+
+
+@pytest.mark.parametrize("pattern", ["Final Answer", "PASS|FAIL", r"Error: \d+"])
+async def test_a_steps_own_stop_pattern_is_no_fault(harness, pattern):
+    asked = task(sampling={"stop_regex": [pattern]})
+    outcome = await harness.play(stopped("It is 42.", matched_stop=pattern), task=asked)
+    assert outcome.text == "It is 42."
+
+
 async def test_text_that_a_stop_may_have_ended_is_no_answer_if_the_server_does_not_say(harness):
     asked = task(sampling={"stop": ["Question:"]})
     fault, cause = await harness.play(said("Hm, end with "), task=asked, reasoning_tag="think")

@@ -1,5 +1,7 @@
 """What a server is sent: the caller's messages as they were, in a form that the server takes."""
 
+import time
+
 import msgspec
 import pytest
 from support.scripted_server import (
@@ -15,6 +17,8 @@ from support.scripted_server import (
 
 from keelhaul.admission.load import LoadSignal
 from keelhaul.admission.turns import Turns
+from keelhaul.backends.dialect import Dialect
+from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -145,6 +149,17 @@ async def test_a_refused_role_changes_no_other_chat(harness, odd, sent, tenant):
         assert server.requests[-1].body["messages"] == sent
         await run(harness, server, chat([SYSTEM, USER], tenant=tenant), model)
     assert server.requests[-1].body["messages"] == [SYSTEM, USER]
+
+
+@pytest.mark.parametrize("first", ["\U0001f600", [{"type": "text", "text": "\U0001f600"}]])
+def test_many_developer_messages_are_joined_quickly(first):
+    text = "word " * 158
+    rules = [DEVELOPER | {"content": first}, *[DEVELOPER | {"content": text}] * 9998]
+    prompt = Prompt.of(Attempt(chat([*rules, USER]), "small", "", 100))
+    began = time.thread_time()
+    system, user = step_messages(prompt, Dialect(takes_developer=False))
+    assert time.thread_time() - began < 0.5
+    assert (system.role, system.text.count(text), user.text) == ("system", 9998, USER["content"])
 
 
 async def test_one_tenants_refused_system_text_changes_no_other_tenants_chat(harness):

@@ -22,6 +22,7 @@ from keelhaul.backends.prompt import Prompt
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.sampling import stops_in
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 from keelhaul.routing.interface import Completion, Fault
 
@@ -65,6 +66,7 @@ class Answer:
         self._calls: ToolCalls | None = None
         self._announces_calls = False
         self._stop_string: str | None = None
+        self._stop_token: int | None = None
         self._names_stops = False
         self._refused = False
         self._usage: object = None
@@ -165,7 +167,9 @@ class Answer:
                     for matched in (choice.stop_reason, choice.matched_stop):
                         self._names_stops |= matched is not UNSET
                         if matched and isinstance(matched, str):
-                            self._stop_string = matched[:_MAX_NAME_CHARS]
+                            self._stop_string = matched
+                        elif type(matched) is int:
+                            self._stop_token = matched
             if chunk.usage is not None:
                 self._usage, self._has_closing_usage = chunk.usage, not chunk.choices
             if chunk.timings is not None:
@@ -209,8 +213,7 @@ class Answer:
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
         if self._stop_string is not None:
-            stops = (self._prompt.step.sampling or {}).get("stop")
-            checks.require_sound_stop(self._stop_string, stops)
+            checks.require_sound_stop(self._stop_string, stops_in(self._prompt.step.sampling))
         usage = self._usage if isinstance(self._usage, dict) else {}
         prompt_tokens = _count(usage.get("prompt_tokens"))
         counted = _count(usage.get("completion_tokens"))
@@ -280,8 +283,10 @@ class Answer:
                 return text  # the router will discard it and look for more room
         tag, reasoned = self._model.reasoning_tag, bool(self._reasoning)
         cut_by = "max_tokens ended" if is_cut else None
-        if not is_cut and (self._prompt.step.sampling or {}).get("stop"):
-            if self._stop_string is not None:
+        if not is_cut and (stops := stops_in(self._prompt.step.sampling)):
+            # A token that the step did not name is the model's own end.
+            is_asked_token = self._stop_token is not None and self._stop_token in stops
+            if self._stop_string is not None or is_asked_token:
                 cut_by = "stop ended"
             elif not self._names_stops and self._calls is None:
                 cut_by = "stop may have ended"

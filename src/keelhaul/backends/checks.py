@@ -25,6 +25,7 @@ _WITHHELD = re.compile(
     r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
 )
 _LIMITED = re.compile(r"length|max|limit|truncat|context")
+_MAX_FAULT_CHARS = 256
 _SENTENCE = re.compile(r"[A-Za-z]+( [\w.,-]+)+")
 _VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
 
@@ -42,14 +43,14 @@ def standard_ending(finish_reason: str) -> str:
     return "length" if _LIMITED.search(name) else "stop"
 
 
-def require_sound_stop(matched: str, stops: object) -> None:
+def require_sound_stop(matched: str, stops: Sequence[object]) -> None:
     """SGLang ends a request that a fault broke with "stop", and names the fault as its stop string.
 
     A chat template's own stop strings are markers, not sentences.
     """
-    is_asked_for = matched in (stops if isinstance(stops, list) else [stops])
-    if not is_asked_for and (_SENTENCE.fullmatch(matched) or _BROKEN_OFF.search(matched.lower())):
-        raise AttemptError(Fault.BROKEN, "the server broke the stream off", matched)
+    words = matched[:_MAX_FAULT_CHARS]
+    if matched not in stops and (_SENTENCE.fullmatch(words) or _BROKEN_OFF.search(words.lower())):
+        raise AttemptError(Fault.BROKEN, "the server broke the stream off", words)
 
 
 def require_chosen_tools(step: StepRequest, calls: Sequence[ToolCall], *, is_cut: bool) -> None:

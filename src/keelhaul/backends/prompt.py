@@ -171,15 +171,19 @@ def _with_last_user_text(messages: list[Turn], text: str) -> list[Turn]:
 
 def _without_developer(messages: list[Turn]) -> list[Turn]:
     """`system` is the older name of the same role. Many templates take only one such message."""
-    turns: list[Turn] = []
+    # Each message, with the texts that join it. Joining them one at a time would be quadratic.
+    runs: list[tuple[Turn, list[str]]] = []
     for turn in messages:
         if turn.role != "developer":
-            turns.append(turn)
-        elif turns and turns[-1].role == "system":
-            turns[-1] = _extended(turns[-1], after=turn.text)
+            runs.append((turn, []))
+        elif runs and runs[-1][0].role == "system":
+            runs[-1][1].append(turn.text)
         else:
-            turns.append(replace(turn, role="system"))
-    return turns
+            runs.append((replace(turn, role="system"), []))
+    return [
+        _extended(turn, after=_GAP.join(filter(None, texts))) if texts else turn
+        for turn, texts in runs
+    ]
 
 
 def _without_system(messages: list[Turn]) -> list[Turn]:

@@ -31,6 +31,12 @@ RESERVED_OPTIONS = frozenset(
 )
 
 
+def stops_in(sampling: Mapping[str, Any] | None) -> list[Any]:
+    """The strings, tokens and patterns at which a step asks its text to end."""
+    asked = (value for name, value in (sampling or {}).items() if name.startswith("stop") and value)
+    return [stop for value in asked for stop in (value if isinstance(value, list) else [value])]
+
+
 def extra_options(sampling: Mapping[str, Any] | None) -> list[str]:
     """The options that only a model with them in its `extra_sampling` may be sent."""
     return [name for name in sampling or () if name not in STANDARD_OPTIONS]
