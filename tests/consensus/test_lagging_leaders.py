@@ -123,12 +123,14 @@ def test_a_leader_outlasts_the_loss_of_its_only_quick_follower():
     assert (cluster.leader(), cluster.moves) == (0, 1)
 
 
-def test_a_leader_is_replaced_though_long_messages_are_always_on_their_way():
+@pytest.mark.parametrize("bytes_per_s", [100_000, 55_000])
+def test_a_leader_is_replaced_though_long_messages_are_always_on_their_way(bytes_per_s):
+    """Within 8 s, which leaves time for an election before requests must be served again."""
     cluster = Script(3, shards=1)
     for link in cluster.links_between(cluster.pick(0), cluster.nodes):
-        link.bytes_per_s = 100_000
+        link.bytes_per_s = bytes_per_s
     leader = cluster.nodes[0].process
-    for number in range(48):
+    for number in range(32):
         # A job that a follower passes on.
         cluster.network.carry(1 + number % 2, 0, lambda: None, (), 100_000)
         if leader.replica.serves(0):
@@ -183,6 +185,22 @@ def test_the_same_queue_moves_the_lead_to_a_node_with_a_wider_link(size):
     narrow(cluster, cluster.pick(0), 1_000_000)
     assert not keeps_the_lead_with_a_queue(cluster, 125)
     assert cluster.within(4, lambda: cluster.leader() not in (0, None))
+
+
+@pytest.mark.parametrize("job_bytes", [1_000_000, 8_000_000])
+def test_long_messages_on_links_that_are_all_narrow_move_nothing(job_bytes):
+    cluster = Script(3, shards=1)
+    narrow(cluster, cluster.nodes, 1_000_000)
+    leader = cluster.nodes[0].process
+    for number in range(3):
+        for follower in 1, 2:
+            cluster.network.carry(follower, 0, lambda: None, (), job_bytes)
+        cluster.wait(job_bytes / 1_000_000)
+        job = Accepted(b"%d" % number, "job", "tenant", 0.0, bytes(job_bytes))
+        leader.replica.propose(leader.now, 0, job)
+        leader.settle()
+    cluster.wait(20)
+    assert (cluster.leader(), cluster.moves) == (0, 1)
 
 
 def test_a_lag_that_flickers_within_one_term_is_one_offence():

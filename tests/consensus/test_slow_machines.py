@@ -4,7 +4,7 @@ import base64
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import cycle
+from itertools import cycle, islice
 
 import pytest
 from support.disk_faults import WornDisk
@@ -16,6 +16,7 @@ from support.waiting import repeating, within
 from keelhaul.config.schema import Model
 
 MEGABIT_100 = 12_500_000
+collapses = pytest.mark.xfail(reason="nothing keeps the queue on a leader's link under 5 s")
 
 
 def noise(chars):
@@ -122,6 +123,52 @@ def test_a_leader_whose_links_are_narrow_both_ways_gives_way(tmp_path):
         narrow(m, sound, [leader], 125_000)
         statuses = steadily(lambda n: m.post(sound[n % 2], noise(100_000))[0], 4, 30)
         assert set(statuses[80:]) == {202}
+
+
+def narrow_all(m, bytes_per_s):
+    for name in m.founders:
+        narrow(m, [name], m.founders, bytes_per_s)
+
+
+def flood(m, callers, seconds):
+    """Each caller submits a job of 40 KB, and reads it. Returns the submits' statuses."""
+    until, statuses = time.monotonic() + seconds, []
+
+    def call(node):
+        while time.monotonic() < until:
+            status, job = m.post(node, os.urandom(20_000).hex())
+            statuses.append(status)
+            m.call(node, f"/v1/jobs/{job['id']}?wait=5") if status == 202 else time.sleep(1)
+
+    with ThreadPoolExecutor(callers) as threads:
+        list(threads.map(call, islice(cycle(m.founders), callers)))
+    return statuses
+
+
+def take_overs(m):
+    return sum(m.log(machine).count("took over") for machine in m.founders)
+
+
+@pytest.mark.heavy
+def test_long_messages_from_both_followers_do_not_unseat_the_leader(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as m, ThreadPoolExecutor() as threads:
+        _, *followers = roles(m)
+        for name in followers:
+            narrow(m, [name], m.founders, 1_000_000)
+        before = take_overs(m)
+        statuses = list(threads.map(lambda name: m.post(name, noise(3_000_000))[0], followers))
+        assert (statuses, take_overs(m)) == ([202, 202], before)
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("callers", [100, pytest.param(300, marks=collapses)])
+def test_a_flood_that_fills_every_link_moves_nothing(tmp_path, callers):
+    with machines_in(tmp_path, 3, relays=True) as m:
+        m.completed("n1", 2)
+        narrow_all(m, 1_250_000)
+        before = take_overs(m)
+        assert flood(m, callers, 30).count(202) > 300
+        assert take_overs(m) == before
 
 
 @pytest.mark.heavy

@@ -39,7 +39,7 @@ class Network:
         # Encoding is slow, so most schedules pass the (immutable) messages as they are.
         self._encodes = encodes
         # By node: what it has sent over narrow links since it last ticked.
-        self.sent_bytes = Counter()
+        self._sent_bytes = Counter()
         self.links = []
         for _ in cluster.machines:
             self.extend()
@@ -67,7 +67,7 @@ class Network:
         if link.bytes_per_s == math.inf:
             self._deliver(link, action, arguments)
         elif not link.cuts:
-            self.sent_bytes[sender] += size
+            self._sent_bytes[sender] += size
             link.queue.append((action, arguments, size))
             if len(link.queue) == 1:
                 self._send_next(link)
@@ -76,6 +76,11 @@ class Network:
         """The nodes from which one message has been coming in, bit by bit, since that time."""
         links = (links[target] for links in self.links)
         return [link.sender for link in links if link.sending_since <= since and not link.stalls]
+
+    def take_traffic(self, node, tick_s):
+        """As the mesh counts it in one tick, though only on narrow links."""
+        arriving = [links[node].bytes_per_s for links in self.links if links[node].queue]
+        return max(self._sent_bytes.pop(node, 0), int(sum(arriving) * tick_s))
 
     def widen(self, link):
         link.bytes_per_s, link.sending_since = math.inf, math.inf

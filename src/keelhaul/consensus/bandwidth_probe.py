@@ -37,31 +37,45 @@ class BandwidthProbe:
         self.unsent: tuple[int, list[int]] | None = None
         self._due_at = self._ends_at = self._passed_at = -math.inf
         self._wait_s = _FIRST_WAIT_S
-        # The stamp of this node's last heartbeat before the probe.
+        # While the leader has been late, since the last probe. Its traffic comes in waves, and a
+        # peer's probe lengthens this node's round trips.
+        self._most_bytes_per_s, self._least_round_trip_s = 0.0, math.inf
+        # The stamp of this node's last heartbeat before the probe, and who has echoed a later one.
         self._after = math.inf
-        self._echoed: set[int] = set()
+        self._echoed: dict[int, bool] = {}
         self._detector = detector
 
-    def outruns(self, now: float, leader: int, bytes_per_s: float) -> bool:
-        """Whether this node has lately carried that traffic with room to spare. Tries if due."""
+    def watch(self, bytes_per_s: float, *, is_late: bool) -> None:
+        """Call with each heartbeat of the leader."""
+        if not is_late:
+            self._most_bytes_per_s, self._least_round_trip_s = 0.0, math.inf
+        self._most_bytes_per_s = max(self._most_bytes_per_s, bytes_per_s)
+        self._least_round_trip_s = min(self._least_round_trip_s, self._detector.quorum_round_trip_s)
+
+    def outruns(self, now: float, leader: int) -> bool:
+        """Whether this node has lately carried the leader's traffic with ease. Tries if due."""
         if now - self._passed_at < _VALID_S:
             return True
-        detector = self._detector
+        detector, size = self._detector, self._most_bytes_per_s
         peers = [n for n in detector.up_peers() if n != leader and n in detector.membership.voters]
-        if peers and now >= self._due_at and bytes_per_s <= _MOST_BYTES_PER_S:
+        if peers and now >= self._due_at and self._least_round_trip_s < math.inf:
             is_repeat = now - self._due_at < _VALID_S
             self._wait_s = min(2 * self._wait_s, _LONGEST_WAIT_S) if is_repeat else _FIRST_WAIT_S
-            self.unsent = int(bytes_per_s / len(peers)), peers
-            self._due_at, self._after, self._echoed = now + self._wait_s, detector.stamp, set()
-            self._ends_at = now + _ALLOWED_S + detector.quorum_round_trip_s
+            self._due_at = now + self._wait_s
+            if size <= _MOST_BYTES_PER_S:
+                self.unsent = int(size / len(peers)), peers
+                self._after, self._echoed = detector.stamp, dict.fromkeys(peers, False)
+                self._ends_at = now + _ALLOWED_S + self._least_round_trip_s
+            self._most_bytes_per_s, self._least_round_trip_s = 0.0, math.inf
         return False
 
     def is_passed_by(self, now: float, node: int, stamp: float) -> bool:
         """Takes note of an echo. True if it is the last one that the probe needed."""
-        if stamp <= self._after or now > self._ends_at:
+        if node not in self._echoed or stamp <= self._after or now > self._ends_at:
             return False
-        self._echoed.add(node)
-        if not self._detector.membership.is_quorum({self._detector.me, *self._echoed}):
+        self._echoed[node] = True
+        quick = {self._detector.me, *filter(self._echoed.get, self._echoed)}
+        if not self._detector.membership.is_quorum(quick):
             return False
         self._passed_at, self._due_at, self._ends_at = now, -math.inf, -math.inf
         return True

@@ -17,8 +17,6 @@ from keelhaul.consensus.messages import Heartbeat
 # A laggard's round trips take this many times as long as a quorum's.
 _FACTOR = 3
 _MOST_DOUBLINGS = 4
-# Entries of this size within one run of late echoes may be what fills the link.
-_BULK_BYTES = 512 << 10
 
 
 @dataclass(slots=True)
@@ -26,7 +24,6 @@ class _Record:
     # When its present run of late echoes began, and whether that has lasted. Times are real ones.
     late_since: float = math.inf
     lags: bool = False
-    entry_bytes: int = 0
     # One that lagged as leader is named until then, since it may look sound without that load.
     named_until: float = -math.inf
     # How often it has lagged again soon after, and in which term it last did.
@@ -41,25 +38,25 @@ class Laggards:
         self._detector = detector
         self._limits = limits
 
-    def observe(self, now: float, node: int, heartbeat: Heartbeat, *, is_new_echo: bool) -> None:
+    def observe(self, now: float, node: int, heartbeat: Heartbeat) -> None:
+        """An echo that stands still counts too, as a later one may be far back in the queue."""
         detector, limits, record = self._detector, self._limits, self._records[node]
-        if record.late_since < math.inf:
-            record.entry_bytes += sum(e.size for each in heartbeat.appends for e in each.entries)
-        if not is_new_echo:
+        echo = heartbeat.heard[detector.me] if detector.hears_this_start(heartbeat) else -math.inf
+        if echo == -math.inf:
             return
-        if self.probe.is_passed_by(now, node, heartbeat.heard[detector.me]):
+        if self.probe.is_passed_by(now, node, echo):
             # The leader's next word may be seconds away.
             for peer, last in detector.last_heartbeats().items():
                 self._judge(now, peer, last)
-        # A backlog of work or bytes may follow the lead, so it must be far worse to count.
-        is_bulky = record.entry_bytes > _BULK_BYTES or heartbeat.receiving or detector.receiving()
-        allowed_s = limits.loaded_lag_s if is_bulky or heartbeat.means.is_busy else limits.lag_s
-        round_trip_s = now - heartbeat.heard[detector.me]
-        is_late = round_trip_s > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
+        # A backlog of work may follow the lead, so it must be far worse to count.
+        allowed_s = limits.busy_lag_s if heartbeat.means.is_busy else limits.lag_s
+        is_late = now - echo > max(allowed_s, _FACTOR * detector.quorum_round_trip_s)
         if is_late:
             record.late_since = min(record.late_since, now)
         else:
-            record.late_since, record.entry_bytes = math.inf, 0
+            record.late_since = math.inf
+        if heartbeat.appends:
+            self.probe.watch(heartbeat.bytes_per_s, is_late=is_late)
         self._judge(now, node, heartbeat)
 
     def named(self, now: float) -> list[int]:
@@ -74,7 +71,7 @@ class Laggards:
         """Whether it has long been so late that even an earlier laggard is worth a try."""
         record, limits = self._records[node], self._limits
         patience_s = limits.lasting_lag_s * (2 << record.relapses)
-        is_very_late = self._detector.peers[node].round_trip_s > limits.loaded_lag_s
+        is_very_late = self._detector.peers[node].round_trip_s > limits.busy_lag_s
         return record.lags and is_very_late and now - record.late_since >= patience_s
 
     def agreed(self, now: float, peers: Mapping[int, Heartbeat]) -> dict[int, set[int]]:
@@ -91,7 +88,7 @@ class Laggards:
         record = self._records[node]
         late_s = self._detector.peers[node].received_at - record.late_since
         record.lags = late_s >= self._limits.lasting_lag_s and (
-            not heartbeat.appends or self.probe.outruns(now, node, heartbeat.bytes_per_s)
+            not heartbeat.appends or self.probe.outruns(now, node)
         )
         if record.lags and heartbeat.appends:
             term = heartbeat.appends[0].term
