@@ -21,3 +21,8 @@ is not restored. The tests of naming a worse model already have to pass on each 
 It shortens the learning to a tenth, and then reads a score of separation 0.7 as useless on 4 of 10 seeds. With the real
 setting and 700 s of jobs that happened on none of 8, but all 8 read it as 2.0, which is above the test's limit of 1.8. So a weak score
 is not thrown away, but without labels or agreement it is trusted too far. No form of the test is both as strict and true for every seed.
+
+Other lengths of learning were tried, on 12 seeds each. With a fifth of the real one, a seed still lost the score for minutes. With three tenths none did, but after 120 s two
+read it as over 1.8, and after 360 s most did. What held on all 12 there is that the weak score reads as 1.0 to 2.0, and the strong one as 2.1 to 2.5.
+`test_a_weak_score_is_kept_and_is_trusted_less_than_a_strong_one` now checks that, on two seeds that fail the older test. The router was not changed, since it
+overrates weak scores on purpose: reading one as too weak costs more misses than the reverse.

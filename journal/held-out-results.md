@@ -1,6 +1,6 @@
 # The router on the second held-out worlds
 
-`compare.py --size held-out`, with 0.3.0's router in the same engine on the same jobs. The first table has its first two runs; [a third](#the-third-run) is the current one.
+`compare.py --size held-out`, with 0.3.0's router in the same engine on the same jobs. The first table has its first two runs; [a fourth](#the-fourth-run) is the current one.
 After the first run the default [value of time](value-of-time.md) was lowered, on the evidence of the tuning
 worlds. Nothing else was changed for these worlds.
 
@@ -197,3 +197,95 @@ cases of scores, labels, speed and a bad server.
 | bad-server | meadow | 4803 | 27.9/28.1 | - | 0.98 | 1.00 | 1.00/1.00 | 0/0 | 59/60 | - |
 | bad-server | quarry | 7488 | 9.6/10.2 | - | 0.91 | 0.90 | 1.42/1.51 | 0/0 | 23/23 | 15 |
 | bad-server | summit | 9001 | 16.4/18.1 | - | 0.94 | 0.91 | 1.25/1.21 | 0/0 | 49/47 | 15 |
+
+## The fourth run
+
+On 0.5.0's router, after the fixes of S56 and J40 to J43. These are the trials of `compare.py --size held-out`, without those of 0.3.0, and took 28
+minutes on three shared cores. Nothing was tuned on them. The rivals were not run again, so theirs are the figures of the third run.
+
+The median against the best rival is 0.71 again, with fewer misses in 59 of 60 cases. Against the third run, misses moved by +0.04 points at the median, and by
+-1.7 to +1.5. The worst is `taught` in meadow. A worse model in estuary was named on one seed of two, where both had named it. The usual cases make 1.26 requests a step.
+`prefer: "speed"` takes 1.21, 1.24, 1.34 and 1.34 of the fastest model's time, with 0.77, 0.76, 0.45 and 0.61 of its wrong jobs.
+
+| case | world | miss %, now/third run | requests | cached % | longest miss % | named after s, by seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady-30 | estuary | 11.3/11.6 | 1.34 | 0 | 30 | - |
+| steady-30 | meadow | 18.9/19.0 | 1.00 | 0 | 43 | - |
+| steady-30 | quarry | 5.6/5.5 | 1.41 | 0 | 12 | - |
+| steady-30 | summit | 12.1/13.1 | 1.25 | 0 | 43 | - |
+| steady-50 | estuary | 12.8/12.6 | 1.35 | 0 | 32 | - |
+| steady-50 | meadow | 22.2/22.5 | 1.00 | 0 | 50 | - |
+| steady-50 | quarry | 7.2/7.3 | 1.48 | 0 | 17 | - |
+| steady-50 | summit | 14.1/14.9 | 1.27 | 0 | 45 | - |
+| steady-70 | estuary | 15.5/14.8 | 1.34 | 0 | 36 | - |
+| steady-70 | meadow | 26.2/26.2 | 1.00 | 0 | 56 | - |
+| steady-70 | quarry | 8.9/8.3 | 1.48 | 0 | 24 | - |
+| steady-70 | summit | 15.8/16.4 | 1.26 | 0 | 48 | - |
+| steady-85 | estuary | 17.6/16.7 | 1.28 | 0 | 36 | - |
+| steady-85 | meadow | 28.2/28.4 | 1.00 | 0 | 56 | - |
+| steady-85 | quarry | 9.8/9.5 | 1.44 | 0 | 25 | - |
+| steady-85 | summit | 18.0/17.5 | 1.23 | 0 | 51 | - |
+| steady-95 | estuary | 18.5/18.5 | 1.24 | 0 | 39 | - |
+| steady-95 | meadow | 29.8/29.8 | 1.00 | 0 | 61 | - |
+| steady-95 | quarry | 10.7/10.4 | 1.41 | 0 | 27 | - |
+| steady-95 | summit | 18.7/18.6 | 1.19 | 0 | 53 | - |
+| burst | estuary | 21.6/21.6 | 1.21 | 0 | 48 | - |
+| burst | meadow | 28.9/29.0 | 1.00 | 0 | 61 | - |
+| burst | quarry | 11.6/11.4 | 1.38 | 0 | 26 | - |
+| burst | summit | 25.6/26.5 | 1.18 | 0 | 65 | - |
+| drift | estuary | 19.7/19.7 | 1.27 | 0 | 52 | - |
+| drift | meadow | 29.2/29.0 | 1.00 | 0 | 69 | - |
+| drift | quarry | 10.7/10.5 | 1.40 | 0 | 27 | - |
+| drift | summit | 22.4/23.0 | 1.19 | 0 | 62 | - |
+| slow | estuary | 17.5/17.3 | 1.29 | 0 | 40 | - |
+| slow | meadow | 27.1/27.3 | 1.00 | 0 | 57 | - |
+| slow | quarry | 9.5/9.0 | 1.44 | 0 | 24 | - |
+| slow | summit | 17.9/18.4 | 1.23 | 0 | 51 | - |
+| worse | estuary | 19.4/18.4 | 1.35 | 0 | 40 | 95,- |
+| worse | meadow | 44.4/44.4 | 1.00 | 0 | 59 | - |
+| worse | quarry | 12.5/12.0 | 1.56 | 0 | 31 | 25,30 |
+| worse | summit | 18.8/18.9 | 1.26 | 0 | 57 | 15 |
+| lost | estuary | 19.9/19.5 | 1.23 | 0 | 41 | - |
+| lost | meadow | 32.2/32.4 | 1.00 | 0 | 61 | - |
+| lost | quarry | 11.3/11.2 | 1.42 | 0 | 27 | - |
+| lost | summit | 18.9/18.9 | 1.19 | 0 | 55 | - |
+| cold | estuary | 16.7/16.8 | 1.40 | 0 | 36 | - |
+| cold | meadow | 26.0/25.9 | 1.00 | 0 | 56 | - |
+| cold | quarry | 8.4/8.5 | 1.44 | 0 | 20 | - |
+| cold | summit | 18.7/18.1 | 1.29 | 0 | 50 | - |
+| overload | estuary | 36.3/36.7 | 1.15 | 0 | 64 | - |
+| overload | meadow | 31.0/31.9 | 1.00 | 0 | 64 | - |
+| overload | quarry | 13.5/13.4 | 1.32 | 0 | 33 | - |
+| overload | summit | 35.0/36.0 | 1.13 | 0 | 73 | - |
+| steady-30 | answers-gsm8k-held-out | 25.0/24.5 | 2.03 | 0 | 42 | - |
+| steady-30 | answers-mmlu_pro-held-out | 42.3/42.0 | 1.24 | 0 | 58 | - |
+| steady-70 | answers-gsm8k-held-out | 37.5/37.9 | 1.29 | 0 | 55 | - |
+| steady-70 | answers-mmlu_pro-held-out | 52.0/51.3 | 1.43 | 0 | 80 | - |
+| worse | answers-gsm8k-held-out | 48.5/47.4 | 1.17 | 0 | 74 | 15,30 |
+| worse | answers-mmlu_pro-held-out | 58.0/57.3 | 1.23 | 0 | 86 | 15,10 |
+| scores-none | estuary | 24.3/23.9 | 1.00 | 0 | 46 | - |
+| scores-none | meadow | 26.1/26.1 | 1.00 | 0 | 56 | - |
+| scores-50 | estuary | 24.7/24.9 | 1.36 | 0 | 48 | - |
+| scores-50 | meadow | 26.1/26.2 | 1.00 | 0 | 57 | - |
+| scores-58 | estuary | 23.4/22.6 | 1.38 | 0 | 46 | - |
+| scores-58 | meadow | 26.0/25.8 | 1.00 | 0 | 57 | - |
+| scores-70 | estuary | 20.5/20.8 | 1.40 | 0 | 43 | - |
+| scores-70 | meadow | 23.4/23.3 | 1.27 | 0 | 53 | - |
+| steady-70 | tribunal | 18.1/18.3 | 1.35 | 81 | 40 | - |
+| steady-70 | parlour | 26.6/26.7 | 1.00 | 85 | 44 | - |
+| steady-95 | tribunal | 27.0/27.4 | 1.20 | 84 | 45 | - |
+| steady-95 | parlour | 29.1/29.2 | 1.00 | 85 | 46 | - |
+| lasting-overload | estuary | 59.5/59.0 | 1.08 | 0 | 93 | - |
+| lasting-overload | meadow | 61.7/61.2 | 1.00 | 0 | 93 | - |
+| taught | estuary | 15.4/15.2 | 1.30 | 0 | 37 | - |
+| taught | meadow | 25.4/23.9 | 1.00 | 0 | 54 | - |
+| taught | quarry | 8.7/8.4 | 1.28 | 0 | 21 | - |
+| taught | summit | 16.1/16.2 | 1.22 | 0 | 52 | - |
+| speed | estuary | 32.5/32.6 | 1.15 | 0 | 52 | - |
+| speed | meadow | 30.0/29.9 | 1.00 | 0 | 56 | - |
+| speed | quarry | 14.6/14.6 | 1.24 | 0 | 41 | - |
+| speed | summit | 27.8/29.5 | 1.16 | 0 | 68 | - |
+| bad-server | estuary | 16.4/15.9 | 1.35 | 0 | 35 | 90 |
+| bad-server | meadow | 27.9/27.9 | 1.00 | 0 | 59 | - |
+| bad-server | quarry | 9.7/9.6 | 1.47 | 0 | 25 | 15 |
+| bad-server | summit | 16.7/16.4 | 1.27 | 0 | 50 | 15 |

@@ -148,6 +148,16 @@ def test_a_weak_score_is_read_as_weak_and_a_strong_one_as_strong(monkeypatch):
     assert 0.45 < separations(weak)[-1] < 1.8 < separations(strong)[-1]
 
 
+@pytest.mark.parametrize("seed", [4, 5])
+def test_a_weak_score_is_kept_and_is_trusted_less_than_a_strong_one(seed, monkeypatch):
+    """With as little learning as in the test above, these seeds lose the weak score."""
+    monkeypatch.setattr(validity, "LEARNING", 3000)
+    weak, strong = scored_pool(0.7, seed), scored_pool(2.5, seed)
+    for pool in weak, strong:
+        pool.work(120)
+    assert 0.45 < separations(weak)[-1] <= 2.0 < separations(strong)[-1]
+
+
 def test_a_score_that_starts_to_mean_something_is_found_out(monkeypatch):
     monkeypatch.setattr(validity, "LEARNING", 1000)
     useless, useful = scored_pool(0.0), scored_pool(1.5)
