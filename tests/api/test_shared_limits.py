@@ -21,6 +21,7 @@ from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.api import feed_waits, limits, submitting
+from keelhaul.api.connection import Connection
 from keelhaul.config.schema import Key, Tls, split_address
 from keelhaul.eventloop.pacing import Pacer
 from keelhaul.eventloop.room import Room
@@ -186,6 +187,18 @@ async def test_the_time_that_a_change_has_queued_counts_toward_its_limit(api, mo
     room.release(1)
     asyncio.get_running_loop().call_later(0.1, api.service.submit_gate.set)
     assert_problem(await asking, 504, "outcome_unknown")
+
+
+@pytest.mark.parametrize(("is_flooded", "status"), [(False, 202), (True, 503)])
+async def test_a_change_that_is_read_late_is_served_after_a_pause_but_not_in_a_flood(
+    api, monkeypatch, is_flooded, status
+):
+    monkeypatch.setattr(Connection, "unread_s", lambda _: 6.6)
+    room = api.server.shared.capacity.changes = Room(1)
+    if is_flooded:
+        async with room.holding(None, 1):
+            assert_problem(await api.ask("POST", "/v1/jobs", json=JOB), 503, "unavailable")
+    assert (await api.ask("POST", "/v1/jobs", json=JOB)).status == status
 
 
 async def test_a_chats_tries_share_one_limit(api, monkeypatch):

@@ -1,11 +1,12 @@
 """Nodes, their workers and runners find the members of today, whatever they heard before."""
 
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import Machines, machines_in
-from support.reconfiguring import change_to, reconfigure, statuses
+from support.reconfiguring import change_to, reconfigure, statuses, voters
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
@@ -111,3 +112,19 @@ def test_a_runner_that_missed_a_move_finds_the_nodes_of_its_new_file(tmp_path):
         m.reload("runner")
         m.wait_ready("runner", timeout_s=30)
         m.completed("runner", 1)
+
+
+def test_a_name_that_returned_and_then_got_another_machine_can_be_removed(tmp_path):
+    """The new nodes need it to recover, and their file does not list it."""
+    with machines_in(tmp_path, 2) as m:
+        change_to(m, ["n1"], "n1")
+        assert within(30, lambda: not m.alive("n2"))
+        shutil.rmtree(m.folder("n2"))
+        change_to(m, ["n1", "n2"], "n1")
+        m.stop("n2")
+        file = m.file({"n1": "n1", "n2": "spare"})
+        m.reload("n1")
+        m.start("spare", file=file, name="n2")
+        m.wait_ready("n1", "spare")
+        change_to(m, ["n1", "n3", "n4"], "n1")
+        assert voters(m, "n1") == ["n1", "n3", "n4"]

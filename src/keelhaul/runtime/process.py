@@ -41,6 +41,8 @@ _DRAIN_S = 22.0
 _FINISH_S = 26.0
 # What is left after that for peers to witness the stop.
 _WITNESS_S = 2.0
+# With slow disks or links it takes this much from the steps, as the stop might need an operator.
+_MOST_MORE_WITNESS_S = 3.0
 # Whatever hangs, be it a disk or another worker, the process ends after this long.
 _EXIT_S = 29.0
 _DISCOVER_S = 2.0
@@ -189,8 +191,8 @@ class Process(ABC):
 
     async def _stop_working(self, api: ApiServer) -> None:
         """Let callers and then steps finish. Either may need another worker, so all wait."""
-        worker, siblings = self.service.worker, self._siblings
-        until = asyncio.get_running_loop().time() + _FINISH_S
+        worker, siblings, now = self.service.worker, self._siblings, asyncio.get_running_loop().time
+        until = now() + _FINISH_S
         siblings.stop()
         draining = asyncio.create_task(api.drain(_DRAIN_S))
         if worker is not None:
@@ -198,15 +200,19 @@ class Process(ABC):
         await draining
         await siblings.meet(until - _WITNESS_S)
         closing = asyncio.create_task(api.stop())
+        last = until + _WITNESS_S
         if worker is not None:
             for partition in worker.partitions.values():
                 partition.path.end_waits()
+            needed_s = max((kept.witnessing_s for kept in worker.partitions.values()), default=0.0)
+            until -= min(needed_s, _MOST_MORE_WITNESS_S)
             await worker.finish_steps(until)
-        await closing
-        await siblings.meet(until + _WITNESS_S / 2)
-        last = until + _WITNESS_S
+        # A slow client must not use up the witnesses' time.
+        await asyncio.wait([closing], timeout=until - now())
+        await siblings.meet(until + _WITNESS_S / 4)
         if worker is not None:
             await asyncio.gather(*(kept.stop_writing(last) for kept in worker.partitions.values()))
+        await closing
         await siblings.wait(last + _WITNESS_S / 4)
 
     async def _reload_on_signal(self) -> None:
