@@ -320,6 +320,23 @@ async def test_a_short_wait_does_not_take_all_the_patience(api, client):
             await client.wait("job_0000", timeout_s=0.1)
 
 
+async def test_a_wait_that_is_repeated_keeps_its_end(api, monkeypatch):
+    job_id, read, waits = await api.submit(), api.service.read, []
+
+    async def fail_once(job_id, tenant, wait_s, *others, **options):
+        waits.append(wait_s)
+        if len(waits) == 1:
+            await asyncio.sleep(0.3)
+            raise unavailable("Cut off.")
+        return await read(job_id, tenant, wait_s, *others, **options)
+
+    monkeypatch.setattr(api.service, "read", fail_once)
+    async with AsyncClient([api.url] * 2) as client:
+        with pytest.raises(WaitTimeout):
+            await client.wait(job_id, timeout_s=1)
+    assert waits[1] <= 0.7
+
+
 async def test_a_tag_call_that_has_begun_never_says_that_nothing_changed(api, monkeypatch):
     delete, api.service.automatic = api.service.delete, True
 
