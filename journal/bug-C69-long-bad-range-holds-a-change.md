@@ -8,8 +8,11 @@ was still slowing.
 **Cause.** A page is read again for each bad row in it. That outlasted the 5 s after which a peer asks again, and each
 request began another such read on the same thread.
 
-**Fix.** A page ends after 256 stand-ins, and a request for a page that is being read for that peer is ignored.
+**Fix.** A page ends after 256 stand-ins, and a request for a page that is being read for that peer is ignored. A page
+that begins within a range whose read error has lasted does not wait again.
 
-**Test.** `test_a_page_ends_within_a_long_bad_range` in `tests/disk/test_disk_keeping.py`, and the tester's script.
+**Test.** `test_a_long_bad_range_is_sent_in_short_pages_after_one_wait` in `tests/disk/test_disk_keeping.py`, and the tester's script.
 
-**Cost.** None that was seen. Behind a read error, each such page still waits 10 s to see whether the error lasts.
+**What failed.** With a wait of 10 s for each page, the tester's case still took over 150 s.
+
+**Cost.** None that was seen.

@@ -276,14 +276,17 @@ async def test_the_rows_of_a_bad_range_are_waited_for_together(tmp_path, monkeyp
     await keeper.close()
 
 
-async def test_a_page_ends_within_a_long_bad_range(tmp_path):
+async def test_a_long_bad_range_is_sent_in_short_pages_after_one_wait(tmp_path, monkeypatch):
     archive = Archive(tmp_path)
     archive.store([RowRange(0, [job_row(0, index) for index in range(1, 401)], 400)])
-    (path,) = tmp_path.glob("rows/*")
-    path.write_bytes(bytes(path.stat().st_size))
+    unreadable = Mock(side_effect=OSError(errno.EIO, "bad sector"))
+    monkeypatch.setattr(row_files, "os", SimpleNamespace(O_RDONLY=0, pread=unreadable))
     replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)), shards=[Mock()])
     replica.detector.in_reach = dict
     keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
+    keeper._mender._now = lambda: 0.0
+    assert await keeper.read_page(0, 0, 1 << 20) is None
+    keeper._mender._now = lambda: 11.0
     first = await keeper.read_page(0, 0, 1 << 20)
     assert first.through == len(first.rows) == 256
     second = await keeper.read_page(0, first.through, 1 << 20)

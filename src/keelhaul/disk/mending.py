@@ -42,11 +42,12 @@ class Mender:
         self._failing: dict[CopyRow, tuple[float, float]] = {}
 
     async def read(
-        self, thread: DiskThread, call: Callable[[StandIns], _T], *, to_keep: bool = False
+        self, thread: DiskThread, call: Callable[[StandIns], _T], *, to_keep: CopyRow | None = None
     ) -> _T:
         """Rows that cannot be repaired come as lost.
 
-        If a peer is `to_keep` them, that is only once no voter has a copy. Until then this raises.
+        If a peer is `to_keep` those after some row, that is only once no voter has a copy. Until
+        then this raises.
         """
         mended: set[CopyRow] = set()
         stand_ins: dict[tuple[int, int], Row] = {}
@@ -64,7 +65,7 @@ class Mender:
                     _log.warning("repaired a job from another node", extra={"cause": str(damage)})
                     continue
                 # A bad range holds many rows, and one read begins the wait for all in its page.
-                if not self._note_failure(wanted, damage):
+                if not self._note_failure(wanted, damage, to_keep):
                     waiting.append(damage)
                 if to_keep and not self._are_all_empty(replies, self._replica.membership.voters):
                     raise
@@ -120,8 +121,10 @@ class Mender:
             and not any(msgspec.msgpack.decode(reply) for reply in replies)
         )
 
-    def _note_failure(self, wanted: CopyRow, damage: DamagedRow) -> bool:
-        """Returns whether the damage is known to last."""
+    def _note_failure(
+        self, wanted: CopyRow, damage: DamagedRow, before: CopyRow | None = None
+    ) -> bool:
+        """Returns whether the damage is known to last, as it is if that of the row `before` has."""
         now = self._now()
         self._failing = {
             row: times for row, times in self._failing.items() if now - times[1] < _FORGOTTEN_S
@@ -132,6 +135,6 @@ class Mender:
             names = ", ".join(replica.membership.names(absent))
             hint = f"; copies of it wait for {names}, unless it is deleted" if absent else ""
             _log.error(f"no node in reach can read a job{hint}", extra={"cause": str(damage)})
-        since, _ = self._failing.get(wanted, (now, now))
+        since, _ = self._failing.get(wanted) or self._failing.get(before or wanted, (now, now))
         self._failing[wanted] = since, now
         return not isinstance(damage.__cause__, OSError) or now - since >= _LASTING_S
