@@ -196,6 +196,32 @@ def test_a_lower_retention_gives_a_full_follower_its_room_back_under_load(tmp_pa
         assert within(130, lambda: under_load(lambda: machines.is_ready("n1")))
 
 
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="deletions come only behind jobs that it has no room for")
+def test_erasing_jobs_takes_their_text_from_a_full_follower(tmp_path):
+    with small_disk(tmp_path, 60) as (machines, start, disk):
+        machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
+        start()
+        machines.wait_ready("n1", "n2", "n3")
+        first = machines.submit("n2", tags=["bulk"])
+        archive = disk / "data" / "worker-0" / "archive"
+        assert within(30, lambda: files_holding(archive, first))
+
+        def submit(count, tag):
+            for _ in range(count):
+                job_id = machines.submit("n2", os.urandom(200_000).hex(), tags=[tag])
+                machines.call("n2", f"/v1/jobs/{job_id}?wait=10")
+
+        submit(50, "bulk")
+        assert within(30, lambda: sum(f.stat().st_size for f in archive.glob("rows/*")) > 10**7)
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
+        assert within(30, lambda: machines.leader("n2") != "n1")
+        # These would fit in place of those that are erased.
+        submit(35, "kept")
+        assert within(30, lambda: machines.call("n2", "/v1/tags/bulk", method="DELETE")[1]["done"])
+        assert within(45, lambda: not files_holding(archive, first))
+
+
 def test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits(tmp_path):
     with small_disk(tmp_path, 30) as (machines, start, disk), ThreadPoolExecutor() as threads:
         machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))

@@ -147,3 +147,10 @@ def test_a_verdict_is_not_counted_if_its_job_is_deleted_before_it_is_backfilled(
     archive.store([RowRange(0, [], 10)])
     sums = archive.sums(0, 0, "trial", None).by_name.get("", {})
     assert sums.get("labelled", 0) <= sums.get("ended", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="workflows have no index")
+def test_a_list_by_workflow_does_not_pass_over_every_other_job(archive, monkeypatch):
+    monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
+    archive.store([RowRange(0, [job_row(0, index) for index in range(1, 1001)], 1000)])
+    assert archive.summaries(None, None, None, 10, {}, workflow="rare").before is None

@@ -1,0 +1,23 @@
+# B60: a list by a rare workflow passes over every kept job (open)
+
+**Found by** an independent tester of stored state (a model), by reading.
+
+**How it showed.** In one process, on shared cores, passing over 32,768 jobs took 0.05 s alone and 0.17 to 0.68 s beside a loop
+that never rests. A list gets 503 after 6 s, which at those rates is 300,000 to 4 million jobs of one partition. The reply says
+to narrow the list by time.
+
+**Cause.** Workflows have no index. Since L14 each page that is read also takes the GIL, which makes a busy worker's scan about ten
+times slower.
+
+**Fix.** None.
+
+**What failed.** Without the checksum, and with the GIL kept for the read, the scan beside the loop still took 0.2 to 0.3 s. The call
+from SQLite into Python is what waits.
+
+**Options.** An index on the workflow would remove the scan. It changes the disk format, and to build it a start must sort every
+kept job in memory, on a disk that may be full or damaged.
+
+**Test.** `test_a_list_by_workflow_does_not_pass_over_every_other_job` in `tests/storage/test_sums_and_tags.py`, which is
+expected to fail.
+
+**Cost.** None.
