@@ -180,3 +180,14 @@ def test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are(i
     for _ in range(20):
         worker.tick(0.03)
     assert not worker.refuses("large")
+
+
+def test_text_that_grew_past_the_limit_leaves_some_room_for_tenants_that_hold_little():
+    worker = Worker()
+    worker.hold("grown", 100)
+    worker.account.grow("grown", 2 << 30)
+    assert (worker.refuses("grown"), worker.refuses("other")) == (True, False)
+    for tenant in map(str, range(1000)):
+        if not worker.refuses(tenant):
+            worker.account.add(tenant, 8 << 20)
+    assert 100 << 20 < worker.account.total_text_bytes - (2 << 30) < 150 << 20

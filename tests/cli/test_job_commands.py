@@ -52,6 +52,11 @@ async def test_a_batch_keeps_its_order_reports_refusals_and_repeats_nothing(api)
         assert (result.exit_code, len(api.service.jobs)) == (1, 39)
 
 
+async def test_an_empty_key_does_not_name_every_run_alike(api):
+    result = await keelhaul(api, "submit", "-", "--idempotency-key", "", input=LINE)
+    assert (result.exit_code, api.service.jobs) == (2, {})
+
+
 async def test_a_bad_line_stops_the_batch_before_it_starts(api):
     result = await keelhaul(api, "submit", "-", input=f'{LINE}\n\n{{"input": "x", "step": []}}')
     assert "line 3: `step` is not a known field. Did you mean `steps`?" in result.stderr

@@ -17,6 +17,7 @@ from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import object_bytes
+from keelhaul.jobs.steps import local_result
 
 SKIPPED = {"skip_if": {"step": "text", "contains": "", "use": "text"}}
 NESTED = json.loads('{"a":[' + ",".join(['{"":' * 55 + "0" + "}" * 55] * 800) + "]}")
@@ -158,3 +159,11 @@ def test_a_jobs_messages_are_counted_once_for_all_its_steps(monkeypatch):
         type(request.messages[0]), "chars", property(lambda _: counted.append(1) or 2)
     )
     assert ({request.prompt_chars(index) for index in range(32)}, len(counted)) == ({6}, 3)
+
+
+def test_a_skipped_step_leaves_the_input_alone_unless_it_names_it(monkeypatch):
+    skip_if = {"step": "first", "use": "first", "contains": "ok"}
+    body = {"input": "Hi", "steps": [{"name": "first", "output": "ok"}, {"skip_if": skip_if}]}
+    request, done = msgspec.convert(body, JobRequest), [StepResult("ok", "", None, 0, "stop", 0)]
+    monkeypatch.setattr(JobRequest, "input_text", property(lambda _: pytest.fail("joined")))
+    assert local_result(request, done).output == "ok"

@@ -23,6 +23,9 @@ _PACKED_BYTES = 1280 << 20
 # A job's executor also keeps its text unpacked, and repetitive text can be thousands of times
 # larger in that form.
 _UNPACKED_BYTES = 1280 << 20
+# Jobs grow after they are admitted, so one tenant's can pass those limits. Tenants that hold under
+# the first share of them may then still have the second between them.
+_LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
 # Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
 _BACKGROUND_BYTES = 1 << 30
 _MOST_BACKGROUND_DELAY_S = 0.5
@@ -136,12 +139,18 @@ class Controller:
     def _memory_refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         account = self._account
         used = max(storage.packed_bytes / _PACKED_BYTES, account.total_text_bytes / _UNPACKED_BYTES)
+        per_byte = used / max(account.total_text_bytes, 1)
+        held = per_byte * account.text_bytes[tenant]
+        if not storage.is_congested:
+            if used < 1 and is_within_share(held, 1 - used):
+                return None
+            if held < _LITTLE and account.total_text_bytes:
+                shares = (per_byte * size for size in account.text_bytes.values())
+                if sum(share for share in shares if share < _LITTLE) < _KEPT_FOR_LITTLE:
+                    return None
         if storage.is_congested or used >= 1:
             return Refusal("Too much text is already in flight.", 2.0)
-        held = used * account.text_bytes[tenant] / max(account.total_text_bytes, 1)
-        if not is_within_share(held, 1 - used):
-            return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
-        return None
+        return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
 
     def _cpu_refusal(self, tenant: str) -> Refusal | None:
         account, limit = self._account, self._most_jobs

@@ -55,6 +55,8 @@ async def command(
     except ValueError as error:
         raise ValueError(f"{getattr(file, 'name', '-')}: {error}") from None
 
+    if idempotency_key == "":
+        raise click.BadParameter("It must not be empty.", param_hint="--idempotency-key")
     name = secrets.token_hex(16) if idempotency_key is None else idempotency_key
 
     async def run(number: int) -> Job:

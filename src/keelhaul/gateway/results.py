@@ -15,7 +15,7 @@ from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.summing import add_up
 from keelhaul.jobs import aggregates
-from keelhaul.jobs.history import JobState, history_of
+from keelhaul.jobs.history import JobState, history_of, unpacked_bytes
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.row import Row
@@ -24,8 +24,10 @@ from keelhaul.peers.requests import ArchiveRows, ArchiveSums, ReadFeed, SumUp
 
 # Of jobs as they are shown. A page holds at least one job, however large.
 PAGE_BYTES = 8 << 20
-# The loop turns after this much, which takes about two milliseconds to render.
+# The loop turns after this much has been unpacked or shown, which takes a few milliseconds.
 _BYTES_A_TURN = 256 << 10
+# A request is unpacked whole, though little of it is shown. This much can take a second.
+_MOST_WORK_BYTES = 32 << 20
 _PAGES_AT_ONCE = 2
 # About how much larger a job is when shown than when stored.
 _EXPANSION = 4
@@ -132,14 +134,16 @@ class Results:
             rows = ledger.rows_since(after)
         rows = _jobs_among(rows, read, ledger, newest)
         verdicts = await self._verdicts(shard, rows[:room])
-        turn_at = part.size + _BYTES_A_TURN
+        work, turn_at = 0, _BYTES_A_TURN
         for count, row in enumerate(rows):
-            if _is_full(part, read) or count == room:
+            if _is_full(part, read) or count == room or work > _MOST_WORK_BYTES:
                 return
-            if part.size > turn_at:
-                turn_at = part.size + _BYTES_A_TURN
+            if work > turn_at:
+                turn_at = work + _BYTES_A_TURN
                 await asyncio.sleep(0)
-            if (rendered := await self._render(shard, row, verdicts.get(row.job_id))) is not None:
+            if (found := await self._render(shard, row, verdicts.get(row.job_id))) is not None:
+                rendered, unpacked = found
+                work += max(unpacked, len(rendered.json))
                 if read.most_bytes and part.size + len(rendered.json) > read.most_bytes:
                     return
                 part.jobs.append(rendered)
@@ -167,8 +171,11 @@ class Results:
 
     async def _render(
         self, shard: Shard, row: Row, verdict: bool | Problem | None
-    ) -> Rendered | None:
-        """None if the job has gone meanwhile, since its verdict may have gone first."""
+    ) -> tuple[Rendered, int] | None:
+        """The job, and how much was unpacked for it.
+
+        None if it has gone meanwhile, since its verdict may have gone first.
+        """
         if isinstance(verdict, Problem):
             if verdict.code == "not_found":
                 return None
@@ -177,11 +184,10 @@ class Results:
             return None
         # Looking a lost job up asks the other nodes for it.
         again = await self._jobs.row(shard.number, row.key_hash) if row.is_lost else None
-        job = JobState.from_history(
-            history_of(again if again and again.index == row.index else row)
-        )
+        history = history_of(again if again and again.index == row.index else row)
+        job = JobState.from_history(history)
         job.correct = verdict
-        return job.render()
+        return job.render(), sum([unpacked_bytes(entry.record) for entry in history])
 
 
 def _shared_through(shard: Shard, epoch: int) -> int:

@@ -78,8 +78,16 @@ def _objection(step: StepRequest, names: set[str | None]) -> Objection | None:
 
 
 def named_texts(request: JobBody, results: Sequence[StepResult]) -> dict[str, str]:
-    texts = {s.name: r.output for s, r in zip(request.steps, results, strict=False) if s.name}
-    return texts | {template.INPUT: request.input_text}
+    return _named_outputs(request, results) | {template.INPUT: request.input_text}
+
+
+def _named_outputs(request: JobBody, results: Sequence[StepResult]) -> dict[str, str]:
+    return {s.name: r.output for s, r in zip(request.steps, results, strict=False) if s.name}
+
+
+def _named_text(request: JobBody, results: Sequence[StepResult], name: str) -> str:
+    """An input of many parts is joined anew each time, so it is left alone unless it is named."""
+    return request.input_text if name == template.INPUT else _named_outputs(request, results)[name]
 
 
 def prompt_chars(request: JobBody, results: Sequence[StepResult]) -> int:
@@ -110,7 +118,7 @@ def stand_ins(steps: Sequence[StepRequest], index: int) -> Iterator[int]:
 def local_result(request: JobBody, results: Sequence[StepResult]) -> StepResult | None:
     """The next step's result if it needs no server. Raises UnknownCallError."""
     step = request.steps[len(results)]
-    if (test := step.skip_if) and _holds(test, named_texts(request, results)[test.step]):
+    if (test := step.skip_if) and _holds(test, _named_text(request, results, test.step)):
         return skipped_result(request, results)
     if step.output is None:
         return None
@@ -123,7 +131,7 @@ def skipped_result(request: JobBody, results: Sequence[StepResult]) -> StepResul
     """The next step's result if it is skipped."""
     test = request.steps[len(results)].skip_if
     assert test is not None
-    return StepResult(named_texts(request, results)[test.use], "", None, 0, SKIPPED, 0)
+    return StepResult(_named_text(request, results, test.use), "", None, 0, SKIPPED, 0)
 
 
 def _holds(test: SkipIf, output: str) -> bool:
