@@ -110,6 +110,28 @@ def test_a_disk_from_before_growth_waits_for_the_nodes_of_its_file(tmp_path):
         assert statuses(m, "n1", jobs) == {200}
 
 
+@pytest.mark.heavy
+@pytest.mark.parametrize("founders", [1, 2])
+def test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth(tmp_path, founders):
+    five = *NODES, "n4", "n5"
+    with machines_in(tmp_path, founders) as m:
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.resume("n1")
+        grown = change_to(m, five, "n1")
+        jobs = m.completed("n2", 3)
+        m.kill(*five)
+        for machine in "n1", "n2":
+            shutil.rmtree(m.folder(machine))
+        (tmp_path / "older").rename(m.folder("n1"))
+        m.start("n1", "n2", file=grown)
+        assert not within(8, lambda: m.is_ready("n1"))
+        assert "to say who votes" in why_unready(m, "n1")
+        m.start(*five[2:], file=grown)
+        m.wait_ready(*five)
+        assert statuses(m, "n1", jobs) == statuses(m, "n2", jobs) == {200}
+
+
 def test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added(tmp_path):
     with machines_in(tmp_path, 1) as m:
         jobs = m.completed("n1", 1)

@@ -25,6 +25,8 @@ class Inquiry(Waiting):
         self._own = own
         self._vouched = vouched
         self._has_answer = False
+        # All that have answered, also on an empty disk, which may be a member's that was lost.
+        self._heard: set[str] = set()
 
     async def run(self) -> None:
         saved, listed = self._identity, node_names(self._config())
@@ -35,7 +37,7 @@ class Inquiry(Waiting):
                 ", ".join(saved.member_names),
                 ", ".join(listed),
             )
-        elif not saved.is_sole_voter:
+        elif not (saved.is_sole_voter or self._may_have_outgrown_two()):
             return
         newest = await self._wait()
         self._own.learn(newest.current, newest.forks, saved.history)
@@ -49,12 +51,14 @@ class Inquiry(Waiting):
     def _greeted(self, peer: Identity, link: Link) -> None:
         own = self._identity
         if peer.layout is None:
-            self._has_answer |= peer.name in self._addresses()
+            self._heard.add(peer.name)
         elif own.layout is None or peer.layout.id != own.layout.id:
             self._own.rivals.note(peer, link)
         else:
             # If this disk's history is one that a restore gave up, a sole voter must not serve it.
-            self._has_answer |= not own.history.is_apart_from(peer.history)
+            if not own.history.is_apart_from(peer.history):
+                self._heard.add(peer.name)
+                self._has_answer |= not peer.is_provisional
             # A caller may be a backup that was restored elsewhere, as for a rehearsal.
             is_believed = link.dialled or own.is_sole_voter or peer.age[0] == own.age[0]
             if is_believed and own.would_take(peer):
@@ -62,22 +66,36 @@ class Inquiry(Waiting):
 
     def _choose(self) -> Identity | None:
         own = self._identity
-        if not own.is_sole_voter or own.name not in self._listed():
+        if own.name not in self._listed():
             return own
+        # This disk may be from before others were added, and they may have gone on without it.
+        others = self._listed().keys() - {own.name}
+        if not own.is_sole_voter:
+            advice = "If no node was added, take the others out of its file"
+            return self._once_told(others, advice) if self._may_have_outgrown_two() else own
         if dispute := self._own.rivals.dispute(self._config(), is_sole_voter=True):
             self.waiting_for = f"the operator. {dispute.rstrip('.')}"
             return None
-        # This disk may be from before others were added, and they may have gone on without it.
-        others = self._listed().keys() - {own.name}
         advice = "If it is meant to be the only node, list it alone in its file"
         if not others and own.current.stage is Stage.LEARNING and not self._vouched:
             others = self._addresses().keys() - {own.name}
             advice = "If they are gone for good and this disk is current, start it with --vouch"
-        if others and not self._has_answer:
-            names, causes = ", ".join(sorted(others)), self.introductions.refusals()
-            self.waiting_for = f"one of {names} to say who votes{causes}. {advice}"
-            return None
-        return own
+        return self._once_told(others, advice)
+
+    def _may_have_outgrown_two(self) -> bool:
+        """Of two voters, an emptied one would recover from this disk alone."""
+        current = self._identity.current
+        added = self._listed().keys() - current.names(current.voters)
+        return len(current.voters) == 2 and bool(added) and not self._vouched
+
+    def _once_told(self, others: set[str], advice: str) -> Identity | None:
+        """Empty disks count only in a majority, since no cluster outlives the loss of that many."""
+        silent = others - self._heard
+        if self._has_answer or 2 * len(silent) <= len(others):
+            return self._identity
+        names, causes = ", ".join(sorted(silent)), self.introductions.refusals()
+        self.waiting_for = f"one of {names} to say who votes{causes}. {advice}"
+        return None
 
     def _patience_s(self, chosen: Identity) -> float:
         if not self._addresses():
