@@ -216,8 +216,7 @@ def test_erasing_jobs_takes_their_text_from_a_full_follower(tmp_path):
         assert within(30, lambda: sum(f.stat().st_size for f in archive.glob("rows/*")) > 10**7)
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
         assert within(30, lambda: machines.leader("n2") != "n1")
-        # These would fit in place of those that are erased.
-        submit(35, "kept")
+        submit(120, "kept")
         assert within(30, lambda: machines.call("n2", "/v1/tags/bulk", method="DELETE")[1]["done"])
         assert within(45, lambda: not files_holding(archive, first))
 
