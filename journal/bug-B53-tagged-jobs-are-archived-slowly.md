@@ -14,20 +14,23 @@ once just before the commit, with the GIL kept throughout:
 
 - SQLite flushes the changed pages to its log, which gives their numbers. The version of each in the main file is
   compared with its hash.
-- So are the interior pages that lead to them, or did before (`storage/archive/parents.py`). A stale one can send an
+- Freed pages are now zeroed, which puts them among those. My first version missed this: SQLite merged a stale leaf into
+  its neighbour and freed it unwritten, and reads then believed its rows. I found that on rereading the change.
+- The same check covers the interior pages that lead to them, or did before (`storage/archive/parents.py`). A stale one can send an
   insert into a page that another table has had since.
 - Three statements act on what an unchanged page lacks: a deletion's search for its job, the freeing of a file, and an
   early verdict's search for its job. A checked reader repeats those searches.
 
-**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which was an expected failure. Three cases in
+**Test.** `tests/storage/test_commits_beside_a_busy_loop.py`, which was an expected failure. Four cases in
 `tests/storage/test_lost_writes.py` are new, and each was seen to fail with its check taken out: a single deletion, an
-expiry, and an insert into another table.
+expiry, an insert into another table, and a merge.
 
 On a lone node that took all the jobs it could, with four new tags each, the longest time between two commits in each
 half minute was 6.7 to 10.1 s up to 227,000 jobs. For 0.4.0 it was 6.0 to 12.6 s up to 222,000. That was one run of each, on
 three cores that tests shared.
 
-**Cost.** The parents take 8 bytes a page. A page that has left the page cache, such as a free one that is used again, is
+**Cost.** An expiry of 16,384 jobs wrote 588 pages, from 491, and 5,015 with four tags each, from 4,747.
+The parents take 8 bytes a page. A page that has left the page cache, such as a free one that is used again, is
 read with the GIL held. Former parents are forgotten at a start. So a commit can be misled, until a read or the scrub
 meets that page, if a write was lost before a start which still found the right version in the page cache.
 

@@ -278,3 +278,27 @@ def test_an_expiry_over_such_a_page_frees_no_file_of_kept_jobs(tmp_path, monkeyp
             archive.purge()
     kept = b"".join(path.read_bytes() for path in tmp_path.glob("rows/*"))
     assert all(row.records in kept for row in ROWS[2:4])
+
+
+def test_a_commit_is_refused_if_it_merges_such_a_page_into_another(tmp_path):
+    numbers = "WITH RECURSIVE n (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM n LIMIT 24)"
+    schema = f"""
+    CREATE TABLE a (n INTEGER PRIMARY KEY, value, padding);
+    {numbers} INSERT INTO a SELECT n, 'old', zeroblob(900) FROM n;
+    DELETE FROM a WHERE n % 4 = 0;
+    CREATE TABLE begins_the_free_list (n); DROP TABLE begins_the_free_list
+    """
+    for page in range(2, 8):
+        (folder := tmp_path / str(page)).mkdir()
+        with closing(database.Database(folder, schema)) as catalog:
+            before = (folder / CATALOG).read_bytes()[page * PAGE :][:PAGE]
+            with catalog.transaction():
+                catalog.execute("UPDATE a SET value = 'new'")
+            catalog.settle()
+            catalog._writer.release_memory()
+            overwrite(folder / CATALOG, page * PAGE, before)
+            with suppress(Damaged):
+                with catalog.transaction():
+                    catalog.execute("DELETE FROM a WHERE n <= 2")
+                catalog.settle()
+                assert catalog.query("SELECT DISTINCT value FROM a") == [("new",)]

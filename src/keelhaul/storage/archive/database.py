@@ -84,8 +84,9 @@ class Database:
             self._recover(progress)
             self._vfs = CheckedVfs(_CHECKSUM_VFS, self._read_page)
             opened.callback(self._vfs.unregister)
+            # With `secure_delete`, a page that is merged into another is written, and so checked.
             self.execute(
-                "PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = FAST;"
+                "PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = ON;"
                 "PRAGMA journal_size_limit = 16777216"
             )
             self._opened = opened.pop_all()

@@ -73,7 +73,7 @@ class ShardSums(msgspec.Struct, frozen=True, array_like=True):
 
 
 def tag_key(tag: str, tenant: str | None) -> bytes:
-    """Tags are hashed, since one may name a person and freed catalog pages are not erased."""
+    """Tags are hashed, since one may name a person and SQLite's log keeps earlier pages."""
     return hashlib.blake2b(msgspec.msgpack.encode((tag, tenant)), digest_size=16).digest()
 
 
