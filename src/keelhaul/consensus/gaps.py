@@ -28,4 +28,5 @@ class Gaps:
         if through < shard.missing_through:
             through, ended_s = self._ended_by[number] = shard.missing_through, ledger.last_ended_s
         has_expired = ended_s <= ledger.expired_through_s
-        self._catch_up.give_up(shard, through if has_expired else self._abandoned.get(number, 0))
+        through = through if has_expired else self._abandoned.get(number, 0)
+        self._catch_up.give_up(shard, through, has_expired=has_expired)

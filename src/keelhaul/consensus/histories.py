@@ -92,10 +92,14 @@ class Histories:
         return not (self._shards[0].commit or self.is_vouched)
 
     def _is_apart(self, heartbeat: Heartbeat) -> bool:
-        histories = [copy.history for copy in heartbeat.copies]
-        return (bool(self.membership_forks) and self._joined().is_apart_from(histories[0])) or any(
-            (shard.forks or theirs.forks) and shard.history.is_apart_from(theirs)
-            for shard, theirs in zip(self._shards, histories, strict=True)
+        first = heartbeat.copies[0].history
+        return (bool(self.membership_forks) and self._joined().is_apart_from(first)) or any(
+            ((shard.forks or copy.history.forks) and shard.history.is_apart_from(copy.history))
+            or (
+                shard.abandoned != copy.abandoned
+                and shard.holdings.is_apart_from(heartbeat.holdings(shard.number))
+            )
+            for shard, copy in zip(self._shards, heartbeat.copies, strict=True)
         )
 
     def _find_guides(self, has_listened: bool) -> list[Heartbeat]:
@@ -156,5 +160,6 @@ class Histories:
 def _differ(one: Heartbeat, other: Heartbeat) -> bool:
     return any(
         ours.history.is_apart_from(theirs.history)
-        for ours, theirs in zip(one.copies, other.copies, strict=True)
+        or (ours.abandoned != theirs.abandoned and one.holdings(n).is_apart_from(other.holdings(n)))
+        for n, (ours, theirs) in enumerate(zip(one.copies, other.copies, strict=True))
     )
