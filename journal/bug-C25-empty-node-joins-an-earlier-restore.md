@@ -31,3 +31,4 @@ witnesses that make a quorum with the empty node.
 sees just what it would if the change had stood and its own backup were old.
 Likewise, if a restored node of three is emptied again and hears only a stray that saw the other stop for the restore, it sees just
 what it would during that node's maintenance.
+So it does among five, if it hears only two such strays. `spec/strays.pml` has the rules, and gives that trace with `STOPS`.

@@ -14,7 +14,7 @@ quorum names is passed over for the lead. See `consensus/laggards.py`.
 **Test.** `tests/consensus/test_lagging_leaders.py`, and `test_a_leader_whose_round_trips_take_four_seconds_gives_way` in
 `tests/consensus/test_who_leads.py`. Both failed without the fix.
 
-**Cost.** Two bytes in a heartbeat. A leader that carries over about 170 KB of entries a second is allowed 2 s, and one whose CPU or link is seen to be full 3 s.
+**Cost.** Two bytes in a heartbeat. A leader that carried over about 170 KB of entries a second was at first allowed 2 s, and one whose CPU or link was seen to be full 3 s.
 If load makes any leader lag by more, the lead goes round the nodes once. Each is then passed over for a minute, and twice as long at each
 relapse, up to 16 minutes.
 
@@ -28,11 +28,30 @@ With 1.5 s for every kind of load, the lead moved three times in 40 s on a full 
 hands over by itself must first get its message through the very queue that is the trouble. A follower that simply stops following
 would refuse its own callers whenever only its own link is slow.
 
-**Still open.** Followers cannot tell a slow leader from a load that would slow any leader, so the limits err both ways.
+**The fix's own regression.** Followers could not tell a slow leader from a load that would slow any leader, so the limits erred both ways.
+With 100 callers on links of 10 Mbit/s the lead moved 2 to 6 times in 75 s, as the last tester of the core (a model) showed. And a leader whose
+CPU or link was full kept the lead with round trips of up to 3 s, though appends fail at 2.7 s.
 
-- A load that keeps over 2 s queued on every leader's link moves the lead for nothing. The last tester of the core (a model) saw 2 to 6 moves in
-  75 s at 10 Mbit/s, with 18% fewer jobs and up to 45 replies of 504. Before this fix that load moved nothing. The fix stays, since one slow link
-  at the leader used to stop every submit.
-- A leader whose CPU or link is seen to be full keeps the lead with round trips of up to 3 s, though appends fail at 2.7 s.
+**Second fix.** The comparison was unfair, since only the leader's round trips carry a load. Heartbeats now say how much the sender's links carry.
+Before a follower names the leader, it pads one heartbeat to the other followers with a second's worth of that, and a quorum must echo it within
+0.4 s (`consensus/bandwidth_probe.py`). Bytes then need no allowance at all, and a busy CPU gets 2.2 s.
 
-Each has a test in `tests/consensus/test_lagging_leaders.py` that is expected to fail.
+| 100 callers, 10 Mbit/s, 75 s | moves | accepted | 504 |
+| --- | --- | --- | --- |
+| before, the tester's four runs | 2 to 6 | 906 to 949 | 0 to 45 |
+| with the first version of the probe, one run | 0 | 1,125 | 0 |
+
+The final version moved nothing in five runs of 30 s with 30 to 120 callers, and every submit got 202.
+`test_a_network_that_jobs_keep_full_moves_nothing` failed in 8 of 10 cases without it, and the busy leader's test failed too.
+`test_a_flood_that_fills_every_link_moves_nothing` runs it on real nodes.
+
+**Its cost.** A float in each heartbeat. A probe that fails takes about a second of each follower's link, after 3 s and then at waits that double
+up to 40 s. A lagging leader stays, up to the 5 s at which it counts as silent, if no follower can carry 2.5 times its traffic, or if that is over 32 MiB/s.
+
+**Options for it**, only reasoned. Allowing any loaded leader 5 s would have undone half of the first fix. Counting only entries misses the offers
+to executors, which were about half of the bytes. Letting only the challenger probe leaves the leader named for a minute, and then replaced once the load ends.
+
+**What went wrong on that way.** The first probe passed by mistake in one real run. It counted the leader's own echo, which had no padding
+before it, took the traffic at a lull, and allowed for a round trip that another node's probe had lengthened. We did not find which of these it was.
+
+A flood that queues over 5 s is [C74](bug-C74-flood-on-narrow-links.md).

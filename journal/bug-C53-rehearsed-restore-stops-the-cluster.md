@@ -17,8 +17,7 @@ A sole voter still believes any caller, since it would otherwise serve an old di
 **Cost.** After a vouch, a node that was away may take one more redial, 0.15 s, to accept its peers. A node that missed both a vouch and the
 replacement of all its peers waits 5 s, and then believes the new ones. At first it waited for ever, as the tester of this fix (a model) showed.
 
-**What cannot be fixed.** A live node that no majority has answered for those 5 s, and that a rehearsal calls under a new name, sees just what that
-node does, if it has committed nothing since the backup. It follows the rehearsal. Another secret prevents that.
+We first held that such a node cannot tell the new ones from a rehearsal's. [C62](bug-C62-lone-node-follows-a-rehearsal.md) shows that it mostly can.
 
 **What went wrong on the way.** Believing nothing from a twin is not enough: a node that has just started has no peer to compare a caller with,
 and a node that the rehearsal adds is nobody's twin. The first fix checked only greetings under a member's name, and had a node that is up with

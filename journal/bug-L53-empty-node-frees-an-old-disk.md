@@ -1,0 +1,18 @@
+# L53: an old disk and an empty one of five forked a cluster that had grown
+
+**Found by** the independent tester of the operator's tools (a model).
+
+**How it showed.** One or two nodes grew to five. After a power loss, one booted on a disk from before the growth and another on an empty one.
+They denied the jobs and acknowledged new ones, and the three sound nodes then stopped at every start.
+
+**Cause.** A sole voter took the answer of any node with an empty folder for that of one that waits to be added. One of two voters waited only 2 s,
+and its emptied peer recovered from it.
+
+**Fix.** If a disk has at most two voters and the file lists more, the node waits for a member that has been up under its id. Others count only
+once they are a majority of the file with it, since losing that many disks is past the limits anyway.
+
+**Test.** `test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth` in `tests/membership/test_second_clusters.py`, which failed without the fix.
+
+**Cost.** A lone node that restarts with a file of four or five nodes before they are added needs two of them running, and not one.
+
+**What remains.** If that node's file is as old as its disk, it has no reason to ask.
