@@ -220,6 +220,20 @@ async def test_a_steps_choice_of_tools_holds_on_a_server_that_ignores_it(
     assert outcome.text == "Well." if is_answer else outcome[0] is Fault.UNUSABLE
 
 
+async def test_a_call_is_no_answer_to_a_step_that_forbids_calls_and_has_no_tools(harness):
+    script = streamed(call("add", "{}", index=0), finish("tool_calls"), DONE)
+    assert (await harness.play(script, task=task(tool_choice="none")))[0] is Fault.UNUSABLE
+
+
+async def test_a_bad_escape_neither_hides_a_cut_nor_splits_a_call(harness):
+    pieces = [r'{"regex": "\d{2}', '{3}", "text": "and then', ' the rest"}']
+    calls = [call("add", piece, index=0, id="a") for piece in pieces]
+    half = await harness.play(streamed(*calls[:2], finish(), DONE), task=task(tools=TOOLS))
+    whole = await harness.play(streamed(*calls, finish(), DONE), task=task(tools=TOOLS))
+    assert half[0] is Fault.UNUSABLE
+    assert [each.function.arguments for each in whole.tool_calls] == ["".join(pieces)]
+
+
 @pytest.mark.parametrize("calls", [[], [call("ad", index=0)]])
 async def test_a_step_that_its_own_limit_cut_need_not_reach_its_tool(harness, calls):
     script = streamed(delta("Well."), *calls, finish("length"), DONE)

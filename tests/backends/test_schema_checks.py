@@ -3,6 +3,8 @@
 import asyncio
 import json
 import random
+import subprocess
+import sys
 import time
 
 import jsonschema
@@ -17,6 +19,7 @@ from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.formats import FormatChecker
 from keelhaul.config.schema import Cluster, Key, Model
 
+DRAFT_7 = "http://json-schema.org/draft-07/schema#"
 DATE = {"type": "string", "format": "date"}
 TERM = {"$ref": "#/$defs/term"}
 FAILED = {"properties": {"verdict": {"const": "fail"}}}
@@ -58,6 +61,13 @@ def checker_processes():
     ("schema", "valid", "invalid"),
     [
         ({"multipleOf": 0.01}, "19.99", "19.991"),
+        ({"enum": [1e20]}, "100000000000000000000", "100000000000000000001"),
+        ({"const": 1e23}, "100000000000000000000000", "1e22"),
+        (
+            {"properties": {"enum": {"$schema": DRAFT_7, "type": "string", "pattern": "a"}}},
+            '{"enum": "b"}',
+            '{"enum": 1}',
+        ),
         ({"multipleOf": 0.1}, "0.3", "0.35"),
         ({"multipleOf": 1e-8}, "1e30", "1e-9"),
         ({"type": "integer", "enum": [1, "a"]}, "1.0", "true"),
@@ -254,6 +264,17 @@ async def test_a_checker_that_is_killed_costs_no_answer(checker):
     assert await cause(checker, "1", {}) is None
     await checker.aclose()
     assert checker_processes() == []
+
+
+def test_a_check_ends_with_the_process_that_asked_for_it():
+    slow = json.dumps({"padding": " " * (1 << 20)}), json.dumps(forking())
+    command = [sys.executable, "-m", "keelhaul.backends.schema_process"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdin.write(json.dumps([("1", "{}"), slow]).encode() + b"\n")
+        process.stdin.flush()
+        assert process.stdout.readline() == b"null\n"
+        process.stdin.close()
+        assert process.wait() == 0
 
 
 def test_one_tenants_schemas_leave_a_cluster_serving_and_reloading(tmp_path):

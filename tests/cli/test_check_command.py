@@ -10,6 +10,7 @@ from support.scripted_server import (
     ScriptedServer,
     answering,
     delta,
+    event,
     finish,
     reply,
     streamed,
@@ -54,6 +55,25 @@ async def test_a_good_pool_passes_without_remarks(check):
     first, second = result.output.splitlines()
     assert first.endswith("is valid: 1 node, 1 model, 1 server, 0 keys, 0 workflows")
     assert second == "small: 1 of 1 servers passed"
+
+
+async def test_a_tag_that_is_set_is_not_asked_for(check):
+    thinking = streamed(delta("<think>Hm"), finish("length"), DONE)
+    assert "set reasoning_tag" in (await check(LISTING, thinking)).output
+    assert (
+        "set reasoning_tag"
+        not in (await check(LISTING, thinking, 'reasoning_tag = "think"')).output
+    )
+
+
+@pytest.mark.parametrize(("other", "exit_code"), [("large", 1), ("medium", 0)])
+async def test_a_server_that_answers_as_another_of_the_models_fails(check, other, exit_code):
+    answer = streamed(
+        event({"model": "large", "choices": [{"delta": {"content": "Hi"}}]}), finish(), DONE
+    )
+    result = await check(LISTING, answer, f'[[models]]\nname = "{other}"\nservers = ["URL/2"]')
+    assert result.exit_code == exit_code
+    assert ('answers as "large"' in result.output) == bool(exit_code)
 
 
 @pytest.mark.parametrize(

@@ -229,7 +229,7 @@ class Answer:
         if cached is None and isinstance(self._timings, dict):
             cached = self._timings.get("cache_n")
         text, calls = self._checked_text(is_cut=is_cut), self._whole_calls(is_cut=is_cut)
-        if self._prompt.step.tools:
+        if self._prompt.step.tools or self._prompt.step.tool_choice == "none":
             checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=is_cut)
         return Completion(
             text,

@@ -16,6 +16,7 @@ from keelhaul.backends.redaction import brief
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
+from keelhaul.routing.model_ids import ModelIds
 
 AT_ONCE = 64
 LISTING_TIMEOUT_S = 5.0
@@ -43,7 +44,7 @@ class Finding(msgspec.Struct):
 
 
 async def inspect_servers(models: tuple[Model, ...], timeout_s: float) -> list[Finding]:
-    inspector = _Inspector(timeout_s)
+    inspector = _Inspector(models, timeout_s)
     try:
         return await asyncio.gather(
             *[inspector.inspect(model, url) for model in models for url in model.servers]
@@ -53,7 +54,8 @@ async def inspect_servers(models: tuple[Model, ...], timeout_s: float) -> list[F
 
 
 class _Inspector:
-    def __init__(self, timeout_s: float) -> None:
+    def __init__(self, models: tuple[Model, ...], timeout_s: float) -> None:
+        self._models = models
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = ConnectionPool()
@@ -119,6 +121,9 @@ class _Inspector:
             finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
         elif isinstance(outcome, Completion):
             _check_completion(model, outcome, finding)
+            name = outcome.model_id
+            if name is not None and not ModelIds().accepts(model, finding.url, name, self._models):
+                finding.errors.append(f'answers as "{name}", which is another of the models')
         else:
             hint = outcome.status == 404 and "/v1" not in finding.url
             finding.errors.append(
@@ -143,7 +148,7 @@ def _check_completion(model: Model, completion: Completion, finding: Finding) ->
         finding.warnings.append("got no score from quality_url")
     elif completion.quality_score is None and model.quality in _NO_SIGNAL:
         finding.warnings.append(_NO_SIGNAL[model.quality])
-    if tag := _OPENING_TAG.match(completion.text):
+    if (tag := _OPENING_TAG.match(completion.text)) and tag[1] != model.reasoning_tag:
         finding.warnings.append(f'puts reasoning in its answers; set reasoning_tag = "{tag[1]}"')
 
 

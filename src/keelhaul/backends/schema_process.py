@@ -5,9 +5,12 @@ valid output. An empty line ends the batch. A check that runs out of time ends t
 """
 
 import json
+import os
 import resource
+import select
 import signal
 import sys
+import threading
 import time
 
 from keelhaul.backends import schema_limits as limits
@@ -19,10 +22,10 @@ _MOST_FRAMES = 8_000
 
 def main() -> None:
     # A signal to the node's whole group must not fail the checks of the steps that it finishes.
-    # This process ends when its input closes.
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    threading.Thread(target=_end_when_input_closes, daemon=True).start()
     _, most = resource.getrlimit(resource.RLIMIT_DATA)
     if most == resource.RLIM_INFINITY or most > limits.CHECK_BYTES:
         resource.setrlimit(resource.RLIMIT_DATA, (limits.CHECK_BYTES, most))
@@ -38,6 +41,14 @@ def main() -> None:
             if time.process_time() > ends_at:
                 break
         print(flush=True)
+
+
+def _end_when_input_closes() -> None:
+    """The node has then ended, and a check may have many seconds to go."""
+    hang_up = select.poll()
+    hang_up.register(sys.stdin, select.POLLHUP)
+    hang_up.poll()
+    os._exit(0)
 
 
 def _cause(text: str, schema: str) -> str | None:

@@ -9,6 +9,7 @@ A short schema can ask for any amount of work, so this runs only in a process wi
 import functools
 import json
 from collections.abc import Callable, Iterable
+from decimal import Decimal
 from fractions import Fraction
 from typing import Any, NamedTuple
 
@@ -19,7 +20,8 @@ from jsonschema import ValidationError
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
 
-_EXACT_FLOATS = 2**53
+# The members of these are named by the schema's author, and are no keywords.
+_NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
 
 
 class _Verdict(NamedTuple):
@@ -38,7 +40,8 @@ def parse(text: str | bytes) -> Any:
 
 def _number(text: str) -> float | int:
     number = float(text)
-    return int(number) if number.is_integer() and abs(number) < _EXACT_FLOATS else number
+    # In decimal, since the float that is nearest to 1e23 is another whole number.
+    return int(Decimal(repr(number))) if number.is_integer() else number
 
 
 def first_breach(value: object, schema: dict[str, Any]) -> str | None:
@@ -108,7 +111,9 @@ class _Check:
             if isinstance(part.get("$schema"), str):
                 del part["$schema"]  # It would switch to the library's own keywords.
             for name, member in part.items():
-                if name not in ("const", "enum"):
+                if name in _NAMED_SCHEMAS and isinstance(member, dict):
+                    self._prepare(list(member.values()))
+                elif name not in ("const", "enum"):
                     self._prepare(member)
 
     def keywords(self) -> dict[str, Keyword]:

@@ -15,8 +15,9 @@ from keelhaul.routing.interface import Fault
 MAX_CALLS = 1024
 
 _MOST_RESPACING = 8
-# What is left where a parser gives up on JSON that ends inside a literal, a number or an escape.
-_PARTIAL_TOKEN = re.compile(r"(t(ru?)?|f(a(ls?)?)?|n(ul?)?|-|\.|[eE][+-]?|u[0-9a-fA-F]{0,4})?\s*")
+# What is left where a parser gives up on JSON that ends inside a literal or a number.
+_PARTIAL_TOKEN = re.compile(r"(t(ru?)?|f(a(ls?)?)?|n(ul?)?|-|\.|[eE][+-]?)?\s*")
+_ESCAPE = re.compile(r"\\.", re.DOTALL)
 
 
 @dataclass(slots=True)
@@ -138,13 +139,15 @@ class ToolCalls:
 
     def _whole_arguments(self, name: str, arguments: str) -> str:
         """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
-        needs_some = self._needs_arguments(name)
-        is_half_a_name = name not in self._declared and any(
-            each.startswith(name) for each in self._declared
-        )
-        if _breaks_off(arguments) or ((needs_some or is_half_a_name) and not arguments.strip()):
+        if _breaks_off(arguments) if arguments.strip() else self._lacks_more(name):
             raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
         return arguments or "{}"
+
+    def _lacks_more(self, name: str) -> bool:
+        """Whether a call of this name alone lacks its arguments, or the rest of its name."""
+        if name in self._declared:
+            return self._needs_arguments(name)
+        return any(each.startswith(name) for each in self._declared)
 
 
 def _plain(arguments: str) -> str:
@@ -159,6 +162,8 @@ def _breaks_off(arguments: str) -> bool:
     """Whether it is the start of a JSON object or array. Other faults are the model's own."""
     if not arguments.lstrip().startswith(("{", "[")):
         return False
+    # The parser would stop at a bad escape, and so never see where the text ends.
+    arguments = _ESCAPE.sub("_", arguments)
     try:
         json.loads(arguments, strict=False, parse_int=len)
     except json.JSONDecodeError as error:
