@@ -171,15 +171,17 @@ class Uplink:
 
     def _keep_to_one_history(self) -> None:
         members, self._members = self._members, set(self._nodes())
-        self._ignore(strays(self._books, self._told, self._listed()))
+        found = strays(self._books, self._told, self._listed())
+        for name in found - self._strays:
+            facts = {"peer": name, "partition": self._guest.partition}
+            _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
+        self._ignore(found)
         # A removed node's calls then go to another.
         self._hang_up_on(members - self._members)
 
     def _ignore(self, names: set[str]) -> None:
         before, self._strays = self._strays, names
         for name in self._strays - before:
-            facts = {"peer": name, "partition": self._guest.partition}
-            _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
             if self._executor is not None:
                 self._executor.disconnected(name)
         # A leader invites again on a new connection.
