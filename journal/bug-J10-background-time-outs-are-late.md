@@ -16,4 +16,15 @@ in `tests/operations/test_jobs_beside_trouble.py` is expected to fail.
 
 **Cost.** Ticks of about 0.1 s while a batch times out.
 
-**Options.** One record for many jobs would not spare each replica the work of making their rows.
+**A second attempt.** The leader no longer unpacks and repacks a background job that ends with no output, and looks for overdue ones twice a second. In one process that
+took a time-out from 34 to 23 µs. It is kept, but is not enough. These are alternate runs of one node, on three cores of a busy machine, and include up to a second of polling.
+
+| | jobs | the last was late by, s | CPU of the loop, s | of the busiest other thread, s |
+| --- | --- | --- | --- | --- |
+| before | 200,000 each time | 16.7, 12.4, 16.3 | 13.1, 9.8, 10.0 | 4.0, 3.7, 2.8 |
+| after | 200,000, 200,000, 185,250 | 11.8, 11.9, 10.6 | 9.0, 8.5, 7.5 | 3.9, 3.5, 2.9 |
+
+What is left is spread over the log, the ledger and the archive. Such a job's row is no longer compressed as a whole.
+
+**Options.** One record for many jobs would not spare each replica the work of making their rows. Refusing a batch past about 100,000 jobs with one cut-off would keep
+the promise, but would turn away batches that finish in time, to save seconds for those that do not.

@@ -16,7 +16,7 @@ from keelhaul.jobs.records import Accepted
 # These bound a tick's length, however many jobs a new leader finds or time out at once.
 _INHERITED_A_TICK = 4000
 _TIMED_OUT_A_TICK = 2400
-_SWEEP_S = 1.0
+_SWEEP_S = 0.5
 
 
 class BackgroundQueue:
