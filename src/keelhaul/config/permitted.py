@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import ModelList, StepRequest
-from keelhaul.jobs.sampling import extra_options
+from keelhaul.jobs.sampling import RESERVED_OPTIONS, extra_options
 from keelhaul.jobs.steps import Objection
 
 
@@ -26,7 +26,8 @@ def permitted_ranks(step: StepRequest, models: Sequence[Model]) -> list[int]:
     ranks = {model.name: rank for rank, model in enumerate(models)}
     lowest = 0 if step.min_model is None else ranks.get(step.min_model, len(models))
     highest = len(models) - 1 if step.max_model is None else ranks.get(step.max_model, -1)
-    extras = extra_options(step.sampling)
+    # A step of disk format 1 may hold reserved options. They are not sent, as they were not then.
+    extras = [option for option in extra_options(step.sampling) if option not in RESERVED_OPTIONS]
     return [
         rank
         for rank in range(lowest, highest + 1)
