@@ -91,6 +91,12 @@ def test_abandoning_missing_jobs_keeps_those_that_can_be_found(folder):
     assert ended_jobs(folder, abandons=True) == [job_row(0, 4)]
 
 
+def test_a_draft_of_the_log_that_a_crash_left_is_removed(folder):
+    shutil.copytree(folder / "log", folder / "log.new")
+    assert live_jobs(folder) == LIVE
+    assert not (folder / "log.new").exists()
+
+
 def test_a_full_disk_does_not_cut_an_unread_log_short(folder):
     (unread := UnreadLog(folder)).take()
     with files_limited_to(1000), pytest.raises(OSError, match="too large"):

@@ -14,6 +14,7 @@ class UnreadLog:
     def __init__(self, folder: Path) -> None:
         """`folder` is the worker's."""
         self._log, self._unread = folder / "log", folder / "log.unread"
+        self._draft = folder / "log.new"
 
     def exists(self) -> bool:
         return self._unread.exists()
@@ -35,16 +36,17 @@ class UnreadLog:
         files.sync(self._log.parent)
 
     def put_back_what_reads(self) -> None:
-        draft = self._log.with_suffix(".new")
         try:
-            copy_readable(self._unread, draft)
+            copy_readable(self._unread, self._draft)
             files.set_aside(self._log)
-            draft.rename(self._log)
+            self._draft.rename(self._log)
         finally:
-            files.remove(draft)
+            files.remove(self._draft)
         self.retire()
 
     def retire(self) -> list[Path]:
         """Returns all the unread logs that have been set aside."""
+        # A crash may have left it, with the text of jobs.
+        files.remove(self._draft)
         files.set_aside(self._unread)
         return files.copies_set_aside(self._unread)

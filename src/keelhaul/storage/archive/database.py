@@ -398,7 +398,7 @@ def _translate(error: apsw.Error, folder: Path) -> Exception:
         # Not EIO, which would pass for a bad sector.
         return OSError(errno.EAGAIN, str(error), str(path))
     if isinstance(error, apsw.IOError):
-        return OSError(errno.EIO, str(error), str(path))
+        return OSError(errno.EIO, os.strerror(errno.EIO), str(path))
     return RuntimeError(f"{path}: {error!r}")
 
 
