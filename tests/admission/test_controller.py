@@ -191,3 +191,9 @@ def test_text_that_grew_past_the_limit_leaves_some_room_for_tenants_that_hold_li
         if not worker.refuses(tenant):
             worker.account.add(tenant, 8 << 20)
     assert 100 << 20 < worker.account.total_text_bytes - (2 << 30) < 150 << 20
+
+
+def test_tiny_jobs_count_for_the_memory_that_they_take():
+    worker = Worker()
+    worker.hold("many", 600_000)
+    assert (worker.refuses("many"), worker.refuses("other")) == (True, False)

@@ -5,6 +5,7 @@ import pickle
 import threading
 import time
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from support.scripted_api import JOB, scripted_api, until
@@ -354,3 +355,10 @@ async def test_a_tag_call_that_has_begun_never_says_that_nothing_changed(api, mo
         with pytest.raises(OutcomeUnknown):
             await client.delete_tag("t")
     assert len(api.service.jobs) == 1
+
+
+async def test_json_that_is_already_encoded_is_sent_as_it_is(client):
+    job = await client.submit("x", STEPS, metadata={"n": msgspec.Raw(b"[1]")})
+    assert job.metadata == {"n": [1]}
+    with pytest.raises(TypeError):
+        await client.submit("x", STEPS, metadata={"n": object()})

@@ -54,8 +54,11 @@ async def test_work_is_charged_once_and_only_to_a_payer():
     await pacer.measure(nested(), lambda: None)
     assert not await must_wait(pacer, "inner")
     assert await pacer.measure(nested(), lambda: "a") == 0.4
+    newer = asyncio.create_task(pacer.take_turn("a"))
+    await asyncio.sleep(0)
     with pytest.raises(Problem, match="share of the node's CPU"):
         await pacer.take_turn("a", waited_s=4.5)
+    assert newer.cancel(), "one that is out of time does not wait for those before it"
 
 
 async def test_measured_work_can_time_out():

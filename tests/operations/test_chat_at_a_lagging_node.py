@@ -1,10 +1,12 @@
 """Chats, streams and waits at a node that hears of their jobs' ends late, or never."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.machines import machines_in
+from support.relay import Wire
 from support.waiting import within
 
 
@@ -60,3 +62,19 @@ def test_a_chat_outlasts_a_lag_that_mends(tmp_path, fault):
         status, answer = reply.result()
         # Its step starts again if it ran at the faulty node, and a whole reply allows that.
         assert status == 200, answer
+
+
+@pytest.mark.heavy
+def test_a_wait_outlasts_a_large_job_that_is_slow_to_leave_the_leader(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
+        node, leader = machines.follower(), machines.leader()
+        path = f"/v1/jobs/{machines.submit(leader, 'Take 24 s.')}?wait=60"
+        reply = threads.submit(machines.call, node, path, timeout_s=70)
+        for other in set(machines.founders) - {leader}:
+            machines.way(leader, other).wire = Wire(250_000)
+        time.sleep(1)
+        body = {"input": os.urandom(3_200_000).hex(), "steps": [{"output": "Done."}]}
+        machines.call(leader, "/v1/jobs", body)
+        time.sleep(7)
+        machines.mend()
+        assert reply.result()[0] == 200

@@ -23,6 +23,8 @@ _PACKED_BYTES = 1280 << 20
 # A job's executor also keeps its text unpacked, and repetitive text can be thousands of times
 # larger in that form.
 _UNPACKED_BYTES = 1280 << 20
+# What a job takes beside its text. Nothing else bounds the open jobs that wait for steps.
+_BYTES_A_JOB = 2 << 10
 # Jobs grow after they are admitted, so one tenant's can pass those limits. Tenants that hold under
 # the first share of them may then still have the second between them.
 _LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
@@ -138,14 +140,19 @@ class Controller:
 
     def _memory_refusal(self, tenant: str, storage: Storage) -> Refusal | None:
         account = self._account
-        used = max(storage.packed_bytes / _PACKED_BYTES, account.total_text_bytes / _UNPACKED_BYTES)
-        per_byte = used / max(account.total_text_bytes, 1)
-        held = per_byte * account.text_bytes[tenant]
+        total = account.total_text_bytes + _BYTES_A_JOB * account.total_jobs
+        used = max(storage.packed_bytes / _PACKED_BYTES, total / _UNPACKED_BYTES)
+
+        def share_of(name: str) -> float:
+            size = account.text_bytes[name] + _BYTES_A_JOB * account.jobs[name]
+            return used * size / max(total, 1)
+
+        held = share_of(tenant)
         if not storage.is_congested:
             if used < 1 and is_within_share(held, 1 - used):
                 return None
-            if held < _LITTLE and account.total_text_bytes:
-                shares = (per_byte * size for size in account.text_bytes.values())
+            if held < _LITTLE and total:
+                shares = map(share_of, account.jobs)
                 if sum(share for share in shares if share < _LITTLE) < _KEPT_FOR_LITTLE:
                     return None
         if storage.is_congested or used >= 1:

@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
 
-from keelhaul.jobs.problem import unavailable
+from keelhaul.eventloop.room import wait_for_turn
 
 _T = TypeVar("_T")
 # A tenant's kinds of request are paced apart, so that its crowd of readers cannot hold up the
@@ -34,7 +34,6 @@ _POLL_S = 0.002
 # The most work that is let through at once.
 _BATCH_S = 0.015
 _SMOOTHING = 0.1
-_MOST_WAIT_S = 4.5
 _OVER_SHARE = "This key's requests take more than their share of the node's CPU."
 
 
@@ -46,8 +45,7 @@ class _Account:
     # What a request has lately cost, and what was spent since the last one began.
     cost_s: float = 0.0
     spent_s: float = 0.0
-    # Each waiter, and when it is refused.
-    waiters: deque[tuple[asyncio.Future[bool], float]] = field(default_factory=deque)
+    waiters: deque[asyncio.Future[bool]] = field(default_factory=deque)
 
     def begin_request(self) -> None:
         self.cost_s += _SMOOTHING * (self.spent_s - self.cost_s)
@@ -74,9 +72,8 @@ class Pacer:
             self._queues += 1
             loop.call_later(_POLL_S, self._let_through, payer, loop.time(), 0.0)
         turn: asyncio.Future[bool] = loop.create_future()
-        account.waiters.append((turn, loop.time() + _MOST_WAIT_S - waited_s))
-        if not await turn:
-            raise unavailable(_OVER_SHARE)
+        account.waiters.append(turn)
+        await wait_for_turn(turn, waited_s, _OVER_SHARE)
 
     @types.coroutine
     def measure(
@@ -134,17 +131,12 @@ class Pacer:
         allowed_s = min(allowed_s + (now - since) * self._share(), _BATCH_S)
         cost_s = min(max(account.cost_s, _OVERHEAD_S), _BATCH_S)
         while waiters:
-            turn, refused_at = waiters[0]
-            if turn.done():
-                pass
-            elif allowed_s > 0 and account.debt_s <= _BURST_S:
+            if not waiters[0].done():
+                if allowed_s <= 0 or account.debt_s > _BURST_S:
+                    loop.call_later(_POLL_S, self._let_through, payer, now, allowed_s)
+                    return
                 allowed_s -= cost_s
                 account.begin_request()
-                turn.set_result(True)
-            elif now >= refused_at:
-                turn.set_result(False)
-            else:
-                loop.call_later(_POLL_S, self._let_through, payer, now, allowed_s)
-                return
+                waiters[0].set_result(True)
             waiters.popleft()
         self._queues -= 1

@@ -59,16 +59,13 @@ class Room:
         waiter = _Waiter(finish, next(self._numbers), size, queue, loop.create_future())
         heapq.heappush(self._waiters, waiter)
         self._grant()
-        timer = loop.call_later(_MOST_WAIT_S - waited_s, _refuse, waiter.granted)
         try:
-            if not await waiter.granted:
-                raise unavailable(self._cause)
+            await wait_for_turn(waiter.granted, waited_s, self._cause)
         except asyncio.CancelledError:
             if not waiter.granted.cancelled() and waiter.granted.result():
                 self._used -= size
             raise
         finally:
-            timer.cancel()
             self._grant()
 
     async def take_turn(self, tenant: str | None, size: int, waited_s: float = 0.0) -> None:
@@ -102,6 +99,15 @@ class Room:
             self._served = max(self._served, heapq.heappop(self._waiters).finish)
             if self._last_finish[waiter.queue] == waiter.finish:
                 del self._last_finish[waiter.queue]
+
+
+async def wait_for_turn(granted: asyncio.Future[bool], waited_s: float, cause: str) -> None:
+    timer = asyncio.get_running_loop().call_later(_MOST_WAIT_S - waited_s, _refuse, granted)
+    try:
+        if not await granted:
+            raise unavailable(cause)
+    finally:
+        timer.cancel()
 
 
 def _refuse(granted: asyncio.Future[bool]) -> None:

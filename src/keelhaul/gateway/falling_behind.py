@@ -12,6 +12,8 @@ NO_ROOM = "This node has no room on its disk for what its leader sends."
 _HOPELESS_S = 6.0
 # Callers give up this much later, which is within 10 s of the first news that it may have missed.
 _GRACE_S = 3.0
+# What a peer says is recent enough if its round trips take less than this.
+_PROMPT_S = 1.0
 # A replica that drops what it is sent will not catch up by waiting.
 _DROPPING_S = 1.0
 
@@ -38,9 +40,21 @@ class FallingBehind:
         # A start, a pause or an election leaves any replica behind, so it begins afresh.
         if not replica.up or self._clock.has_just_woken or is_electing:
             self._excused_until = now + _HOPELESS_S + max(_GRACE_S, fail_over_s)
-        if behind_s < _HOPELESS_S:
+        is_hopeless = behind_s >= _HOPELESS_S and not self._is_level_with_a_quorum()
+        if not is_hopeless:
             self._give_up_at = now + _GRACE_S
-        self.is_hopeless = behind_s >= _HOPELESS_S and now > self._excused_until
+        self.is_hopeless = is_hopeless and now > self._excused_until
         if is_dropping and behind_s > _DROPPING_S:
             return NO_ROOM
         return TOO_FAR_BEHIND if self.is_hopeless and now > self._give_up_at else None
+
+    def _is_level_with_a_quorum(self) -> bool:
+        """Then it is the leader that is slow, and no job has ended unheard."""
+        detector, shards = self._replica.detector, self._replica.shards
+        level = {
+            node
+            for node, heartbeat in detector.up_peers().items()
+            if detector.peers[node].round_trip_s < _PROMPT_S
+            and all(heartbeat.copies[s.number].history.commit[1] <= s.commit for s in shards)
+        }
+        return detector.membership.is_quorum({detector.me, *level})
