@@ -1,6 +1,7 @@
 from copy import copy, deepcopy
 
 import pytest
+from simulation.disk import Loss
 from simulation.script import Script
 
 from keelhaul.consensus.limits import Limits
@@ -180,3 +181,22 @@ def test_news_of_a_start_that_a_restore_gave_up_does_not_undo_the_vouch():
     cluster.replica(0)._life.merge_incarnations({1: given_up})
     assert cluster.within(1, lambda: not cluster.nodes[1].up)
     assert cluster.within(5, lambda: cluster.nodes[1].up and cluster.is_led())
+
+
+def test_a_vouch_does_not_cover_a_machine_that_thaws_after_it_was_replaced():
+    cluster = Script(3, shards=1)
+    cluster.restart(1, vouched=True)
+    cluster.wait(5)
+    frozen = deepcopy(cluster.replica(1))
+    cluster.wipe(1)
+    cluster.wait(5)
+    mend = cluster.cut([2], [0, 1])
+    cluster.commit(0)
+    cluster.kill(cluster.nodes[0])
+    cluster.nodes[1].process.replica = frozen
+    cluster.nodes[1].loss = Loss.HIDDEN
+    mend()
+    assert not cluster.within(10, cluster.is_led)
+    cluster.start(cluster.nodes[0])
+    assert cluster.within(10, cluster.is_led)
+    cluster.commit(0)
