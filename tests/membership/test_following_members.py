@@ -128,3 +128,29 @@ def test_a_name_that_returned_and_then_got_another_machine_can_be_removed(tmp_pa
         m.wait_ready("n1", "spare")
         change_to(m, ["n1", "n3", "n4"], "n1")
         assert voters(m, "n1") == ["n1", "n3", "n4"]
+
+
+@pytest.mark.parametrize("founders", [2, 3])
+def test_a_replaced_machine_is_found_once_the_file_leaves_its_node_out(tmp_path, founders):
+    with machines_in(tmp_path, founders) as m:
+        change_to(m, NODES, "n1", title="keelhaul")
+        m.stop("n3")
+        file = m.file({"n1": "n1", "n2": "n2", "n3": "spare"})
+        m.reload("n1", "n2")
+        m.start("spare", file=file, name="n3")
+        m.wait_ready("n1", "n2", "spare")
+        m.kill("n1")
+        m.start("n1", file=m.file(["n1", "n2", "n4"], "next"))
+        m.wait_ready("n1", timeout_s=20)
+
+
+def test_a_replacement_displaces_a_machine_that_still_runs_in_a_restored_cluster(tmp_path):
+    """Its later partitions accept a caller of an unknown epoch only after their own call."""
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=2)) as m:
+        m.kill(*NODES)
+        m.start(*NODES, vouch=True)
+        m.wait_ready(*NODES)
+        file = m.file({"n1": "n1", "n2": "n2", "n3": "spare"})
+        m.reload("n1", "n2")
+        m.start("spare", file=file, name="n3")
+        m.wait_ready("n1", "n2", "spare", timeout_s=20)
