@@ -329,3 +329,22 @@ async def test_costly_streams_wait_and_leave_their_tenant_its_reads_and_cancels(
     assert {reply.status for reply in replies} == {200}
     # 40 events take 0.2 s of CPU.
     assert took_s > 0.4
+
+
+@pytest.mark.parametrize(
+    ("method", "path"),
+    [("ended", "/v1/ended"), ("list_jobs", "/v1/jobs"), ("report", "/v1/report?by=tenant")],
+)
+async def test_costly_scans_do_not_hold_up_their_tenants_reads(api, monkeypatch, method, path):
+    async def costly(*arguments):
+        until_s = time.thread_time() + 0.5
+        while time.thread_time() < until_s:
+            pass
+        return await scan(*arguments)
+
+    job_id, scan = await api.submit(), getattr(api.service, method)
+    monkeypatch.setattr(api.service, method, costly)
+    # Nothing is earned, so a request that has to wait is never let through.
+    monkeypatch.setattr(api.service.pacer, "_share", float)
+    assert (await api.ask("GET", path)).status == 200
+    assert (await api.ask("GET", f"/v1/jobs/{job_id}")).status == 200

@@ -101,7 +101,7 @@ async def _follow(
                 if job.ended:
                     return
                 version, job = job.version, None
-            await call.pace_event()
+            await call.pace_next_look("events")
             job = await next_change(call, call.id, version)
 
 

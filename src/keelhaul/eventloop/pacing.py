@@ -8,7 +8,7 @@ must act first: the share shrinks as the process runs late, and is least before 
 import asyncio
 import time
 import types
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
@@ -18,7 +18,7 @@ from keelhaul.eventloop.room import wait_for_turn
 _T = TypeVar("_T")
 # A tenant's kinds of request are paced apart, so that its crowd of readers cannot hold up the
 # cancel that would end the load.
-Kind = Literal["reads", "events", "changes", "submits"]
+Kind = Literal["reads", "lists", "feed", "events", "changes", "submits"]
 Payer = tuple[str | None, Kind]
 
 # Of a core, for a process that is punctual and for one that is this late. The least is more than
@@ -45,7 +45,8 @@ class _Account:
     # What a request has lately cost, and what was spent since the last one began.
     cost_s: float = 0.0
     spent_s: float = 0.0
-    waiters: deque[asyncio.Future[bool]] = field(default_factory=deque)
+    # By job. Jobs take turns, so that a crowd at a costly one does not hold up reads of the rest.
+    waiters: OrderedDict[str, deque[asyncio.Future[bool]]] = field(default_factory=OrderedDict)
 
     def begin_request(self) -> None:
         self.cost_s += _SMOOTHING * (self.spent_s - self.cost_s)
@@ -62,7 +63,7 @@ class Pacer:
         self._queues = 0
         self._is_measuring = False
 
-    async def take_turn(self, payer: Payer, waited_s: float = 0.0) -> None:
+    async def take_turn(self, payer: Payer, waited_s: float = 0.0, job_id: str = "") -> None:
         """Return when the tenant may begin another request."""
         loop, account = asyncio.get_running_loop(), self._settled(payer)
         if not account.waiters:
@@ -72,7 +73,7 @@ class Pacer:
             self._queues += 1
             loop.call_later(_POLL_S, self._let_through, payer, loop.time(), 0.0)
         turn: asyncio.Future[bool] = loop.create_future()
-        account.waiters.append(turn)
+        account.waiters.setdefault(job_id, deque()).append(turn)
         await wait_for_turn(turn, waited_s, _OVER_SHARE)
 
     @types.coroutine
@@ -131,12 +132,16 @@ class Pacer:
         allowed_s = min(allowed_s + (now - since) * self._share(), _BATCH_S)
         cost_s = min(max(account.cost_s, _OVERHEAD_S), _BATCH_S)
         while waiters:
-            if not waiters[0].done():
+            job_id, line = next(iter(waiters.items()))
+            if not line[0].done():
                 if allowed_s <= 0 or account.debt_s > _BURST_S:
                     loop.call_later(_POLL_S, self._let_through, payer, now, allowed_s)
                     return
                 allowed_s -= cost_s
                 account.begin_request()
-                waiters[0].set_result(True)
-            waiters.popleft()
+                line[0].set_result(True)
+                waiters.move_to_end(job_id)
+            line.popleft()
+            if not line:
+                del waiters[job_id]
         self._queues -= 1

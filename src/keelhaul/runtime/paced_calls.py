@@ -16,7 +16,7 @@ def serve_own(pacer: Pacer, serve: _Serve, request: Request) -> Awaitable[Any]:
     """For a request that has had its turn in this process's API."""
     if not isinstance(request, _SCANS):
         return serve(request)
-    return pacer.measure(serve(request), lambda: (request.tenant, "reads"))
+    return pacer.measure(serve(request), lambda: _payer(request))
 
 
 async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
@@ -24,7 +24,7 @@ async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
     if (payer := _payer(request)) is None:
         return await serve(request)
     try:
-        await pacer.take_turn(payer)
+        await pacer.take_turn(payer, job_id=getattr(request, "job_id", ""))
     except Problem:
         # A stream or chat that is under way is not broken off.
         if payer[1] != "events":
@@ -35,6 +35,8 @@ async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
 def _payer(request: Request) -> Payer | None:
     if isinstance(request, Stop):
         return None if request.delay_s else (request.job.tenant, "changes")
-    if isinstance(request, Read) and request.after_version is not None:
-        return request.tenant, "events"
-    return (request.tenant, "reads") if isinstance(request, (Read, *_SCANS)) else None
+    if isinstance(request, Read):
+        return request.tenant, "reads" if request.after_version is None else "events"
+    if isinstance(request, _SCANS):
+        return request.tenant, "feed" if isinstance(request, ReadFeed) else "lists"
+    return None
