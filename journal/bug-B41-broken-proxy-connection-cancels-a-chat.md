@@ -27,4 +27,4 @@ second node died.
 and 30 of 30 chats were cancelled. The first repeat went on sending its cancel, and the new leader knew of no claim.
 A repeat now gives up after six tries, and a new leader holds such a cancel until every watcher has had 4 s to
 subscribe. `test_a_new_leader_lets_a_chats_repeat_speak_before_it_cancels` failed before that. That tester also showed
-a cost: if the node dies within its 2 s, the job runs to its end, as it does if the node dies just before the hang-up.
+a cost, which was B52.

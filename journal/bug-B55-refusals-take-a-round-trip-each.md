@@ -10,6 +10,6 @@ So it did for `key_ended`.
 **Fix.** It confirms after leaving the turn, as it did for `busy`.
 
 **Test.** `test_a_crowds_refusals_wait_for_their_read_index_together` in `tests/leader/test_accepting.py`. The
-tester's script now gets 199 replies of 409.
+tester's script now gets 199 replies of 409. The test failed before the fix.
 
 **Cost.** None.

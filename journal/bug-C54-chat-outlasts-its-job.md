@@ -15,7 +15,8 @@ repeated. A node that drops entries passes reads and cancels on to another node,
 answers.
 
 **Test.** `tests/operations/test_chat_at_a_lagging_node.py`, which was an expected failure, and
-`test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits` in `tests/disk/test_small_disk.py`.
+`test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits` in `tests/disk/test_small_disk.py`. The case of
+3.2 s and the full disk failed before the fix. The plan `full-restart` now passes with seed 21082 (one run).
 
 **Cost.** A chat now fails after a lag of 9 s that no pause or election explains, where it might have outlasted 12 to
 22 s. `Read` has a new field with a default.

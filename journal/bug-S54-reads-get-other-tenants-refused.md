@@ -18,7 +18,7 @@ stays.
 **Test.** `tests/api/test_busy_neighbour.py` on real processes, `tests/gateway/test_pacing.py`, and
 `test_a_tenant_with_much_new_text_is_refused_before_anothers_small_jobs_are` in `tests/admission/test_controller.py`.
 On three nodes with about 250 jobs in flight, none of 739, 718 and 819 jobs was refused beside costly reads, 3,000
-pollers and large uploads (one run each).
+pollers and large uploads (one run each). The cases with reads and the controller's case failed before the fix.
 
 **Cost.** Two readings of the CPU clock for each step of a request. A tenant's reads get at most 90% of a process, and
 a quarter of a late one, even if no other tenant is there. In the run with uploads, 41 were accepted in 15 s, against
