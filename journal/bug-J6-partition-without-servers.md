@@ -22,3 +22,7 @@ there needs the leaders to agree on who is starved and when a lent slot is free,
 
 **What failed.** The new test at first overfilled the server in 2 runs of 12. A starved executor reaches no server, so its leader moved the slots to another worker
 of the machine. The leader now chooses the machine, and then always its first worker. Between machines such a move can still happen, for the seconds until the starved one finds a live server.
+
+An independent tester of this fix (a model) found two more regressions. A machine with an old key kept the slots, since its other workers were never denied. And the first node by name kept
+them behind a link that took 2 s each way. A machine is now judged by its first worker, and passed over while its round trips take over a second. A shorter delay still adds to each step.
+The two tests of shared slots in `tests/leader/test_slot_assignment.py` failed before that.

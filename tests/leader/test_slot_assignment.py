@@ -1,9 +1,11 @@
+import itertools
 from collections import Counter
 from itertools import product
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 from support.scripted_partition import pool
 
 from keelhaul.config.schema import Model
@@ -18,6 +20,7 @@ from keelhaul.leader.sizing import (
 )
 from keelhaul.leader.slots import assign, partition_slots
 
+SOUND = Status(reaches_servers=True)
 QUILLMARK = pool((360, 24), (180, 32), (60, 32))
 TEN_TIMES = pool((3600, 24), (1800, 32), (600, 32))
 sizes = st.lists(st.tuples(st.integers(1, 40), st.integers(1, 64)), min_size=1, max_size=3)
@@ -157,16 +160,48 @@ def test_a_partition_uses_the_others_servers_while_its_own_are_down(servers):
         assert holder.slots == dict.fromkeys(usable, 1)
 
 
-def test_shared_slots_stay_with_the_first_worker_while_it_looks_for_a_live_server():
+def sharing(first=SOUND):
+    """A small pool's leader with two workers on each of two machines. `first` is n1's first's."""
     executors = Executors(1, 2, lambda executor: None)
     executors.configure(pool((6, 1)))
     executors.lead(0.0, 1)
-    for worker in 0, 1:
-        executors.connected(-1 - worker)
-        status = Status(reaches_servers=worker == 1)
-        executors.attach(0.0, -1 - worker, Attach(1, Profile("n1", worker), status, {}, [], False))
+    for number, (machine, worker) in enumerate(itertools.product(("n1", "n2"), (0, 1))):
+        executors.connected(-1 - number)
+        status = replace(SOUND if number else first, access=machine.encode())
+        executors.attach(
+            0.0, -1 - number, Attach(1, Profile(machine, worker), status, {}, [], False)
+        )
     executors.review(2.0)
-    assert [holder.profile.worker for holder in executors.holders] == [0]
+    return executors
+
+
+def holder(executors):
+    (only,) = executors.holders
+    return only.profile.machine, only.profile.worker
+
+
+@pytest.mark.parametrize(
+    ("first", "machine"),
+    [
+        (Status(), "n1"),
+        (replace(SOUND, denied_models=1), "n2"),
+        (replace(SOUND, lacks_models=1), "n2"),
+    ],
+    ids=["it looks for a live server", "it is denied", "it lacks a model"],
+)
+def test_shared_slots_go_to_the_first_worker_of_a_machine_that_can_use_them(first, machine):
+    assert holder(sharing(first)) == (machine, 0)
+
+
+def test_shared_slots_leave_a_machine_for_as_long_as_its_link_is_slow():
+    executors, machines = sharing(), []
+    for now, lag_s in enumerate([0, 2, 0, 2, 2, 2, 2, 0], 10):
+        for each in executors.attached.values():
+            each.heard_at, echo = now, now - (each.profile.machine == "n1") * lag_s - now / 1000
+            executors.hear(each, replace(each.status, echo=echo))
+        executors.review(now)
+        machines.append(holder(executors)[0])
+    assert machines == ["n1"] * 5 + ["n2", "n2", "n1"]
 
 
 def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():

@@ -1,10 +1,12 @@
 """Models that are no longer configured, and what stands in for each as a step's bound.
 
 A step is stored with the models that it was accepted with, and those say what may stand in for a
-name that a router's file lacks. If nothing may, the model was either removed, or this machine has
-yet to be told of it. Only seeing it go tells which, so routers save that, and pass it on.
+name that a router's file lacks. Unless it was renamed, the model was either removed, or this
+machine has yet to be told of it. Only seeing it go tells which, so routers save that, and pass it
+on.
 """
 
+import math
 from collections.abc import Sequence
 from functools import lru_cache
 
@@ -21,7 +23,7 @@ from keelhaul.routing.interface import Task
 ROLLOUT_S = 3600.0
 # Nor does it while another machine has the name, which each that has it repeats every second.
 DISPUTED_S = 5.0
-# A step that may be newer than the removal waits this long for such news before it fails.
+# A step that may be newer than the removal waits this long for such news.
 NEWS_S = 3.0
 
 
@@ -47,6 +49,7 @@ class Removals:
         self._disputes = False
         # The latest time that the router has been told of.
         self.now = 0.0
+        self._began_at = math.inf
 
     def __bool__(self) -> bool:
         """Whether other routers should be told what is known here."""
@@ -57,11 +60,17 @@ class Removals:
         step, (_, then) = task.request.steps[index], _accepted_with(task.request, index)
 
         def stand_ins(name: str | None) -> tuple[str | None, str | None]:
-            if name is not None and name in dict(then):
-                return _stand_ins(name, then, self._models)
-            # The step was stored without its models, by an earlier release.
-            gone = self._of(name, task.accepted_at)
-            return (gone.floor, gone.ceiling) if gone else (None, None)
+            gone = self._lost(name, task, index)
+            if name is None or name not in dict(then):
+                # The step was stored without its models, by an earlier release.
+                return (gone.floor, gone.ceiling) if gone else (None, None)
+            floor, ceiling = _stand_ins(name, then, self._models)
+            if gone and _asked_at(task, index) <= gone.at:
+                # Only the removal knows the place of a model that came after the step.
+                floor = gone.floor if gone.floor not in (None, *dict(then)) else floor
+                ceiling = gone.ceiling if gone.ceiling not in (None, *dict(then)) else ceiling
+            # If this file may be the older one, the name's neighbours may be other models here.
+            return (floor, ceiling) if gone or floor == ceiling else (None, None)
 
         return replace(
             step,
@@ -69,14 +78,18 @@ class Removals:
             max_model=stand_ins(step.max_model)[1] or step.max_model,
         )
 
-    def has_lost_a_bound(self, task: Task, index: int, ready_at: float) -> bool:
+    def has_lost_a_bound(self, task: Task, index: int) -> bool:
         """Whether the step names a model that was removed, so that no reload is to be awaited."""
-        step, (first, then) = task.request.steps[index], _accepted_with(task.request, index)
-        # An appended step came no later than it was ready.
-        asked_at = ready_at if first else task.accepted_at
-        has_waited = not then or self.now - ready_at >= NEWS_S
-        found = (self._of(name, asked_at) for name in (step.min_model, step.max_model))
-        return any(gone and (has_waited or asked_at <= gone.at) for gone in found)
+        step = task.request.steps[index]
+        return any(self._lost(name, task, index) for name in (step.min_model, step.max_model))
+
+    def _lost(self, name: str | None, task: Task, index: int) -> Removal | None:
+        if name not in self._gone:
+            return None
+        (_, then), asked_at = _accepted_with(task.request, index), _asked_at(task, index)
+        has_waited = not then or self.now - max(asked_at, self._began_at) >= NEWS_S
+        gone = self._of(name, asked_at)
+        return gone if gone and (has_waited or asked_at <= gone.at) else None
 
     def _of(self, name: str | None, accepted_at: float) -> Removal | None:
         if name is None or (removal := self._gone.get(name)) is None:
@@ -87,7 +100,7 @@ class Removals:
 
     def configure(self, now: float, models: Sequence[Model]) -> None:
         before, self._models = self._models, model_list(models)
-        self.now, names = now, dict(self._models)
+        self.now, self._began_at, names = now, min(self._began_at, now), dict(self._models)
         self._disputes |= not self._gone.keys().isdisjoint(names)
         self._gone = _after_change(now, self._gone, before, self._models)
 
@@ -162,3 +175,9 @@ def _stand_ins(name: str, then: ModelList, now: ModelList) -> tuple[str | None, 
 def _accepted_with(request: JobRequest, index: int) -> tuple[int, ModelList]:
     """The first step of the submit or append that brought this one, and the models at that time."""
     return next((each for each in reversed(request.model_lists) if each[0] <= index), (0, ()))
+
+
+def _asked_at(task: Task, index: int) -> float:
+    """An appended step came no later than the job's last append."""
+    is_appended = _accepted_with(task.request, index)[0] > 0
+    return task.accepted_at + is_appended * task.appended_after_s

@@ -274,7 +274,8 @@ def test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one(how, h
         priority=priority,
         model_lists=((len(earlier), model_list(pool.models)),),
     )
-    task = Task("job", request, pool.now - 120 * len(earlier), earlier)
+    age_s = 120 * len(earlier)
+    task = Task("job", request, pool.now - age_s, earlier, appended_after_s=age_s)
     pool.router.advance(pool.now, task)
     for _ in range(10):
         pool.run(1)
@@ -295,17 +296,14 @@ def test_a_job_from_a_machine_that_missed_a_removal_fails_once_no_other_has_the_
 @pytest.mark.parametrize(
     ("bounds", "configured", "outcome"),
     [
-        ({"min_model": "medium"}, ["small", "large"], {"large"}),
-        ({"max_model": "medium"}, ["small", "large"], {"small"}),
-        ({"min_model": "medium"}, ["small", "big=large"], {"big"}),
+        ({"min_model": "medium"}, ["small", "large=weaker"], set()),
+        ({"max_model": "medium"}, ["small=stronger", "large"], set()),
         ({"min_model": "medium", "max_model": "medium"}, ["small", "mid=medium", "large"], {"mid"}),
         ({"min_model": "large"}, ["small", "medium", "unheard"], set()),
         ({"min_model": "large"}, ["small", "medium=large"], set()),
     ],
 )
-def test_a_steps_own_models_say_what_stands_in_where_no_change_was_seen(
-    bounds, configured, outcome
-):
+def test_only_the_same_model_stands_in_for_one_that_was_not_seen_to_go(bounds, configured, outcome):
     names, _, ids = zip(*[each.partition("=") for each in configured], strict=True)
     own = [replace(m, model=id or None) for m, id in zip(models(1, 4, names), ids, strict=True)]
     pool = ScriptedPool(own)
@@ -314,3 +312,41 @@ def test_a_steps_own_models_say_what_stands_in_where_no_change_was_seen(
     pool.run(10)
     assert {attempt.model for attempt in pool.sent} == outcome
     assert len(pool.completed) == 12 * len(outcome) and not pool.failures
+
+
+def test_a_long_step_waits_for_the_roomy_model_that_a_reload_is_adding():
+    small, _, large = every = models(1, 1, NAMES, contexts=(1024, 131_072, 1024))
+    pool = ScriptedPool(every)
+    pool.router = ScriptedPool([small, large]).router
+    task = accepted_with(every, pool, StepRequest(max_model="medium"), text="A word. " * 9000)
+    pool.run(10)
+    reload(pool, every)
+    pool.run(5)
+    assert not pool.failures and task.results[0].model == "medium"
+
+
+@pytest.mark.parametrize("is_older", [True, False])
+@pytest.mark.parametrize(("bound", "outcome"), [("min_model", "big"), ("max_model", "small")])
+def test_a_neighbour_stands_in_for_a_model_that_was_seen_to_go(bound, outcome, is_older):
+    small, _, large = every = models(1, 1, NAMES)
+    pool = ScriptedPool(every)
+    pool.run(10)
+    reload(pool, [small, replace(large, name="big", model="large")])
+    pool.run(0 if is_older else 1)
+    task = accepted_with(every, pool, StepRequest(**{bound: "medium"}))
+    assert bool(pool.sent) == is_older
+    pool.run(5)
+    assert task.results[0].model == outcome
+
+
+@pytest.mark.parametrize(("bound", "old"), [("min_model", "small"), ("max_model", "large")])
+def test_a_step_goes_to_a_model_that_was_added_before_its_own_was_removed(bound, old):
+    pool = ScriptedPool(models(1, 1))
+    (first,) = [model for model in pool.models if model.name == old]
+    (new,) = [model for model in pool.models if model is not first]
+    reload(pool, [first])
+    task = accepted_with([first], pool, StepRequest(**{bound: old}), steps=2)
+    reload(pool, pool.models)
+    reload(pool, [new])
+    pool.run(10)
+    assert [result.model for result in task.results] == [old, new.name]

@@ -129,7 +129,7 @@ class Dispatcher:
             self.give_up(now, step, *(step.problem or TOO_LONG))
             return
         cause = _lack_of_models(request, state.models)
-        if state.removals.has_lost_a_bound(step.job.task, step.index, step.ready_at):
+        if state.removals.has_lost_a_bound(step.job.task, step.index):
             self.give_up(now, step, "rejected", cause)
         else:
             # This machine's file may be older than the one that the step was accepted with.
