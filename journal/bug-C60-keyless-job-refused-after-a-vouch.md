@@ -15,6 +15,8 @@ The job has up to five tries. None follows a try that is in doubt.
 **Test.** The two tests of a keyless job in `tests/gateway/test_ended_jobs.py`, which failed without the fix, and
 `test_a_keyless_job_is_accepted_as_soon_as_the_vouched_nodes_are_ready` in `tests/consensus/test_restored_clusters.py`.
 
-**What failed.** Only looking again after a failed search still failed in 1 of 36 runs.
+**What failed.** Only looking again after a failed search still failed in 1 of 36 runs. My first fix also looked again
+on a leader that had been cut off during its search, which the simulator caught. I first blamed a whole peer that had yet to archive
+those rows. That was wrong, but the leader now waits for such a peer, as it did before.
 
 **Cost.** While no peer has the whole gap, a keyless job with a try in doubt gets 504 at once, without waiting for one.

@@ -25,7 +25,10 @@ ROW = job_row(0, 7)
 def backfilling_node(claims, call, own=None):
     """It has archived through 12, but for a gap from 3 to 9."""
     shard = SimpleNamespace(number=0, archived=Coverage(12, ((3, 9),)), missing_through=9)
-    frames = {node: SimpleNamespace(archived=[index]) for node, index in claims.items()}
+    frames = {
+        node: SimpleNamespace(archived=[index], backfilling=index < 9)
+        for node, index in claims.items()
+    }
     replica = SimpleNamespace(
         shards=[shard], is_stranded=False, detector=SimpleNamespace(in_reach=lambda: frames)
     )
@@ -61,7 +64,9 @@ async def test_only_a_row_that_is_newer_than_the_gap_needs_no_peer(monkeypatch):
 
 def search_for_a_drawn_key(node):
     ledger = SimpleNamespace(live={}, newest_row={}, rows_after=12)
-    jobs = LocalJobs(SimpleNamespace(shards=[SimpleNamespace(ledger=ledger)]), node)
+    jobs = LocalJobs(
+        SimpleNamespace(shards=[SimpleNamespace(ledger=ledger)], has_majority=True), node
+    )
     return jobs.job_or_deletion(0, ROW.key_hash, is_drawn=True)
 
 

@@ -45,7 +45,8 @@ class EndedJobs:
         missing_through = self._replica.shards[number].missing_through
         if missing_through and not self._replica.is_stranded:
             peers = self._replica.detector.in_reach().values()
-            if any(_reaches(peer.archived, {number: missing_through}) for peer in peers):
+            # One that lacks no row is about to archive these.
+            if any(not p.backfilling or p.archived[number] >= missing_through for p in peers):
                 return 0
         return missing_through
 
