@@ -11,4 +11,7 @@ joined the copies, which called it. In one run it then stayed apart from its pee
 
 **Test.** `test_an_empty_node_does_not_join_one_while_its_own_peers_are_away` in `tests/membership/test_rehearsals.py`, which failed without the fix.
 
-**Cost.** In a cluster that was ever restored, an empty node whose file gives no live member's address waits until that is corrected.
+**Cost.** In a cluster that was ever restored or vouched for, an empty member whose file gives no live member's address waits, and says so.
+
+**What went wrong on the way.** That first held for new nodes too, so a change whose one kept node was dead was called off, as the tester of this fix (a model) showed.
+Callers that are adding this very node now count (`test_callers_that_are_adding_a_node_are_not_taken_for_one`, which failed before).

@@ -13,3 +13,4 @@
 **Cost.** After a vouch, an executor may redial its leader once.
 
 **Limit.** Until the copies have begun their epoch, they look like the nodes that were backed up. Another secret keeps them out.
+That lasts up to 0.1 s after they are ready. The test at first did not wait for it, and failed once when its jobs came in that moment.

@@ -15,4 +15,11 @@ once they are a majority of the file with it, since losing that many disks is pa
 
 **Cost.** A lone node that restarts with a file of four or five nodes before they are added needs two of them running, and not one.
 
-**What remains.** If that node's file is as old as its disk, it has no reason to ask.
+**Two more ways,** which the tester of this fix (a model) showed. Nodes that wait to be added made that majority, though no disk of a member was lost. Now at most one node
+of the file may be silent, so a file of five needs three running. And with three founders, an emptied node recovered from the old disk and a peer that had missed the growth. Now an empty member
+joins only once each node of its file that its peers have never known has answered, so it waits if its file lists a new node that is not running. The tests are
+`test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` and `test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth`, which failed before.
+
+**What remains.** If that node's file is as old as its disk, it has no reason to ask. And if a lone node grew to two, and returns on its earlier disk while the second is
+silent and a third waits to be added, it serves that disk. One case of the first test is expected to fail for that. Waiting for every node mends it, and was built, but a lone
+node with a file of three is promised to go on once one of the new nodes answers.

@@ -4,10 +4,11 @@ import shutil
 
 from msgspec.structs import replace
 from support.machines import machines_in
-from support.reconfiguring import statuses, why_unready
+from support.reconfiguring import reconfigure, statuses, why_unready
 from support.waiting import within
 
 from keelhaul.membership.data_folder import is_a_members
+from keelhaul.membership.identity import read_identity
 
 
 def rehearse(m, names, **settings):
@@ -20,6 +21,8 @@ def rehearse(m, names, **settings):
     for name, copy in copies.items():
         m.start(copy, name=name, file=file, vouch=True)
     m.wait_ready(*copies.values())
+    # Until they know of their own epoch, nothing tells them from the nodes that were backed up.
+    assert within(20, lambda: all(read_identity(m.folder(c)).forks for c in copies.values()))
     return list(copies.values())
 
 
@@ -49,3 +52,16 @@ def test_one_that_has_no_leader_runs_no_live_job(tmp_path):
         m.completed(leader, 40)
         chats = [request.body for request in m.servers["only"].requests if request.body]
         assert "rehearsal" not in {chat["model"] for chat in chats}
+
+
+def test_callers_that_are_adding_a_node_are_not_taken_for_one(tmp_path):
+    """After a vouch, the only member that the new nodes' file lists is dead."""
+    with machines_in(tmp_path, 3) as m:
+        m.kill(*m.founders)
+        m.start(*m.founders, vouch=True)
+        m.wait_ready(*m.founders)
+        m.kill("n3")
+        m.start("n4", "n5", file=(file := m.file(["n3", "n4", "n5"], "new")))
+        assert within(20, lambda: why_unready(m, "n4") and why_unready(m, "n5"))
+        done = reconfigure(m, file, "n1")
+        assert done.returncode == 0, done.stderr

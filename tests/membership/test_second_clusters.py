@@ -6,7 +6,7 @@ import time
 
 import pytest
 from support.machines import Machines, machines_in
-from support.reconfiguring import change_to, statuses, why_unready
+from support.reconfiguring import change_to, reconfigure, statuses, why_unready
 from support.waiting import repeating, within
 
 from keelhaul.config.schema import Cluster
@@ -130,6 +130,61 @@ def test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth(tmp_pat
         m.start(*five[2:], file=grown)
         m.wait_ready(*five)
         assert statuses(m, "n1", jobs) == statuses(m, "n2", jobs) == {200}
+
+
+@pytest.mark.heavy
+def test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth(tmp_path):
+    five = *NODES, "n4", "n5"
+    with machines_in(tmp_path, 3) as m:
+        m.kill("n2")
+        m.completed("n1", 1, "earlier")
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.resume("n1")
+        m.start("n4", "n5", file=(grown := m.file(five, "grown")))
+        assert reconfigure(m, grown, "n1").returncode == 0
+        jobs = m.completed("n4", 3)
+        m.kill(*five)
+        for machine in "n1", "n3":
+            shutil.rmtree(m.folder(machine))
+        (tmp_path / "older").rename(m.folder("n1"))
+        m.start(*NODES, file=grown)
+        assert not within(10, lambda: m.is_ready("n1"))
+        assert "n4, n5 to say who votes" in why_unready(m, "n3")
+        m.start("n4", "n5")
+        m.wait_ready(*five)
+        assert statuses(m, "n1", jobs) == statuses(m, "n3", jobs) == {200}
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize(
+    ("members", "waiting"),
+    [
+        (NODES, ["n4", "n5"]),
+        pytest.param(
+            NODES[:2],
+            ["n3"],
+            marks=pytest.mark.xfail(strict=True, reason="It does not wait for a last silent node."),
+        ),
+    ],
+)
+def test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth(
+    tmp_path, members, waiting
+):
+    with machines_in(tmp_path, 1) as m:
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.resume("n1")
+        change_to(m, members, "n1")
+        jobs = m.completed("n2", 3)
+        m.kill(*members)
+        shutil.rmtree(m.folder("n1"))
+        (tmp_path / "older").rename(m.folder("n1"))
+        m.start("n1", *waiting, file=m.file([*members, *waiting], "next"))
+        assert not within(10, lambda: m.is_ready("n1"))
+        m.start(*members[1:])
+        m.wait_ready(*members)
+        assert statuses(m, "n1", jobs) == {200}
 
 
 def test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added(tmp_path):

@@ -89,9 +89,9 @@ class Inquiry(Waiting):
         return len(current.voters) == 2 and bool(added) and not self._vouched
 
     def _once_told(self, others: set[str], advice: str) -> Identity | None:
-        """Empty disks count only in a majority, since no cluster outlives the loss of that many."""
+        """An empty disk may never have been a member. Two silent nodes could be a majority."""
         silent = others - self._heard
-        if self._has_answer or 2 * len(silent) <= len(others):
+        if self._has_answer or not silent or len(silent) == 1 < len(others):
             return self._identity
         names, causes = ", ".join(sorted(silent)), self.introductions.refusals()
         self.waiting_for = f"one of {names} to say who votes{causes}. {advice}"

@@ -28,6 +28,7 @@ class Introductions:
         self.mesh = Mesh(self._numbered, lambda: encode_greeting(own(), 0), security, self)
         # The nodes that have answered at their own address, each with its process's token.
         self.answered: dict[str, tuple[Identity, bytes]] = {}
+        self._own = own
         self._addresses = addresses
         self._on_greeting = on_greeting
         self._heard: dict[str, tuple[float, Identity]] = {}
@@ -48,6 +49,8 @@ class Introductions:
         since = asyncio.get_running_loop().time() - _FRESH_S
         answers = {n: self.answered[n][0] for n, at in self._answered_at.items() if at > since}
         epochs = {0, *(peer.age[0] for peer in answers.values())}
+        # A new node's file need not list any of the live members that are adding it.
+        epochs |= {peer.age[0] for peer in self.heard.values() if peer.is_adding(self._own().name)}
         return {name: peer for name, peer in self.heard.items() if peer.age[0] in epochs} | answers
 
     @property
