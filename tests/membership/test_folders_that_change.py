@@ -168,11 +168,12 @@ def test_a_node_starts_itself_again_without_a_working_folder(tmp_path, monkeypat
         assert statuses(m, "n1", jobs) == {200}
 
 
-def test_an_anchored_path_keeps_only_the_links_after_its_last_step_up(tmp_path, monkeypatch):
+def test_an_anchored_path_keeps_the_links_that_it_does_not_leave(tmp_path, monkeypatch):
     (tmp_path / "releases" / "1").mkdir(parents=True)
     (tmp_path / "current").symlink_to("releases/1")
     monkeypatch.chdir(tmp_path)
     assert anchored(Path("current/data")) == tmp_path / "current" / "data"
+    assert anchored(Path("current/bin/../data")) == tmp_path / "current" / "data"
     assert anchored(Path("current/../../current")) == tmp_path / "current"
     monkeypatch.chdir("current")
     (tmp_path / "releases" / "1").rmdir()

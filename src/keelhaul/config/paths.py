@@ -9,11 +9,16 @@ from keelhaul.config.error import ConfigError
 def anchored(path: Path) -> Path:
     """An absolute path that passes through no folder which it then leaves, as that may be removed.
 
-    Links after the last `..` are kept, since one of them may come to lead elsewhere.
+    Links are kept unless a `..` leaves them, since they may come to lead elsewhere.
     """
     try:
         parts = path.absolute().parts
     except FileNotFoundError:
         raise ConfigError(f"{path} is relative to a working folder that was removed") from None
-    through = max((n for n, part in enumerate(parts, 1) if part == ".."), default=1)
-    return Path(os.path.realpath(Path(*parts[:through])), *parts[through:])
+    found = Path()
+    for part in parts:
+        if part != "..":
+            found /= part
+        else:
+            found = (Path(os.path.realpath(found)) if os.path.islink(found) else found).parent
+    return found
