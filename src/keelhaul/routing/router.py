@@ -189,6 +189,8 @@ class PolicyRouter:
         if isinstance(attempt, Run) and attempt.live:
             requests.release(self.state, now, attempt)
             if attempt.step.original is not None:
+                # A request that is refused for what it says counts, whatever it was sent for.
+                attempt.step.original.spent += failure.fault in (Fault.CONTEXT, Fault.REJECTED)
                 if failure.fault is not Fault.CONTEXT:
                     blame.note_failure(self.state, now, attempt, failure)
                 self._dispatcher.end_side(now, attempt, None)

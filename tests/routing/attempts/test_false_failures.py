@@ -118,3 +118,13 @@ def test_refusals_count_toward_a_steps_eight_attempts(fault):
     pool.run(30)
     assert task in pool.failures
     assert len(pool.sent) == pool.spent[task] <= 8
+
+
+def test_a_refused_side_request_is_one_of_a_steps_eight_attempts():
+    pools = [ScriptedPool(models(3, 16, ("a", "b", "c", "d")), seed) for seed in range(60)]
+    for pool in pools:
+        pool.fault = lambda attempt: Fault.CONTEXT
+        pool.submit()
+        pool.run(1)
+    assert any(attempt.is_side for pool in pools for attempt in pool.sent)
+    assert {len(pool.sent) for pool in pools} == {8}
