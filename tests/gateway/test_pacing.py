@@ -72,7 +72,7 @@ async def test_a_crowd_at_one_job_does_not_hold_up_a_read_of_another(monkeypatch
     pacer, order = Pacer(), []
 
     async def read(job_id):
-        await pacer.take_turn("a", job_id=job_id)
+        await pacer.take_turn("a", line=job_id)
         order.append(job_id)
 
     await pacer.measure(spend(0.1), lambda: "a")

@@ -9,13 +9,15 @@ from support.machines import machines_in
 from support.relay import Wire
 from support.waiting import within
 
+HEAVY_LAGS = [(0, 7), (7, 0), (4.5, 4.5), (3.2, 3.2, "to the leader")]
+
 
 def chat(seconds):
     return {"model": "auto", "messages": [{"role": "user", "content": f"Take {seconds} s."}]}
 
 
-def slow_down(machines, node, inward_s, outward_s):
-    for other in set(machines.founders) - {node}:
+def slow_down(machines, node, inward_s, outward_s, links="all"):
+    for other in set(machines.founders) - {node} if links == "all" else [machines.leader()]:
         machines.way(other, node).lag(inward_s)
         machines.way(node, other).lag(outward_s)
 
@@ -24,7 +26,7 @@ def slow_down(machines, node, inward_s, outward_s):
     "lags_s",
     [
         (3.2, 3.2),
-        *(pytest.param(each, marks=pytest.mark.heavy) for each in [(0, 7), (7, 0), (4.5, 4.5)]),
+        *(pytest.param(each, marks=pytest.mark.heavy) for each in HEAVY_LAGS),
     ],
     ids=str,
 )

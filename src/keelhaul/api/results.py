@@ -36,7 +36,8 @@ async def ended(call: Call) -> web.Response:
                 await waits.pause(quiet, at_end_since, looked_at, began + wait_s)
             else:
                 await asyncio.sleep(0)
-            await call.pace_next_look("feed")
+            if now() < began + wait_s:
+                await call.pace_next_look("feed")
     call.check_key()
     shown = [msgspec.Raw(call.shown(job).json) for job in jobs]
     return replies.json({"jobs": shown, "cursor": cursor, "more": not is_at_end})

@@ -40,16 +40,15 @@ class FallingBehind:
         # A start, a pause or an election leaves any replica behind, so it begins afresh.
         if not replica.up or self._clock.has_just_woken or is_electing:
             self._excused_until = now + _HOPELESS_S + max(_GRACE_S, fail_over_s)
-        is_hopeless = behind_s >= _HOPELESS_S and not self._is_level_with_a_quorum()
-        if not is_hopeless:
+        if behind_s < _HOPELESS_S or self._is_level_with_a_quorum():
             self._give_up_at = now + _GRACE_S
-        self.is_hopeless = is_hopeless and now > self._excused_until
+        self.is_hopeless = behind_s >= _HOPELESS_S and now > self._excused_until
         if is_dropping and behind_s > _DROPPING_S:
             return NO_ROOM
         return TOO_FAR_BEHIND if self.is_hopeless and now > self._give_up_at else None
 
     def _is_level_with_a_quorum(self) -> bool:
-        """Then it is the leader that is slow, and no job has ended unheard."""
+        """Then it has heard of every job's end, and a wait can go on until it hears of its own."""
         detector, shards = self._replica.detector, self._replica.shards
         level = {
             node
