@@ -9,9 +9,11 @@ still held their text.
 
 **Fix.** None. More space or an expiry frees the node, and so does a start on an empty folder.
 
+**What failed.** I tried storing the deletions of a page that is refused. The test failed in both runs: the one page that was
+ever refused held a kept job and no deletion, and no later one is asked for.
+
 **Options.** These were only reasoned.
 
-- Applying the deletions of a page that is refused reaches only that page, since no later one is asked for.
 - Asking peers for deletions alone needs a new request, and a write that erases rows ahead of the archive's coverage and outside
   the replica's checks of history. That was judged too risky for a node whose absence stops no job.
 - Giving up the archive, as for damage, would copy all of it again for one deletion, and it might still not fit.

@@ -1,9 +1,11 @@
 from contextlib import closing
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from support.archive_rows import all_rows, deletion_row, job_row, slot_of
+from support.disk_faults import files_limited_to
 
 from keelhaul.cli.report import interval
 from keelhaul.gateway.naming import verdict_key_hash
@@ -154,3 +156,21 @@ def test_a_list_by_workflow_does_not_pass_over_every_other_job(archive, monkeypa
     monkeypatch.setattr("keelhaul.storage.archive.archive._SCANNED_A_CALL", 100)
     archive.store([RowRange(0, [job_row(0, index) for index in range(1, 1001)], 1000)])
     assert archive.summaries(None, None, None, 10, {}, workflow="rare").before is None
+
+
+def test_an_expiry_of_tagged_jobs_frees_their_files_on_a_full_disk(tmp_path, monkeypatch):
+    rows = [job_row(0, index) for index in range(1, 2001)]
+    rows = [replace(row, tags=tuple(f"{row.index}-{n}" for n in range(4))) for row in rows]
+    with closing(Archive(tmp_path)) as archive:
+        archive.store([RowRange(0, rows, 2000)])
+        archive.expire(0, rows[-1].ended_s)
+        with monkeypatch.context() as patch:
+            patch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=0))
+            # SQLite's log has room for a small commit, and no more.
+            patch.setattr(archive._database, "settle", lambda: None)
+            with files_limited_to(200_000):
+                assert not archive.purge()
+        assert not any(path.stat().st_size for path in tmp_path.glob("rows/*"))
+        while archive.purge():
+            pass
+        assert archive._database.query("SELECT count(*) FROM tags") == [(0,)]
