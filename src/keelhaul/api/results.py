@@ -37,7 +37,7 @@ async def ended(call: Call) -> web.Response:
             else:
                 await asyncio.sleep(0)
             if now() < began + wait_s:
-                await call.pace_next_look("feed")
+                await call.pace_next_look("feed waits")
     call.check_key()
     shown = [msgspec.Raw(call.shown(job).json) for job in jobs]
     return replies.json({"jobs": shown, "cursor": cursor, "more": not is_at_end})

@@ -18,7 +18,7 @@ from keelhaul.eventloop.room import wait_for_turn
 _T = TypeVar("_T")
 # A tenant's kinds of request are paced apart, so that its crowd of readers cannot hold up the
 # cancel that would end the load.
-Kind = Literal["reads", "lists", "feed", "events", "changes", "submits"]
+Kind = Literal["reads", "lists", "feed", "feed waits", "events", "changes", "submits"]
 Payer = tuple[str | None, Kind]
 
 # Of a core, for a process that is punctual and for one that is this late. The least is more than
