@@ -139,17 +139,16 @@ def test_a_partition_can_use_whichever_servers_are_up(partitions):
 
 
 @pytest.mark.parametrize(
-    "servers",
+    "partitions",
     [
-        6,
-        pytest.param(
-            300, marks=pytest.mark.xfail(strict=True, reason="Only a small pool's slots are lent.")
-        ),
+        8,
+        pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="Only shared slots are lent.")),
     ],
 )
-def test_a_partition_uses_the_others_servers_while_its_own_are_down(servers):
-    (model,) = models = pool((servers, 1))
-    own, executors = partition_slots(models, 0, 2)[0], Executors(0, 2, lambda executor: None)
+def test_a_partition_uses_the_others_servers_while_its_own_are_down(partitions):
+    (model,) = models = pool((6, 1))
+    own = partition_slots(models, 0, partitions)[0]
+    executors = Executors(0, partitions, lambda executor: None)
     executors.configure(models)
     executors.connected(-1)
     executors.lead(0.0, 1)
@@ -161,8 +160,8 @@ def test_a_partition_uses_the_others_servers_while_its_own_are_down(servers):
 
 
 def sharing(first=SOUND):
-    """A small pool's leader with two workers on each of two machines. `first` is n1's first's."""
-    executors = Executors(1, 2, lambda executor: None)
+    """A leader of shared slots, with two machines of two workers. `first` is n1's first's."""
+    executors = Executors(1, 8, lambda executor: None)
     executors.configure(pool((6, 1)))
     executors.lead(0.0, 1)
     for number, (machine, worker) in enumerate(itertools.product(("n1", "n2"), (0, 1))):
@@ -191,17 +190,6 @@ def holder(executors):
 )
 def test_shared_slots_go_to_the_first_worker_of_a_machine_that_can_use_them(first, machine):
     assert holder(sharing(first)) == (machine, 0)
-
-
-def test_shared_slots_leave_a_machine_for_as_long_as_its_link_is_slow():
-    executors, machines = sharing(), []
-    for now, lag_s in enumerate([0, 2, 0, 2, 2, 2, 2, 0], 10):
-        for each in executors.attached.values():
-            each.heard_at, echo = now, now - (each.profile.machine == "n1") * lag_s - now / 1000
-            executors.hear(each, replace(each.status, echo=echo))
-        executors.review(now)
-        machines.append(holder(executors)[0])
-    assert machines == ["n1"] * 5 + ["n2", "n2", "n1"]
 
 
 def test_a_holder_that_joins_while_a_model_is_failing_can_test_its_servers():

@@ -119,7 +119,7 @@ def test_a_model_with_fewer_slots_than_there_are_partitions_is_not_overfilled(
     assert max(sum(began <= at < ended for began, ended in spans) for at, _ in spans) == 2
 
 
-def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_pool(tmp_path):
+def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_model(tmp_path):
     spans = []
 
     def answer(body):
@@ -128,10 +128,10 @@ def test_partitions_take_turns_at_the_only_server_that_is_left_of_a_small_pool(t
         spans.append((began_at, time.monotonic()))
         yield framed(finish() + DONE) + END
 
-    cluster = Cluster(workers=2, partitions=2)
+    cluster = Cluster(workers=2, partitions=4)
     with Machines(tmp_path, answer=answer, models={"only": {"slots": 1}}, cluster=cluster) as m:
         # No server listens at these addresses.
-        dead = [f"http://{m.host('away')}:{port}/v1" for port in range(7601, 7606)]
+        dead = [f"http://{m.host('away')}:{port}/v1" for port in range(7601, 7603)]
         (model,) = m.models
         m.start(
             "n1", file=m.file(["n1"], models=(replace(model, servers=(*model.servers, *dead)),))

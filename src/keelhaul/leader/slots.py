@@ -15,8 +15,6 @@ from keelhaul.leader.protocol import Slots
 _SLACK = 0.1
 # A holder's slots of a model are spread over this many servers, so that it depends on no one.
 _LEAST_SERVERS = 3
-# One process easily keeps this many slots busy.
-_SMALL_POOL_SLOTS = 256
 
 
 def partition_slots(models: Sequence[Model], partition: int, partitions: int) -> list[Slots]:
@@ -43,18 +41,14 @@ def partition_slots(models: Sequence[Model], partition: int, partitions: int) ->
     return parts
 
 
-def shares_slots(models: Sequence[Model], partitions: int) -> bool:
-    """Whether one process should run every partition's jobs, so that they can take turns.
+def is_scarce(model: Model, partitions: int) -> bool:
+    """Whether it has slots, but not one for each partition."""
+    return 0 < model.slots * (len(model.servers) - len(model.draining)) < partitions
 
-    That is needed if a model has slots, but not one for each partition. In a small pool it also
-    costs nothing, and lets a partition use the servers on which it has no slot of its own.
-    """
-    totals = [model.slots * (len(model.servers) - len(model.draining)) for model in models]
-    is_small = sum(totals) <= _SMALL_POOL_SLOTS
-    return any(
-        total and (model.slots if is_small else total) < partitions
-        for model, total in zip(models, totals, strict=True)
-    )
+
+def shares_slots(models: Sequence[Model], partitions: int) -> bool:
+    """Whether one process must run every partition's jobs, so that they can take turns."""
+    return any(is_scarce(model, partitions) for model in models)
 
 
 def with_borrowed(own: Slots, serving: Sequence[str], down: Collection[str]) -> Slots:
