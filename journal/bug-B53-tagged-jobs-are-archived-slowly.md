@@ -27,7 +27,9 @@ expiry, an insert into another table, and a merge.
 
 On a lone node that took all the jobs it could, with four new tags each, the longest time between two commits in each
 half minute was 6.7 to 10.1 s up to 227,000 jobs. For 0.4.0 it was 6.0 to 12.6 s up to 222,000. That was one run of each, on
-three cores that tests shared.
+three cores that tests shared. With one new tag each, for three minutes beside a full run of the tests, it was 4.7 to 5.9 s up to
+185,000 jobs, and 5.1 to 6.4 s up to 233,000 for 0.4.0. Memory stayed at 124 to 130 MiB in both, and a deleted job's text went
+after 2.4 s and 2.0 s. That too was one run of each, and I did not find out why fewer jobs were taken.
 
 **Cost.** An expiry of 16,384 jobs wrote 588 pages, from 491, and 5,015 with four tags each, from 4,747.
 The parents take 8 bytes a page. A page that has left the page cache, such as a free one that is used again, is
