@@ -65,16 +65,3 @@ async def test_measured_work_can_time_out():
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0.01):
             await Pacer().measure(asyncio.sleep(60), lambda: "a")
-
-
-async def test_a_crowd_at_one_job_does_not_hold_up_a_read_of_another(monkeypatch):
-    monkeypatch.setattr(pacing, "_BURST_S", 0.0)
-    pacer, order = Pacer(), []
-
-    async def read(job_id):
-        await pacer.take_turn("a", line=job_id)
-        order.append(job_id)
-
-    await pacer.measure(spend(0.1), lambda: "a")
-    await asyncio.gather(*map(read, ["hot"] * 20 + ["other"]))
-    assert order.index("other") == 1

@@ -8,7 +8,7 @@ must act first: the share shrinks as the process runs late, and is least before 
 import asyncio
 import time
 import types
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Awaitable, Callable, Generator
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
@@ -45,8 +45,7 @@ class _Account:
     # What a request has lately cost, and what was spent since the last one began.
     cost_s: float = 0.0
     spent_s: float = 0.0
-    # By line. Lines take turns, so that a crowd at one costly job holds up no read of another.
-    waiters: OrderedDict[str, deque[asyncio.Future[bool]]] = field(default_factory=OrderedDict)
+    waiters: deque[asyncio.Future[bool]] = field(default_factory=deque)
 
     def begin_request(self) -> None:
         self.cost_s += _SMOOTHING * (self.spent_s - self.cost_s)
@@ -63,7 +62,7 @@ class Pacer:
         self._queues = 0
         self._is_measuring = False
 
-    async def take_turn(self, payer: Payer, waited_s: float = 0.0, line: str = "") -> None:
+    async def take_turn(self, payer: Payer, waited_s: float = 0.0) -> None:
         """Return when the tenant may begin another request."""
         loop, account = asyncio.get_running_loop(), self._settled(payer)
         if not account.waiters:
@@ -73,7 +72,7 @@ class Pacer:
             self._queues += 1
             loop.call_later(_POLL_S, self._let_through, payer, loop.time(), 0.0)
         turn: asyncio.Future[bool] = loop.create_future()
-        account.waiters.setdefault(line, deque()).append(turn)
+        account.waiters.append(turn)
         await wait_for_turn(turn, waited_s, _OVER_SHARE)
 
     @types.coroutine
@@ -132,16 +131,12 @@ class Pacer:
         allowed_s = min(allowed_s + (now - since) * self._share(), _BATCH_S)
         cost_s = min(max(account.cost_s, _OVERHEAD_S), _BATCH_S)
         while waiters:
-            name, line = next(iter(waiters.items()))
-            if not line[0].done():
+            if not waiters[0].done():
                 if allowed_s <= 0 or account.debt_s > _BURST_S:
                     loop.call_later(_POLL_S, self._let_through, payer, now, allowed_s)
                     return
                 allowed_s -= cost_s
                 account.begin_request()
-                line[0].set_result(True)
-                waiters.move_to_end(name)
-            line.popleft()
-            if not line:
-                del waiters[name]
+                waiters[0].set_result(True)
+            waiters.popleft()
         self._queues -= 1

@@ -24,7 +24,7 @@ async def serve_passed_on(pacer: Pacer, serve: _Serve, request: Request) -> Any:
     if (payer := _payer(request)) is None:
         return await serve(request)
     try:
-        await pacer.take_turn(payer, line=getattr(request, "job_id", ""))
+        await pacer.take_turn(payer)
     except Problem:
         # A stream or chat that is under way is not broken off.
         if payer[1] != "events":
