@@ -17,7 +17,7 @@ once they are a majority of the file with it, since losing that many disks is pa
 
 **Two more ways,** which the tester of this fix (a model) showed. Nodes that wait to be added made that majority, though no disk of a member was lost. Now at most one node
 of the file may be silent, so a file of five needs three running. And with three founders, an emptied node recovered from the old disk and a peer that had missed the growth. Now an empty member
-joins only once each node of its file that its peers have never known has answered, so it waits if its file lists a new node that is not running. The tests are
+joins only once each node of its file that its peers do not have as a member has answered, so it waits if its file lists a new or removed node that is not running. At first former members were left out of that, and the same tester forked a cluster that had added them again. The tests are
 `test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` and `test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth`, which failed before.
 
 **What remains.** If that node's file is as old as its disk, it has no reason to ask. And if a lone node grew to two, and returns on its earlier disk while the second is

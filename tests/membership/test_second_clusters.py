@@ -133,9 +133,16 @@ def test_an_emptied_node_of_five_does_not_free_a_disk_from_before_growth(tmp_pat
 
 
 @pytest.mark.heavy
-def test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth(tmp_path):
+@pytest.mark.parametrize("founders", [3, 5])
+def test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth(
+    tmp_path, founders
+):
     five = *NODES, "n4", "n5"
-    with machines_in(tmp_path, 3) as m:
+    with machines_in(tmp_path, founders) as m:
+        change_to(m, NODES, "n1")
+        for machine in m.founders[3:]:
+            assert within(30, lambda machine=machine: not m.alive(machine))
+            shutil.rmtree(m.folder(machine))
         m.kill("n2")
         m.completed("n1", 1, "earlier")
         m.pause("n1")
