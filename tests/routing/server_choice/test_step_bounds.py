@@ -206,9 +206,7 @@ def test_a_runner_that_starts_after_a_rename_runs_the_jobs_that_use_the_old_name
     assert partition.state(job).results[0].model == "big"
 
 
-@pytest.mark.parametrize("history", ["renamed", "removed"])
-@pytest.mark.parametrize("sign", ["another router has it", "hours have passed"])
-def test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one(history, sign):
+def without_the_first_large(history, seconds=60):
     small, large = models(1, 1)
     first = (
         [replace(small, name="large", model="small")] if history == "renamed" else [small, large]
@@ -217,7 +215,15 @@ def test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one(
     pool.router = ScriptedPool(first).router
     for each in pool, other:
         reload(each, [small])
-    pool.run(5)
+    pool.run(seconds)
+    return pool, other
+
+
+@pytest.mark.parametrize("history", ["renamed", "removed"])
+@pytest.mark.parametrize("sign", ["another router has it", "hours have passed"])
+def test_a_name_that_comes_back_on_another_machine_is_not_taken_for_the_old_one(history, sign):
+    pool, other = without_the_first_large(history, 5)
+    small, large = pool.models
     reload(other, [small, large])
     if sign == "hours have passed":
         pool.now += 7200
@@ -246,19 +252,6 @@ def test_a_machine_that_missed_a_rename_does_not_strand_the_jobs_that_it_accepts
 def accepted_with(configured, pool, step, **fields):
     """A job from a machine that has these models."""
     return pool.submit(step=step, model_lists=((0, model_list(configured)),), **fields)
-
-
-def without_the_first_large(history):
-    small, large = models(1, 1)
-    first = (
-        [replace(small, name="large", model="small")] if history == "renamed" else [small, large]
-    )
-    pool, other = ScriptedPool([small, large]), ScriptedPool(first)
-    pool.router = ScriptedPool(first).router
-    for each in pool, other:
-        reload(each, [small])
-    pool.run(60)
-    return pool, other
 
 
 @PRIORITIES
