@@ -129,3 +129,28 @@ async def test_idle_nodes_140_ms_apart_take_300_jobs_a_second(tmp_path):
             causes = Counter(await asyncio.gather(*map(submit, range(3000))))
     # A crowded machine may be short of CPU.
     assert not {cause: count for cause, count in causes.items() if cause and "CPU" not in cause}
+
+
+@pytest.mark.xfail(reason="a submit makes several waits in a row, and each then takes seconds")
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_nodes_that_are_far_short_of_cpu_refuse_jobs_plainly(tmp_path):
+    async def flood_all():
+        flood, began, number = Flood(addresses), time.monotonic(), 0
+        while (elapsed_s := time.monotonic() - began) < 12:
+            while number < elapsed_s * 600:
+                number += 1
+                flood.send(addresses[number % 3], number)
+            await asyncio.sleep(0.005)
+        await asyncio.sleep(10)
+        return flood.replies
+
+    raise_open_file_limit()
+    with machines_in(tmp_path, 3) as machines:
+        addresses = [split_address(machines.api(node)) for node in machines.founders]
+        for number in range(12):
+            machines.spawn(f"other-{number}", ["-c", "while :; do :; done"], command=["sh"])
+        for child in machines.children.values():
+            for thread in os.listdir(f"/proc/{child.pid}/task"):
+                os.sched_setaffinity(int(thread), [max(os.sched_getaffinity(0))])
+        statuses = Counter(status for status, _ in uvloop.run(flood_all()))
+    assert statuses[202] and not statuses[504], statuses
