@@ -18,8 +18,6 @@ from keelhaul.config.schema import Cluster, Key
 COSTLY = {"input": "Hi", "steps": [{"output": "x"}], "metadata": {"v": [[[[[[[[]]]]]]]] * 6000}}
 LARGE = {"input": os.urandom(3_500_000).hex(), "steps": [{"output": "x"}]}
 
-_UNPACED = pytest.mark.xfail(reason="a body is read before it is paced, also if it is then refused")
-
 
 def status_of(address, method, path, body=None):
     """It parses nothing, which would keep this process busier than the node."""
@@ -32,7 +30,7 @@ def status_of(address, method, path, body=None):
 @pytest.mark.heavy
 @pytest.mark.parametrize(
     ("load", "where"),
-    [("reads", "n1"), ("reads", "runner"), pytest.param("uploads", "n1", marks=_UNPACED)],
+    [("reads", "n1"), ("reads", "runner"), ("uploads", "n1")],
 )
 def test_the_busy_tenant_gives_way(tmp_path, load, where):
     def call(tenant, machine, path, body=None):
