@@ -1,4 +1,4 @@
-# C54: a chat, stream or wait stayed open long after its job had ended
+# C54: a chat, stream or wait stayed open long after its job had ended (partly fixed)
 
 **Found by** the independent tester of the core (a model). A later one showed it for waits at a full disk.
 
@@ -24,3 +24,7 @@ answers.
 **Tried.** Allowing only 2.5 s of further tries still gave 13.5 s. With the limit on lag alone, a link that slowed
 gradually to 7 s one way gave 11.8 s. By reasoning only: answering from the node's own copy could serve a job over 5 s
 after its deletion, and a limit of 5 s would fail every chat beside a leader with round trips of 2.7 s.
+
+**What remains.** A node whose round trips stay just under 6 s hears of the end late, and then needs as long again to
+read the job. With 4.6 s inward and 1 s outward a chat ended 12 s after its job, and in the plan `slow-links` (seed
+41002) one stream took 10.8 s. `test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late` is expected to fail.

@@ -80,3 +80,18 @@ def test_a_wait_outlasts_a_large_job_that_is_slow_to_leave_the_leader(tmp_path):
         time.sleep(7)
         machines.mend()
         assert reply.result()[0] == 200
+
+
+@pytest.mark.heavy
+@pytest.mark.xfail(reason="the news of the end takes over 4 s, and the read then takes as long")
+def test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late(tmp_path):
+    with machines_in(tmp_path, 3, relays=True) as machines, ThreadPoolExecutor() as threads:
+        node, leader = machines.follower(), machines.leader()
+        reply = threads.submit(machines.call, node, "/v1/chat/completions", chat(60), timeout_s=60)
+        (job,) = within(10, lambda: machines.call(leader, "/v1/jobs")[1]["jobs"])
+        slow_down(machines, node, 4.6, 1)
+        time.sleep(4.6)
+        assert machines.call(leader, f"/v1/jobs/{job['id']}/cancel", {})[0] == 200
+        ended_at = time.monotonic()
+        reply.result()
+        assert time.monotonic() - ended_at < 10
