@@ -3,66 +3,62 @@
 Independent testers and the developers (all models) saw these once, or only read them in the code, while they tested the fixes of 0.5.0.
 None has a test. Those that could lose data come first. Paths are under `src/keelhaul/`.
 
-## Stored data
+## Stored data and histories
 
-- With two partitions and one struck catalog on a half-full lone disk, some jobs stayed 503 until a restart (2 of 2 runs).
-- `--abandon-missing-jobs` skips the check for room. `Leftovers` must open a copy's catalog before it can free a full disk.
-- With the log lost too, a lone node's `--vouch` may bring back expired jobs (`loose_rows`).
-- A node that joins afresh removes a `split-N` draft. That matters only if a repartition was cut short in its last renames and `identity` is lost.
-- Mending gives peers 1 s, so a large damaged job may not arrive over a slow link.
-- With equal disks of 60 MiB, one reached 0 KiB, and crashes then stopped the cluster. That was before the last fixes of C37 and C52.
-- 2 of 66 backups in one run ended in "Aborted!". A SIGHUP from the harness may be the cause.
-- A list by a rare workflow scans every row, and gives 503 after 6 s.
-- With apsw 3.53, a start with two partitions often hung. The cause was not found, and 3.55 is now required.
+- An old sole voter's disk from the learning stage of a change, told only of the joint stage by a peer that then dies, may still lead its later partitions alone.
+- The feed may skip jobs after a vouch whose uncommitted tail differs from the lost history. A cursor from an epoch that a later vouch gave up may repeat jobs.
+- `Mender._note_failure` can take a new read error for a lasting one. `check_replaced` holds the GIL while it reads, so a hung read would freeze the node.
+- A change that waits beside a lost verdict logs no job id. One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
+- On a lone node, the jobs of a removed `.rows` file give 404 after a vouch, and those of an emptied one 503.
+- With apsw 3.53, a start with two partitions often hung. It no longer does, the cause was not found, and 3.55 is required.
 
-## Histories and leaders
+## Leaders and links
 
-- In the plan `full-restart` (seed 21082), 17 chats and streams at the node with the full disk stayed open 10 s or more after their jobs. It looks like C54.
-  Another seed passed before C37's last fix, which lets such a follower fall behind, so it may be a regression.
-- In `narrow-leader` (21073), a sound follower was briefly too far behind to read, 10 s after the leader's link narrowed. In `starved-leader` (21081), a background job was refused for CPU 1.7 s into the leader's pauses.
-- An intact disk from before a backup that hears only a stray machine for over 1 s can copy it, and must then be emptied.
-- The executors of a rehearsed restore with the same secret can attach to the live leader.
-- A node that has been alone for 5 s takes an epoch from any caller that it does not know as a member. A rehearsal may also mislead an empty node that waits to join.
-- With 300 callers on links of 8 Mbit/s, only 215 of 4,954 submits were accepted, and 2,083 got "No majority".
-- A lag that flickers counts as a relapse each time, so one spell might reach the ban of 16 minutes.
-- A planned hand-over under overload can turn `busy` into 504. A planned stop beside a peer that is over 1.5 s away may go unwitnessed.
-- With three nodes on one core, a stop is followed by 0 to over 100 replies of 504, before and after these fixes.
-- A new node gets 2 s for its whole handshake, and a change is called off if a new node's workers take over 20 s to start.
-- In one storm a removed node that had never voted waited to be added, and did not exit.
+- A leader that was replaced for its narrow link stands for election on stale heartbeats, and costs its successor up to 1 s.
+- Five nodes with two partitions on full links accepted about 10% fewer jobs than before the bandwidth probe, and the lead moved in one run of four.
+- A runner with round trips over 5 s stretched a fail-over from 1 s to 6 s.
+- While a cluster forms, a node may once log that a peer "hung up on the proof", and advise checking secrets that match.
 
-## Answers
+## Requests
 
-- With no opening tag, `So 2" plus 4" gives 6"</think>It is 6" long.` is committed whole. The tag stands between two quotation marks, which the contract calls text.
-- A server that gives every call one id and one index loses a call with `{}` that comes before another of the same tool.
+- With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
+- A wait at the end of the feed took up to 3.75 s beside its own tenant's readers that were catching up.
+- Another tenant's idle open job counts in `_takes_others_cpu_with_text`, and may draw a 429 for large jobs.
+- With no fault, a cancel or a closing append gets 504 if its job is deleted before the reply (4 of 62,756 calls).
+- A tenant with one large reply under way may be refused its others, while another tenant has overdrawn `reply_bytes`.
+- In nginx, a stream's later tries have 1 h where its first has 30 s. A body over 64 MiB gets an error that is not JSON.
+- An operator's `"tenant": ""` in a body means `default`.
+
+## Answers and routing
+
+- A job with `max_model: large` that outlasts both a rename and a new `large` runs on the new model. The stored id could tell them apart.
+- An append after a model's removal may cost an earlier appended step its successor.
+- On SGLang with a `reasoning_tag`, `stop_token_ids` that lists the model's own end token fails an answer that has no reasoning.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
 - In a small context, a live chat's first request is too large by design, and spends one of its attempts.
-
-## Routing and waiting
-
-- A new leader waits 1 s for executors' claims, so a runner that is further away may lose its running steps at each change of leader.
-- An output that takes over 2 s to cross a narrow link may detach its executor. A sole runner behind 1 Mbit/s gave one 504 in each of two runs.
-- Appends are never put to the router's admission, which also does not see a long output that reaches a prompt through a skipped step.
-- A model whose requests all stall and are replaced is never measured as slow. A request that `SharedSlots` holds back looks silent.
-- A `Hold` that is sent while a new leader settles lacks a draining holder's requests. Background failures mark a server as taking no work.
-- Old open jobs pass fresh ones after an append. Eight hurried steps can hold patient ones back from slow servers.
-- Where machines have their own keys, one job's 403 may move an executor's slots for ten minutes.
-- A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied everywhere.
-- In `sixty` (21036), three background jobs were refused for CPU, 1.5 s before the checker saw its cores full.
-- `Ready.lag` multiplies by a job's steps, so a few jobs of 256 steps may pass for a lack of CPU.
-- A cold model with two slots once accepted 975 jobs with deadlines of 10 s.
+- With 20 tenants' slow schema checks on four cores, a trivial check waited 13.7 s.
+- Where a model has fewer slots in all than there are partitions, its jobs may stay on a slow or starved node.
 - On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
 
 ## Tried, and left as they are
 
 - A node that knows of no commit past a wrong vouch can follow it. Its disk looks like one with an uncommitted tail after a harmless vouch.
 - A shrink waits beside an unreadable job and a dead voter, and a change waits for a learner with no room. The manual says how to end each.
+- `backup` passes a node that is apart or recovering. Refusing would stop the backup that one wants just before a vouch.
+- A removed node that never voted waits and does not exit. It looks like a wiped node that took a removed id from a stale peer.
+- A change is called off if a new node's workers take over 20 s to start, since they look like dead ones.
+- A submit that is in flight when the leader changes gets 504, also under overload, since it is truly in doubt.
+- Background jobs are refused at the first lateness of 30 ms, which can be before a checker has seen full cores.
 - A whole answer that ends past `context_tokens` fails, since a server that shifts its context gives the same reply.
+- After reasoning in its own field, an answer with `</think>` on a line of its own is cut there. A server that split its reasoning too early sends the same.
+- A server that gives every call one id and one index loses a call with `{}` that comes before another of the same tool. Others begin each call so.
 - Mistral's models refuse a user's message straight after a tool's. Mending that would put words in another role, so the manual says how to avoid it.
-- Not reproduced: a 504 at a runner as a `reconfigure` ends (12 changes), a backfilling node shown as down across a narrow link, and a 500 from a stored cluster.
-- aiohttp's `InvalidStateError` at a stop comes after the reply is written, by reading.
-- `Client.wait` with a short `timeout_s` can take 11 s for each paused node, within `patience_s`.
+- A model whose requests all stall keeps its old speed in `/v1/pool`, though jobs avoid it. Learning from silence would let one hung server slow a model.
+- A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied. The other order strands jobs after a passing 401.
+- Not reproduced: jobs that stayed 503 beside one struck catalog, a full disk that `Leftovers` could not free, a stop with equal disks of 60 MiB,
+  and refusals for CPU beside jobs of 256 steps.
 
 ## Not yet tried by a tester
 
-Only read, or not run at all: L34, L36, L40, L41, L46, L48, W82, W86, W87, W62, S42, S46, S53, S55, J35, J37, J39, C7, C34, C46, C50, C52, C55,
-C58, C59 and B50. Also the last changes to the slack of a change in a flood, and to a renamed model's jobs.
+Only read, or met only in a storm: L34, L50, L54, W62, W82, W86 to W88, S42, S46, S53, S57, S64, C46, C60 to C66, C68 to C71, C75, C76,
+J28, J35, J37, J40 to J46, J50, J51, B50, B53, B56, B57, B59 and B61. Also the last changes to L53 and to the pacing of uploads.
