@@ -116,6 +116,18 @@ def test_a_change_to_nodes_that_cannot_reach_each_other_is_called_off():
     stays_as_it_was(cluster, "reach each other")
 
 
+def test_a_first_heartbeat_over_a_one_way_link_does_not_let_a_change_go_on():
+    cluster = Script(3)
+    begin(cluster, "bd")
+    cluster.cut([3], [1], both_ways=False)
+    mend_way_from_b = cluster.cut([1], [3], both_ways=False)
+    cluster.start(cluster.machines[3])
+    # Meanwhile b learns of d's start from the others, so its heartbeat will look like an answer.
+    cluster.wait(3)
+    mend_way_from_b()
+    stays_as_it_was(cluster, "reach each other")
+
+
 def test_a_change_is_called_off_if_its_new_node_reaches_too_few_to_recover():
     cluster = Script(3)
     cluster.kill(cluster.nodes[2])

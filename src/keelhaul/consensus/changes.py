@@ -202,7 +202,11 @@ class Changes:
         if self._saved is not None and self._has_saved_stage(self._saved):
             misses[detector.me] = voters - detector.up_nodes()
         able = misses.keys() & voters
-        return any(is_majority(able - misses[node], voters) for node in able)
+        # Both ends must say so, since a peer's first heartbeat passes for an answer for a moment.
+        return any(
+            is_majority({n for n in able - misses[node] if node not in misses[n]}, voters)
+            for node in able
+        )
 
     def _has_saved_stage(self, durable: DurableState) -> bool:
         return not durable.recovering and all(
