@@ -29,3 +29,29 @@ over 2 s for the host's cores.
 | Largest node, MiB | 221, 212, 221 | 231, 234, 224 |
 
 At the medians a step takes 16% more CPU. Over the whole runs, with the simulated servers, the host counted 9% more. Which fixes cost it was not measured.
+
+## After the third set
+
+The same again. No job was refused or failed, and no run had an election. The first run of `ecd6cc0` waited 13 s for the host's cores,
+and the last of `0bbcbf6` 6 s.
+
+| | `ecd6cc0` | `0bbcbf6` |
+| --- | --- | --- |
+| CPU a step, ms | 3.01, 2.73, 2.61 | 3.58, 3.16, 3.78 |
+| Acknowledgement p50, ms | 18.6, 16.9, 15.9 | 21.5, 19.7, 22.4 |
+| Acknowledgement p99, ms | 56, 42, 30 | 65, 51, 70 |
+| Free-slot gap p99, ms | 54, 45, 34 | 69, 59, 69 |
+| Largest node, MiB | 219, 219, 217 | 228, 232, 228 |
+
+At the medians a step takes 31% more CPU, and the three pairs give 19, 16 and 45%. With the simulated servers, the host counted 18% more.
+
+Two more comparisons were made before that set, in turns and three times each.
+
+| | `ecd6cc0` | `32207b6` |
+| --- | --- | --- |
+| `cluster_changes.py kill --drain 1`: a write after 5 of 12 nodes are killed, s | 0.07, 0.07, 0.09 | 0.09, 0.08, 0.13 |
+| The same with `pause`, which ran beside it | 0.61, 0.62, 0.64 | 0.58, 0.65, 0.68 |
+| `demo --scale 1`, stopped after 345 s: refused or failed, of 149,668 jobs | 0, 0, 0 | 0, 0, 0 |
+
+One run of that demo at `32207b6` went to its end, on a machine with other work. It completed and verified all 137,223 jobs that it
+acknowledged. It refused 12,445 more in its last 35 s, which the quiet runs did not. Until then 12.6 to 14.0% of jobs missed.

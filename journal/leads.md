@@ -17,6 +17,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - A leader that was replaced for its narrow link stands for election on stale heartbeats, and costs its successor up to 1 s.
 - Five nodes with two partitions on full links accepted about 10% fewer jobs than before the bandwidth probe, and the lead moved in one run of four.
 - A runner with round trips over 5 s stretched a fail-over from 1 s to 6 s.
+- In `tls-moves` (seed 51097) a runner logged one traceback from uvloop, for a TLS handshake that was reset and whose error nobody read.
 - While a cluster forms, a node may once log that a peer "hung up on the proof", and advise checking secrets that match.
 
 ## Requests
@@ -24,6 +25,8 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
 - A wait at the end of the feed took up to 3.75 s beside its own tenant's readers that were catching up.
 - Another tenant's idle open job counts in `_takes_others_cpu_with_text`, and may draw a 429 for large jobs.
+- In `hot-expiring` (seed 51109) a node that had been cut off for 0.9 s gave 204 to feedback on a deleted job. By reading, a repeated verdict proposes
+  nothing, so a deposed leader answers it unconfirmed. That is within the 5 s for which a deleted job may be served.
 - With no fault, a cancel or a closing append gets 504 if its job is deleted before the reply (4 of 62,756 calls).
 - A tenant with one large reply under way may be refused its others, while another tenant has overdrawn `reply_bytes`.
 - In nginx, a stream's later tries have 1 h where its first has 30 s. A body over 64 MiB gets an error that is not JSON.
@@ -60,5 +63,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Not yet tried by a tester
 
-Only read, or met only in a storm: L34, L50, L54, W62, W82, W86 to W88, S42, S46, S53, S57, S64, C46, C60 to C66, C68 to C71, C75, C76,
-J28, J35, J37, J40 to J46, J50, J51, B50, B53, B56, B57, B59 and B61. Also the last changes to L53 and to the pacing of uploads.
+Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
+S62 to S67, C46, C60 to C66, C68 to C71, C75 to C77, C83, J28, J35, J37, J40 to J46, J49 to J51, B50, B53, B55 to B57, B59, B61, B62 and B64 to B66.
+Also the last changes to L53 and to the pacing of uploads, B52 with a kill just after a hang-up, and J30's turns of keys in a long outage,
+in which one tester saw jobs fail that had completed before.
