@@ -12,5 +12,6 @@
 
 **Cost.** After a vouch, an executor may redial its leader once.
 
-**Limit.** Until the copies have begun their epoch, they look like the nodes that were backed up. Another secret keeps them out.
-That lasts up to 0.1 s after they are ready. The test at first did not wait for it, and failed once when its jobs came in that moment.
+**What remains.** Until the copies have begun their epoch, they look like the nodes that were backed up. Another secret keeps them out.
+That lasts up to 0.1 s after they are ready. The test failed once without a wait for that. This cause was inferred from its log's
+times, and not reproduced. That form is kept as an expected failure, which passes in most runs. With one copy killed before either was ready, no live job ran there in three runs.

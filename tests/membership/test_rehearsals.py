@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 from support.machines import machines_in
 from support.reconfiguring import reconfigure, statuses, why_unready
@@ -21,8 +22,6 @@ def rehearse(m, names, **settings):
     for name, copy in copies.items():
         m.start(copy, name=name, file=file, vouch=True)
     m.wait_ready(*copies.values())
-    # Until they know of their own epoch, nothing tells them from the nodes that were backed up.
-    assert within(20, lambda: all(read_identity(m.folder(c)).forks for c in copies.values()))
     return list(copies.values())
 
 
@@ -42,11 +41,17 @@ def test_an_empty_node_does_not_join_one_while_its_own_peers_are_away(tmp_path):
         assert not has_joined
 
 
-def test_one_that_has_no_leader_runs_no_live_job(tmp_path):
+at_times = pytest.mark.xfail(raises=AssertionError, reason="Only its epoch tells a copy apart.")
+
+
+@pytest.mark.parametrize("knows_its_epoch", [True, pytest.param(False, marks=at_times)])
+def test_one_that_has_no_leader_runs_no_live_job(tmp_path, knows_its_epoch):
     # So many slots that a leader uses every executor.
     with machines_in(tmp_path, 3, models={"only": {"slots": 10_000}}) as m:
         leader, models = m.leader(), (replace(m.models[0], model="rehearsal"),)
         left, lost = rehearse(m, set(m.founders) - {leader}, models=models)
+        if knows_its_epoch:
+            assert within(20, lambda: all(read_identity(m.folder(c)).forks for c in (left, lost)))
         m.kill(lost)
         assert within(20, lambda: not m.is_ready(left))
         m.completed(leader, 40)
