@@ -13,5 +13,4 @@
 **Cost.** A server with more room than `context_tokens` says gets the same verdict, unless the prompt alone
 passes the setting.
 
-A prompt that an old release cuts before it answers leaves no trace in the reply. The manual asks for
-`--no-context-shift`.
+A prompt that an old release cuts before it answers is [W96](bug-W96-llama-cpp-cuts-a-prompt.md).

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from keelhaul.admission.turns import Turns
-from keelhaul.backends import ollama
+from keelhaul.backends import llama_cpp, ollama
 from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
@@ -126,7 +126,9 @@ class ModelClient:
         if stream.dialect is not USUAL:
             self._remember_dialect(stream)
         has_format = stream.prompt.step.response_format is not None
-        if has_format or stream.fingerprint == OLLAMA_FINGERPRINT or model.quality == "url":
+        is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
+        may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
+        if has_format or may_be_cut or model.quality == "url":
             self._judging[attempt] = self._pool.loop.create_task(self._judge(stream, outcome))
         else:
             self._report(stream, outcome)
@@ -170,6 +172,8 @@ class ModelClient:
         try:
             if stream.fingerprint == OLLAMA_FINGERPRINT:
                 await ollama.require_whole_prompt(self._pool, stream, completion)
+            elif llama_cpp.may_be_cut(stream, completion):
+                await llama_cpp.require_whole_prompt(self._pool, stream, completion)
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
                 if completion.tool_calls is None:

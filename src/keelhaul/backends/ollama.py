@@ -8,7 +8,7 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pool import ConnectionPool, route
+from keelhaul.backends.pool import ConnectionPool, own_route, route
 from keelhaul.backends.prompt import counting_body
 from keelhaul.backends.stream import Stream
 from keelhaul.config.schema import Model
@@ -48,7 +48,7 @@ async def loaded_context(pool: ConnectionPool, server: str, model: Model) -> int
 
     Old versions and some proxies do not report it.
     """
-    target = route("GET", server.rstrip("/").removesuffix("/v1"), "/api/ps", model.api_key)
+    target = own_route("GET", server, "/api/ps", model.api_key)
     try:
         _, body = await fetch(pool, target, None, _LISTING_TIMEOUT_S)
         listing = msgspec.json.decode(body, type=_Listing)

@@ -60,6 +60,13 @@ def route(method: str, base: str, suffix: str, api_key: str | None) -> Endpoint:
     return Endpoint(origin, "".join(f"{line}\r\n" for line in lines).encode())
 
 
+def own_route(method: str, base: str, path: str, api_key: str | None) -> Endpoint:
+    """To an endpoint of the server's own API, which lies beside OpenAI's `/v1`."""
+    parts = urlsplit(base)
+    root = parts._replace(path=parts.path.rstrip("/").removesuffix("/v1"))
+    return route(method, root.geturl(), path, api_key)
+
+
 class ConnectionPool:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()

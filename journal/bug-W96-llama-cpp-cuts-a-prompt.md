@@ -1,0 +1,22 @@
+# W96: llama.cpp cut a long prompt, and the job completed
+
+**Found by** the independent tester of the connectors to model servers (a model), once, beside [W8](bug-W8-context-shift.md). It was left as a caveat until the
+manual's caveats were reread.
+
+**How it showed.** Release b6191 with its defaults read 402 tokens of a prompt of 914, and the job completed on that answer. So did b6441 with
+`--context-shift`. b9222 refuses such a prompt either way.
+
+**Cause.** The reply counts only the tokens that were left, which look like a whole prompt.
+
+**Fix.** After an answer from llama.cpp to 128 tokens or more, the server is asked to render and tokenize the same request. A count that is higher than the
+reply's is a context overflow. On those three real releases the long prompt now fails with `context_exceeded`, and no prompt that fits was called cut.
+
+**Test.** `tests/backends/test_llama_cpp_cuts.py`. Eight cases failed without the fix.
+
+**Cost.** Two more requests for such an answer, neither of which runs the model. They were not timed. A prompt whose text or tokens pass 4 MiB
+of JSON cannot be counted, and gets no answer from llama.cpp.
+
+**Wrong guess.** The build number in `system_fingerprint` seemed a way to spare new releases. conda-forge's b6191 says 131 there, and its b9222 says 1.
+
+**What remains.** A server that answers 404 to `/apply-template` or `/tokenize`, as behind a proxy that passes on only `/v1`, gives nothing to tell a cut by.
+Its answers are used, since refusing them would fail every such job on sound servers too. That case is an expected failure.

@@ -1,0 +1,71 @@
+"""With context shift, llama.cpp's older releases cut a long prompt and count only what is left."""
+
+import pytest
+from support.scripted_server import DONE, RESET, ScriptedServer, event, reply, streamed, usage
+
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.routing.interface import Completion, Fault, Task
+
+CONTEXT = 512
+BLOCK = CONTEXT // 2
+ANSWER = event(
+    {
+        "system_fingerprint": "b131-b3be333",
+        "choices": [{"delta": {"content": "Hi"}, "finish_reason": "stop"}],
+    }
+)
+
+
+def llama_cpp(own_api=None):
+    """A word is a token, and the first token of a prompt is one that `/tokenize` leaves out."""
+
+    def play(request):
+        path = request.path.partition("?")[0]
+        if own_api is not None and not path.startswith("/v1/"):
+            return own_api
+        if path == "/tokenize":
+            return reply(200, {"tokens": [7] * len(request.body["content"].split())})
+        text = request.body["messages"][0]["content"]
+        if path == "/apply-template":
+            return reply(200, {"prompt": text})
+        sent = len(text.split()) + 1
+        return streamed(ANSWER, usage(5, sent if sent < CONTEXT else BLOCK + sent % BLOCK), DONE)
+
+    return play
+
+
+def task(words):
+    return Task("job_1", JobRequest("word " * words, (StepRequest(),)), 0.0)
+
+
+@pytest.mark.parametrize("query", ["", "?key=k"])
+@pytest.mark.parametrize("words", [200, 400, CONTEXT - 1, 900, 50_000])
+async def test_an_answer_to_a_cut_prompt_is_an_overflow(harness, words, query):
+    async with ScriptedServer(llama_cpp()) as server:
+        outcome = await harness.run(server.url + query, task(words), context_tokens=CONTEXT)
+    if words + 1 < CONTEXT:
+        assert outcome == Completion("Hi", "stop", 5, words + 1)
+    else:
+        assert outcome[0] is Fault.CONTEXT and f"of the prompt's {words} tokens" in outcome[1]
+
+
+async def test_a_prompt_that_is_too_short_to_be_a_cut_one_is_not_counted_again(harness):
+    async with ScriptedServer(llama_cpp()) as server:
+        assert (await harness.run(server.url, task(100))).text == "Hi"
+    assert len(server.requests) == 1
+
+
+@pytest.mark.parametrize("own_api", [reply(503, b"Loading model"), [RESET]], ids=["503", "reset"])
+async def test_an_answer_whose_count_fails_is_not_used(harness, own_api):
+    assert not isinstance(await harness.play(llama_cpp(own_api), task=task(900)), Completion)
+
+
+@pytest.mark.parametrize("own_api", [reply(404, b"Not Found"), reply(200, b"<html>")])
+async def test_a_server_that_offers_only_openais_api_still_answers(harness, own_api):
+    assert (await harness.play(llama_cpp(own_api), task=task(400))).text == "Hi"
+
+
+@pytest.mark.xfail(strict=True, reason="its reply is just that to a whole prompt")
+async def test_a_cut_is_noticed_at_a_server_that_offers_only_openais_api(harness):
+    outcome = await harness.play(llama_cpp(reply(404, b"Not Found")), task=task(900))
+    assert not isinstance(outcome, Completion)
