@@ -24,3 +24,6 @@ against 277 to 335.
 then send 64 KB before being judged, and a listener would learn the greeting's length. TLS with a shared key
 needs Python 3.13. There is no forward secrecy: whoever records traffic and later learns the secret can read
 it, and a weak secret can be guessed from a recorded proof. `[tls]` covers both.
+
+**What remains.** `test_a_recording_cannot_be_read_once_the_secret_is_known` is expected to fail for that. An X25519 exchange in place of the nonces would mend it, and was
+not built: it changes the peer protocol a second time, and makes each stranger's connection cost a key pair.

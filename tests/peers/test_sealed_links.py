@@ -11,6 +11,7 @@ from keelhaul.local.ports import free_ports
 from keelhaul.peers import link as link_module
 from keelhaul.peers.link import FORMAT, framed
 from keelhaul.peers.mesh import Mesh, Security
+from keelhaul.peers.sealing import Seal
 
 HOST, SECRET, MIB = "127.0.0.1", b"sixteen-or-more-characters", 1 << 20
 
@@ -63,7 +64,7 @@ async def until(check):
 
 
 @contextlib.asynccontextmanager
-async def between(target, change=lambda frame: [frame]):
+async def between(target, change=lambda frame: [frame], change_back=lambda frame: [frame]):
     """Passes frames on to `target`, those of the dialler through `change`. Yields its port."""
     carrying = set()
 
@@ -77,7 +78,7 @@ async def between(target, change=lambda frame: [frame]):
         carrying.add(asyncio.current_task())
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
             back, onward = await asyncio.open_connection(HOST, target.port)
-            await asyncio.gather(carry(reader, onward, change), carry(back, writer, lambda f: [f]))
+            await asyncio.gather(carry(reader, onward, change), carry(back, writer, change_back))
 
     server = await asyncio.start_server(serve, HOST, 0)
     try:
@@ -88,15 +89,32 @@ async def between(target, change=lambda frame: [frame]):
             task.cancel()
 
 
+def recording(frames):
+    return lambda frame: frames.append(frame) or [frame]
+
+
 async def test_neither_greetings_nor_messages_can_be_read_on_the_way(start):
     receiver, seen = start(1), []
-    async with between(receiver, lambda frame: seen.append(frame) or [frame]) as port:
+    async with between(receiver, recording(seen)) as port:
         sender = start(0, {1: port})
         await until(lambda: sender.mesh.outgoing)
         sender.mesh.send([1], b"private text")
         await until(lambda: receiver.heard)
     assert receiver.heard == [b"private text"]
     assert b"private" not in b"".join(seen)
+
+
+@pytest.mark.xfail(strict=True, reason="the keys come from the secret and the nonces alone")
+async def test_a_recording_cannot_be_read_once_the_secret_is_known(start):
+    receiver, sent, answered = start(1), [], []
+    async with between(receiver, recording(sent), recording(answered)) as port:
+        sender = start(0, {1: port})
+        await until(lambda: sender.mesh.outgoing)
+        sender.mesh.send([1], b"private text")
+        await until(lambda: receiver.heard)
+    nonces = sent[0].removeprefix(FORMAT) + answered[0].removeprefix(FORMAT)
+    seal = Seal(SECRET, nonces, FORMAT + b"dialler")
+    assert b"private text" not in [seal.open(frame, ()) for frame in sent[1:]]
 
 
 @pytest.mark.parametrize(
