@@ -18,7 +18,7 @@ processes. That one failed before the fix.
 **Cost.** The list of models in each such submit and append. `JobRequest.model_lists` and `Appended.models` are new, with defaults.
 
 **Options.** Storing only the id does not do, since a new model's id is by default its name. A name that the router's file has still means
-that file's model: until a machine is reloaded, its `large` is the old one, for whichever job.
+that file's model: until a machine is reloaded, its `large` is the old one, for whichever job. [J52](bug-J52-step-runs-on-the-model-that-took-its-name.md) makes one exception.
 
 **What failed.** At first the stored list also chose a neighbour for a name that the router had merely not heard of yet. An independent tester of this fix (a model) showed two
 regressions in a plain rolling reload. The neighbour's name could be another model in the older file, so a step ran on one that it had ruled out. And a long step failed for lack of room

@@ -33,4 +33,4 @@ that met an old key failed in 5 of 8 runs on the virtual clock, so that is now 3
 
 Giving a slot to every key at once was not built: a job could stay with the wrong one.
 
-**Limits.** With three or more keys, or while another model works, jobs may fail before the right key has its turn. A denial of more models than the holder's lasts its ten minutes.
+**Limits.** While another model works, jobs may fail before the right key has its turn. The turns themselves spent attempts, which is [J54](bug-J54-turns-of-keys-spend-attempts.md). A denial of more models than the holder's lasts its ten minutes.

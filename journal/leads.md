@@ -34,8 +34,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Answers and routing
 
-- A job with `max_model: large` that outlasts both a rename and a new `large` runs on the new model. The stored id could tell them apart.
-- An append after a model's removal may cost an earlier appended step its successor.
 - On SGLang with a `reasoning_tag`, `stop_token_ids` that lists the model's own end token fails an answer that has no reasoning.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
 - In a small context, a live chat's first request is too large by design, and spends one of its attempts.
@@ -65,5 +63,4 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
 S62 to S67, C46, C60 to C66, C68 to C71, C75 to C77, C83, J28, J35, J37, J40 to J46, J49 to J51, B50, B53, B55 to B57, B59, B61, B62 and B64 to B66.
-Also the last changes to L53 and to the pacing of uploads, B52 with a kill just after a hang-up, and J30's turns of keys in a long outage,
-in which one tester saw jobs fail that had completed before.
+Also the last changes to L53 and to the pacing of uploads, and B52 with a kill just after a hang-up.

@@ -133,3 +133,29 @@ def test_the_first_job_that_an_old_key_meets_moves_before_its_attempts_are_spent
     refuse(partition, runner, 10)
     partition.run(1, answering=True)
     assert partition.state(job).status == "completed"
+
+
+def deny_all(partition, seconds):
+    for _ in range(seconds * 10):
+        for executor in partition.executors.values():
+            for attempt in list(executor.attempts):
+                executor.failed(partition.now, attempt, Failure(Fault.DENIED, "denied", 401))
+        partition.run(0.1)
+
+
+@pytest.mark.parametrize(("keys", "jobs"), [(2, 1), (2, 3), (3, 3)])
+def test_jobs_outlast_an_outage_in_which_the_keys_take_turns(keys, jobs):
+    partition, _, _ = node_and_runner(api_key="its own")
+    for _ in range(keys - 2):
+        partition.add_executor().configure(partition.now, [replace(MODEL, api_key="a third")])
+    submitted = [partition.submit() for _ in range(jobs)]
+    deny_all(partition, 25)
+    partition.run(10, answering=True)
+    assert [partition.state(job).status for job in submitted] == ["completed"] * jobs
+
+
+def test_a_job_that_every_key_is_denied_fails_in_the_end():
+    partition, _, _ = node_and_runner(api_key="its own")
+    job = partition.submit()
+    deny_all(partition, 40)
+    assert partition.state(job).error.code == "server_denied"

@@ -10,7 +10,7 @@ from keelhaul.jobs.facts import untimed_facts
 from keelhaul.jobs.history import JobState
 from keelhaul.jobs.ledger import acceptance, crashes_met, latest_memo
 from keelhaul.jobs.packing import pack_result, repack_history
-from keelhaul.jobs.records import Entry, StepDone, Summary
+from keelhaul.jobs.records import Appended, Entry, StepDone, Summary
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
 from keelhaul.leader.protocol import Claim, Output, fingerprints
@@ -65,6 +65,11 @@ class RunningJob(Task):
             job.results,
             inherited_failures=job.retries_spent,
             appended_after_s=job.appended_after_s,
+            appends={
+                entry.record.after: entry.time_s - job.accepted_s
+                for entry in history
+                if isinstance(entry.record, Appended)
+            },
             memo=latest_memo(history),
             crashes=crashes_met(history),
             key_hash=record.key_hash,

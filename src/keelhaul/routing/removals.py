@@ -56,7 +56,7 @@ class Removals:
         return bool(self._gone) or self._disputes
 
     def with_stand_ins(self, task: Task, index: int) -> StepRequest:
-        """The step, with each bound that this file lacks replaced by one that is sure to do."""
+        """The step, with each bound that was renamed or removed replaced by one sure to do."""
         step, (_, then) = task.request.steps[index], _accepted_with(task.request, index)
 
         def stand_ins(name: str | None) -> tuple[str | None, str | None]:
@@ -139,37 +139,40 @@ def _after_change(
     after: ModelList,
 ) -> dict[str, Removal]:
     new = dict(after)
-    leaving = {
-        name: Removal(*_stand_ins(name, before, after), now)
-        for name, _ in before
-        if name not in new
-    }
+    present = {name: Removal(*_stand_ins(name, before, after), now) for name, _ in before}
     still_gone = {
         name: Removal(
-            leaving[each.floor].floor if each.floor in leaving else each.floor,
-            leaving[each.ceiling].ceiling if each.ceiling in leaving else each.ceiling,
+            present[each.floor].floor if each.floor in present else each.floor,
+            present[each.ceiling].ceiling if each.ceiling in present else each.ceiling,
             each.at,
         )
         for name, each in gone.items()
         if name not in new
     }
-    return still_gone | leaving
+    return still_gone | {name: each for name, each in present.items() if name not in new}
 
 
 @lru_cache(256)
 def _stand_ins(name: str, then: ModelList, now: ModelList) -> tuple[str | None, str | None]:
     """What a model of `then` comes to in `now`, as a `min_model` and as a `max_model`."""
-    old, new = dict(then), dict(now)
-
-    def present_name(former: str) -> str | None:
-        if former in new:
-            return former
-        same = [other for other, its_id in now if other not in old and its_id == old[former]]
-        # Some engines answer to any id, so a shared one does not tell which model it is.
-        return same[0] if len(same) == 1 == list(old.values()).count(old[former]) else None
-
-    names, place = [present_name(former) for former in old], list(old).index(name)
+    old, renamed = list(dict(then)), _renames(then, now)
+    names = [renamed.get(former, former if former in dict(now) else None) for former in old]
+    place = old.index(name)
     return next(filter(None, names[place:]), None), next(filter(None, names[place::-1]), None)
+
+
+def _renames(then: ModelList, now: ModelList) -> dict[str, str]:
+    """A model was renamed if its id has gone to a new name, or to one that a rename has freed."""
+    old, new, renamed = dict(then), dict(now), dict[str, str]()
+    # Some engines answer to any id, so a shared one does not tell which model it is.
+    ids = list(old.values())
+    moved = [name for name, its_id in then if new.get(name) != its_id and ids.count(its_id) == 1]
+    for _ in moved:
+        free = [(name, its_id) for name, its_id in now if name not in old or name in renamed]
+        for former in moved:
+            if len(same := [name for name, its_id in free if its_id == old[former]]) == 1:
+                renamed[former] = same[0]
+    return renamed
 
 
 def _accepted_with(request: JobRequest, index: int) -> tuple[int, ModelList]:
@@ -178,6 +181,6 @@ def _accepted_with(request: JobRequest, index: int) -> tuple[int, ModelList]:
 
 
 def _asked_at(task: Task, index: int) -> float:
-    """An appended step came no later than the job's last append."""
-    is_appended = _accepted_with(task.request, index)[0] > 0
-    return task.accepted_at + is_appended * task.appended_after_s
+    """When the submit or append that brought the step came."""
+    first, _ = _accepted_with(task.request, index)
+    return task.accepted_at + (task.appends.get(first, task.appended_after_s) if first else 0.0)

@@ -5,7 +5,9 @@ from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition
 from support.scripted_pool import ScriptedPool, models
 
-from keelhaul.config.permitted import model_list
+from keelhaul.config.permitted import model_list, models_named_by
+from keelhaul.jobs.packing import pack_steps
+from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Completion, Failure, Fault, Task
@@ -343,3 +345,97 @@ def test_a_step_goes_to_a_model_that_was_added_before_its_own_was_removed(bound,
     reload(pool, [new])
     pool.run(10)
     assert [result.model for result in task.results] == [old, new.name]
+
+
+def named(pool, *entries):
+    """The pool's models as "name=id", weakest first. An id is also the name that one began with."""
+    first = {model.name: model for model in pool.models}
+    pairs = [entry.split("=") for entry in entries]
+    return [replace(first[id], name=name, model=id) for name, id in pairs]
+
+
+@PRIORITIES
+@pytest.mark.parametrize("has_seen", ["each reload", "only the last"])
+@pytest.mark.parametrize(
+    ("bound", "files"),
+    [
+        ("max_model", [["old=medium"], ["old=medium", "medium=large"]]),
+        ("min_model", [["old=medium"], ["medium=small", "old=medium"]]),
+    ],
+)
+def test_a_step_follows_its_model_though_another_takes_the_name(bound, files, has_seen, priority):
+    pool = ScriptedPool(models(1, 4, NAMES))
+    first = named(pool, "medium=medium")
+    pool.router = ScriptedPool(first).router
+    for file in files if has_seen == "each reload" else files[-1:]:
+        reload(pool, named(pool, *file))
+    for _ in range(12):
+        accepted_with(first, pool, StepRequest(**{bound: "medium"}), priority=priority)
+    pool.run(20)
+    assert len(pool.completed) == 12 and {attempt.model for attempt in pool.sent} == {"old"}
+
+
+@pytest.mark.parametrize(
+    ("file", "outcome"),
+    [
+        (["tiny=small", "small=medium", "medium=large"], "small"),
+        # With no new name, nothing was renamed: the ids have been changed, or put right.
+        (["small=small", "medium=large"], "medium"),
+        (["small=medium", "medium=small"], "medium"),
+    ],
+)
+def test_a_name_that_is_still_there_moves_only_in_a_rename(file, outcome):
+    pool = ScriptedPool(models(1, 4, NAMES))
+    reload(pool, named(pool, *file))
+    pinned = StepRequest(min_model="medium", max_model="medium")
+    task = accepted_with(pool.models[:2], pool, pinned)
+    pool.run(5)
+    assert task.results[0].model == outcome
+
+
+def test_a_step_that_only_its_renamed_model_rules_out_is_told_why():
+    pool = ScriptedPool(models(1, 4))
+    old, new = named(pool, "old=small", "small=large")
+    first = replace(pool.models[0], extra_sampling=("top_a",))
+    reload(pool, [old, replace(new, extra_sampling=("top_a",))])
+    task = accepted_with([first], pool, StepRequest(max_model="small", sampling={"top_a": 1}))
+    pool.run(5)
+    assert not pool.sent and "top_a" in task.obstacle
+
+
+def test_a_removed_models_successor_is_followed_though_another_takes_its_name():
+    pool = ScriptedPool(models(1, 4, NAMES))
+    reload(pool, named(pool, "small=small", "medium=medium"))
+    reload(pool, named(pool, "medium=medium"))
+    reload(pool, named(pool, "medium=large", "old=medium"))
+    for _ in range(12):
+        pool.submit(step=StepRequest(min_model="small"), prefer="speed")
+    pool.run(20)
+    assert len(pool.completed) == 12 and {attempt.model for attempt in pool.sent} == {"old"}
+
+
+@pytest.mark.parametrize("is_appended_again", [False, True])
+def test_an_appended_step_goes_to_its_models_successor(is_appended_again):
+    old, new = models(1, 4)
+    partition = ScriptedPartition([old])
+    node = partition.add_executor(is_runner=False)
+    record = replace(partition.record(open=True), open_steps=1)
+    job = partition.leader.offer(partition.now, 0, record, 0)
+
+    def append(after, step, *, close):
+        body, listed = pack_steps((step,)), models_named_by([step], partition.models)
+        more = Appended(record.key_hash, record.nonce, after, 1, close, body, models=listed)
+        assert partition.leader.append(partition.now, job, more)
+        partition.run(1)
+
+    partition.run(1)
+    append(1, StepRequest(min_model=old.name), close=not is_appended_again)
+    for partition.models in [old, new], [new]:
+        partition.leader.executors.configure(partition.models)
+        node.configure(partition.now, partition.models)
+        partition.run(1)
+    if is_appended_again:
+        append(2, StepRequest(), close=True)
+    partition.run(10, answering=True)
+    state = partition.state(job)
+    assert state.status == "completed" and state.results[1].model == new.name

@@ -5,7 +5,6 @@ import itertools
 import math
 
 from keelhaul.config.permitted import step_objection
-from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.interface import Commit, Fail
@@ -124,11 +123,11 @@ class Dispatcher:
             self._place(now, step, choice)
 
     def _go_without_model(self, now: float, step: Step) -> None:
-        state, request = self._state, step.request
+        state = self._state
         if fitting.permitted_models(step.job, step.index, state.models):
             self.give_up(now, step, *(step.problem or TOO_LONG))
             return
-        cause = _lack_of_models(request, state.models)
+        cause = _lack_of_models(step, state.models)
         if state.removals.has_lost_a_bound(step.job.task, step.index):
             self.give_up(now, step, "rejected", cause)
         else:
@@ -386,8 +385,11 @@ class Dispatcher:
         return not (self.economizes or task.is_live or task.request.trial)
 
 
-def _lack_of_models(request: StepRequest, models: list[ModelState]) -> str:
-    objection = step_objection(request, [model.config for model in models])
+def _lack_of_models(step: Step, models: list[ModelState]) -> str:
+    job, configs = step.job, [model.config for model in models]
+    # Its names may all be here, but as other models.
+    present = job.removals.with_stand_ins(job.task, step.index)
+    objection = step_objection(step.request, configs) or step_objection(present, configs)
     assert objection is not None
     return f"No configured model may run it: `{objection.field}` {objection.cause}."
 

@@ -26,6 +26,8 @@ class _Memo(msgspec.Struct, array_like=True):
     # By a hash of the server's URL, which may hold a key: whether it is shunned for good, and
     # whether it has judged the step.
     failed_on: dict[int, tuple[bool, bool]]
+    # From its job's acceptance, since executors have their own clocks.
+    first_denied_s: float = math.inf
 
 
 def write(step: Step) -> bytes:
@@ -51,6 +53,7 @@ def write(step: Step) -> bytes:
             zlib.crc32(server.url.encode()): (until == math.inf, server in step.judged_by)
             for server, until in step.avoided.items()
         },
+        step.first_denied_at - step.job.task.accepted_at,
     )
     return msgspec.msgpack.encode(memo)
 
@@ -66,6 +69,7 @@ def recall(state: RouterState, now: float, step: Step, written: bytes) -> None:
         return
     step.default_tokens, step.stop_loops = memo.default_tokens, memo.stop_loops
     step.has_guessed_limit, step.tokens = memo.has_guessed_limit, max(step.tokens, memo.tokens)
+    step.first_denied_at = step.job.task.accepted_at + memo.first_denied_s
     for model in allowed:
         if model.name in memo.barred:
             step.barred.add(model)

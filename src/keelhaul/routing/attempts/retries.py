@@ -87,7 +87,12 @@ class Retries:
             _doubt_model(step, run.choice.model)
         has_grace = not is_considered and now - step.first_setback_at < OUTAGE_GRACE_S
         is_excused = has_grace and was_failing
-        if fault is Fault.WRONG_MODEL:
+        if fault is Fault.DENIED:
+            step.first_denied_at = min(step.first_denied_at, now)
+            # Denied executors take turns, and each has to find out anew that its servers fail.
+            has_moved = step.first_denied_at < step.ready_at
+            is_excused |= has_moved and now - step.first_denied_at < OUTAGE_GRACE_S
+        elif fault is Fault.WRONG_MODEL:
             is_excused = not is_considered or bool(eligible.untried_servers(step, run.choice.model))
         if fault in _CODES and not is_excused:
             # At the start of an outage, failures are counted before their servers are known to be

@@ -99,6 +99,8 @@ class Step(msgspec.Struct, eq=False):
     spent: int
     setbacks: int = 0
     first_setback_at: float = math.inf
+    # When a server first denied it, here or on an earlier executor.
+    first_denied_at: float = math.inf
     attempts: int = 0
     # How often its oldest request was closed for silence. Each doubles the next one's time.
     silences: int = 0

@@ -1,0 +1,21 @@
+# J52: a step ran on the model that had taken its bound's name
+
+**Found by** a tester of the fixes to routing (a model), who left it as a lead. The fixer of routing (a model) reproduced it on a virtual clock.
+
+**How it showed.** A job with `max_model: large` outlasted the renaming of `large` and the arrival of a stronger model of that name, and ran on the new one.
+With `min_model` and a weaker newcomer it was the same.
+
+**Cause.** A step's stored ids were consulted only for a name that the file lacked.
+
+**Fix.** A model also counts as renamed while its name is still there, if its id has gone to a new name, or to one that another rename has freed.
+What stands in for a removed model follows such a rename too.
+
+**Test.** `test_a_step_follows_its_model_though_another_takes_the_name` and the three tests after it, in `tests/routing/server_choice/test_step_bounds.py`.
+Eleven of their cases failed before, and two are controls.
+
+**Cost.** None that was measured. The lookup is cached.
+
+**Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
+
+**Limits.** If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place.
+So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted.
