@@ -46,6 +46,15 @@ class Alone(ScriptedPartition):
         self.requests.review()
         self.read_barrier.review()
 
+    async def serve_confirmed(self, request):
+        """For a reply that waits for a read index, which takes a heartbeat."""
+        reply = asyncio.create_task(self.requests.serve(request))
+        while not reply.done():
+            await asyncio.sleep(0)
+            self.run(0.1)
+            self.settle()
+        return await reply
+
     async def accept(self, text, tenant="tenant", keyed=False, **options):
         record = self.record(text, 1, tenant, **options)
         return 0, record.key_hash, (await self.requests.serve(Accept(0, record, keyed)))[0]
@@ -96,7 +105,7 @@ async def test_a_repeated_label_counts_once_and_a_correction_counts(alone):
     alone.replica.propose(alone.now, 0, StepDone(job[1], 0, True, result))
     alone.settle()
     for correct in True, True, False, True, False:
-        await alone.requests.serve(Label(*job, correct))
+        await alone.serve_confirmed(Label(*job, correct))
     assert [call.args[2] for call in alone.router.feedback.call_args_list] == [True, False]
 
 
@@ -139,14 +148,8 @@ async def test_a_try_that_was_overtaken_finds_its_job_or_creates_nothing(alone):
     for _ in range(2):
         await alone.requests.serve(Erase(*job))
         for follows in names.copy():
-            refused = asyncio.create_task(alone.requests.serve(replace(late, follows=follows)))
-            # The refusal waits for a read index, which takes a heartbeat.
-            while not refused.done():
-                await asyncio.sleep(0)
-                alone.run(0.1)
-                alone.settle()
             with pytest.raises(Problem) as refusal:
-                await refused
+                await alone.serve_confirmed(replace(late, follows=follows))
             assert (refusal.value.code, alone.jobs.live(*job[:2])) == ("key_ended", None)
         names.append(deletion_in(refusal.value.detail))
         again = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), True, 0, names[-1])
@@ -211,3 +214,13 @@ async def test_a_crowds_refusals_wait_for_their_read_index_together(alone, monke
     together = len(waiting)
     confirmed.set()
     assert ([refusal.code for refusal in await crowd], together) == ([code] * 20, 20)
+
+
+async def test_a_leader_that_may_be_deposed_sends_repeated_feedback_on(alone):
+    job = await alone.accept("Why?")
+    await alone.requests.serve(Cancel(*job))
+    await alone.requests.serve(Label(*job, True))
+    alone.trouble = "No majority."
+    with pytest.raises(Problem) as refusal:
+        await alone.requests.serve(Label(*job, True))
+    assert refusal.value.code == leader_requests.NOT_LEADER
