@@ -165,6 +165,21 @@ async def test_an_empty_or_unknown_parameter_is_refused(api, method, path):
     assert list(api.service.jobs) == ["job_0000"]
 
 
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/jobs", JOB),
+        ("/v1/chat/completions", {"model": "auto", "messages": [{"role": "user", "content": "?"}]}),
+        ("/v1/responses", {"model": "auto", "input": "Why?"}),
+    ],
+)
+async def test_an_empty_tenant_is_not_the_default_one(api, path, body):
+    api.service.automatic = True
+    reply = await api.ask("POST", path, json=body | {"tenant": ""})
+    assert_problem(reply, 422, "invalid_request", "tenant")
+    assert not api.service.jobs
+
+
 @pytest.mark.parametrize("name", ["a-b", "1st", "first draft"])
 async def test_a_prompt_cannot_name_a_step_that_would_not_be_put_in(api, name):
     def submit(prompt):

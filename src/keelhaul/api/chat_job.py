@@ -12,7 +12,7 @@ from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
 from keelhaul.api.chat_request import ChatRequest, decode_chat, to_job
 from keelhaul.api.jobs import check_models
-from keelhaul.api.parsing import check_steps
+from keelhaul.api.parsing import check_steps, check_tenant
 from keelhaul.api.responses_request import as_chat
 from keelhaul.api.submitting import all_rounds, find, submit_keyed
 from keelhaul.api.workflows import chat_workflows, no_such_model, placeholder
@@ -118,6 +118,7 @@ def _allowed_job(call: Call, fields: _Fields) -> tuple[ChatRequest, JobRequest]:
     config = call.service.config
     extra_sampling = [name for model in config.models for name in model.extra_sampling]
     chat, sampling = decode_chat(fields, extra_sampling)
+    check_tenant(chat.tenant)
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     if (workflow := chat_workflows(config).get(chat.model)) is None:
         raise no_such_model(config)

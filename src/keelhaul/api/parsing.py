@@ -57,6 +57,12 @@ def check_target(target: str) -> None:
             raise Problem(400, "invalid_request", detail) from None
 
 
+def check_tenant(tenant: str | None) -> None:
+    """An empty name, as from an unset variable, must not give the job to the default tenant."""
+    if tenant == "":
+        raise invalid("`tenant` cannot be empty. Name one, or leave it out.")
+
+
 def check_steps(request: JobBody) -> None:
     """The checks that need no settings."""
     if found := first_objection(request.steps) or first_repeating(
