@@ -23,14 +23,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 ## Requests
 
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
-- A wait at the end of the feed took up to 3.75 s beside its own tenant's readers that were catching up.
-- Another tenant's idle open job counts in `_takes_others_cpu_with_text`, and may draw a 429 for large jobs.
-- In `hot-expiring` (seed 51109) a node that had been cut off for 0.9 s gave 204 to feedback on a deleted job. By reading, a repeated verdict proposes
-  nothing, so a deposed leader answers it unconfirmed. That is within the 5 s for which a deleted job may be served.
-- With no fault, a cancel or a closing append gets 504 if its job is deleted before the reply (4 of 62,756 calls).
-- A tenant with one large reply under way may be refused its others, while another tenant has overdrawn `reply_bytes`.
-- In nginx, a stream's later tries have 1 h where its first has 30 s. A body over 64 MiB gets an error that is not JSON.
-- An operator's `"tenant": ""` in a body means `default`.
 
 ## Answers and routing
 

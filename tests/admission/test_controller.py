@@ -197,3 +197,20 @@ def test_tiny_jobs_count_for_the_memory_that_they_take():
     worker = Worker()
     worker.hold("many", 600_000)
     assert (worker.refuses("many"), worker.refuses("other")) == (True, False)
+
+
+def test_nobody_gives_way_to_a_tenant_whose_open_job_has_long_been_idle():
+    def refuses_much_text():
+        worker.account.add("large", 6 << 20)
+        worker.account.remove("large", 6 << 20)
+        for _ in range(5):
+            worker.tick(0.03)
+        return worker.refuses("large")
+
+    worker = Worker()
+    worker.hold("agent", 1)
+    for _ in range(round(31 / TICK_S)):
+        worker.tick(0.0)
+    assert not refuses_much_text()
+    worker.account.grow("agent", 100)
+    assert refuses_much_text()

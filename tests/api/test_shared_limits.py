@@ -21,6 +21,7 @@ from support.scripted_server import answering
 
 from keelhaul.admission.fair_share import FairShare
 from keelhaul.api import feed_waits, limits, submitting
+from keelhaul.api.capacity import Claim, SharedLimit
 from keelhaul.api.connection import Connection
 from keelhaul.config.schema import Key, Tls, split_address
 from keelhaul.eventloop.pacing import Pacer
@@ -348,3 +349,40 @@ async def test_costly_scans_do_not_hold_up_their_tenants_reads(api, monkeypatch,
     monkeypatch.setattr(api.service.pacer, "_share", float)
     assert (await api.ask("GET", path)).status == 200
     assert (await api.ask("GET", f"/v1/jobs/{job_id}")).status == 200
+
+
+@pytest.mark.parametrize("has_cursor", [False, True])
+async def test_readers_that_catch_up_hold_up_no_wait_at_the_end(api, monkeypatch, has_cursor):
+    async def feed(tenant, cursor, limit):
+        jobs = (await ended(tenant, cursor, limit))[0]
+        until_s = time.thread_time() + 0.5 * (limit == 1000)
+        while time.thread_time() < until_s:
+            pass
+        return jobs, *{"": ("middle", False), "middle": ("end", True), "end": ("end", True)}[cursor]
+
+    async def read(query, cursor=""):
+        reply = await api.ask("GET", f"/v1/ended?{query}&cursor={cursor}")
+        assert reply.status == 200
+        return reply.data["cursor"]
+
+    ended = api.service.ended
+    monkeypatch.setattr(api.service, "ended", feed)
+    middle = await read("limit=1")
+    end = await read("limit=1", middle)
+    # Nothing is earned, so a request that has to wait is never let through.
+    monkeypatch.setattr(api.service.pacer, "_share", float)
+    await read("limit=1000&wait=30", middle * has_cursor)
+    await read("wait=30", end)
+
+
+def test_what_one_tenant_has_overdrawn_takes_nothing_from_anothers_share():
+    def claims(tenant, count):
+        return [Claim(tenant, lambda: None) for _ in range(count)]
+
+    limit, owed = SharedLimit(100), claims("hog", 25)
+    assert sum(limit.overdraw(claim, 10) for claim in owed) == 20
+    assert not limit.take(*claims("hog", 1), 1)
+    assert sum(limit.take(claim, 1) for claim in claims("other", 30)) == 16
+    for claim in owed:
+        limit.release(claim)
+    assert sum(limit.take(claim, 1) for claim in claims("other", 100)) == 80 - 16

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 # A smaller piece of text costs less CPU than the rest of its job does.
 _LARGE_BYTES = 64 << 10
 _LATELY_S = 2.0
+# A tenant whose jobs have not changed for this long needs no CPU, as when open ones wait for steps.
+_IDLE_S = 30.0
 
 
 class Account:
@@ -23,6 +25,9 @@ class Account:
         self.ended_jobs = 0
         # The sum of the weights of the tenants that have jobs.
         self._total_weight = 0.0
+        # When each of those last had a job begin, grow or end, on a clock that `age` moves.
+        self._active_at: dict[str, float] = {}
+        self._age_s = 0.0
 
     def weight(self, tenant: str) -> float:
         return self.weights.get(tenant, 1.0)
@@ -40,6 +45,9 @@ class Account:
         # The margin is for rounding in the sum of the weights.
         return self.jobs[tenant] > self.share(tenant) * self.total_jobs + 1e-3
 
+    def active_tenants(self) -> set[str]:
+        return {tenant for tenant, at in self._active_at.items() if self._age_s - at < _IDLE_S}
+
     def add(self, tenant: str, text_bytes: int = 0) -> None:
         if tenant not in self.jobs:
             self._total_weight += self.weight(tenant)
@@ -48,6 +56,7 @@ class Account:
         self.grow(tenant, text_bytes)
 
     def grow(self, tenant: str, text_bytes: int) -> None:
+        self._active_at[tenant] = self._age_s
         if text_bytes:
             self.text_bytes[tenant] += text_bytes
             self.total_text_bytes += text_bytes
@@ -55,6 +64,7 @@ class Account:
             self.new_text_bytes[tenant] = self.new_text_bytes.get(tenant, 0.0) + text_bytes
 
     def age(self, elapsed_s: float) -> None:
+        self._age_s += elapsed_s
         kept = math.exp(-elapsed_s / _LATELY_S)
         self.new_text_bytes = {
             tenant: kept * size
@@ -68,5 +78,5 @@ class Account:
         self.ended_jobs += 1
         self.grow(tenant, -text_bytes)
         if not self.jobs[tenant]:
-            del self.jobs[tenant], self.text_bytes[tenant]
+            del self.jobs[tenant], self.text_bytes[tenant], self._active_at[tenant]
             self._total_weight = self._total_weight - self.weight(tenant) if self.jobs else 0.0

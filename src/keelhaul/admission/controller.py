@@ -177,8 +177,7 @@ class Controller:
         if (own := account.new_text_bytes.get(tenant, 0.0)) < _MUCH_NEW_TEXT_BYTES:
             return False
         is_short = self._late_s > SPARE_BELOW_S or self.is_refusing
-        others = account.jobs.keys() - {tenant}
-        if not (is_short and others):
+        if not (is_short and (others := account.active_tenants() - {tenant})):
             return False
         least = min(account.new_text_bytes.get(o, 0.0) / account.weight(o) for o in others)
         return own / account.weight(tenant) > 2 * least

@@ -20,10 +20,10 @@ class FairShare:
         self.used = 0
         self._held: dict[Hashable, int] = {}
 
-    def fits(self, tenant: Hashable, amount: int) -> bool:
+    def fits(self, tenant: Hashable, amount: int, *, uncounted: int = 0) -> bool:
         """A tenant that holds nothing is never refused, however the others have used the limit."""
-        held = self._held.get(tenant)
-        return held is None or is_within_share(held + amount, self.limit - self.used - amount)
+        held, free = self._held.get(tenant), self.limit - self.used + uncounted
+        return held is None or is_within_share(held + amount, free - amount)
 
     def add(self, tenant: Hashable, amount: int) -> None:
         """A negative amount releases what the tenant held."""

@@ -1,7 +1,7 @@
 """The limits that all clients of one process share, and who holds how much of each."""
 
 import time
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
@@ -21,6 +21,7 @@ class Claim:
     # Ends whatever the claim was for. The claim has been released by then.
     evict: Callable[[], None]
     amount: int = 0
+    is_overdrawn: bool = False
 
 
 class SharedLimit(FairShare):
@@ -33,6 +34,8 @@ class SharedLimit(FairShare):
         super().__init__(limit)
         # For each holder, since when each claim has been idle.
         self._idle = defaultdict[Hashable, OrderedDict[Claim, float]](OrderedDict)
+        # By holder. It counts against that holder alone, or it would leave the others no share.
+        self._overdrawn = Counter[Hashable]()
 
     def take(self, claim: Claim, amount: int, *, urgent: bool = False) -> bool:
         """Set the claim's amount, or release it and return False.
@@ -41,7 +44,8 @@ class SharedLimit(FairShare):
         """
         self.release(claim)
         idle = self._idle[claim.holder]
-        while not self.fits(claim.holder, amount):
+        overdrawn_by_others = self._overdrawn.total() - self._overdrawn[claim.holder]
+        while not self.fits(claim.holder, amount, uncounted=overdrawn_by_others):
             oldest = next(iter(idle), None)
             if oldest is None or not (urgent or time.monotonic() - idle[oldest] > limits.STALLED_S):
                 return False
@@ -52,19 +56,22 @@ class SharedLimit(FairShare):
         return True
 
     def overdraw(self, claim: Claim, amount: int) -> bool:
-        """For what cannot be refused any more. This may take the total up to twice the limit."""
+        """For what cannot be refused any more. It fails if the total would pass twice the limit."""
         if not self.take(claim, amount):
             if self.used + amount > 2 * self.limit:
                 return False
             self.add(claim.holder, amount)
-            claim.amount = amount
+            self._overdrawn[claim.holder] += amount
+            claim.amount, claim.is_overdrawn = amount, True
         return True
 
     def release(self, claim: Claim) -> None:
         if claim.amount:
             self.mark_busy(claim)
             self.add(claim.holder, -claim.amount)
-            claim.amount = 0
+            if claim.is_overdrawn:
+                self._overdrawn -= Counter({claim.holder: claim.amount})
+            claim.amount, claim.is_overdrawn = 0, False
 
     def mark_idle(self, claim: Claim) -> None:
         """Notes that the claim now waits for its client, and so may be evicted."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Mapping
 
 import msgspec
 from aiohttp import web
@@ -14,12 +15,20 @@ from keelhaul.api.shapes import EndedQuery, Report, ReportQuery
 
 # How long a page looks for one tenant's jobs among the others', before it comes back empty.
 _SEARCH_S = 2.0
+# It ends the cursor of a page that has more after it.
+_BEHIND = "~"
+
+
+def waits_at_the_end(query: Mapping[str, str]) -> bool:
+    """Whether a request for the feed should be cheap. Readers that catch up send `wait` too."""
+    cursor = query.get("cursor", "")
+    return "wait" in query and cursor != "" and not cursor.endswith(_BEHIND)
 
 
 async def ended(call: Call) -> web.Response:
     query, now = decode_query(call.http.query, EndedQuery), asyncio.get_running_loop().time
-    tenant, cursor, began = acting_for(call.tenant, query.tenant or None), query.cursor, now()
-    wait_s = call.wait_left_s(query.wait)
+    tenant, began = acting_for(call.tenant, query.tenant or None), now()
+    cursor, wait_s = query.cursor.removesuffix(_BEHIND), call.wait_left_s(query.wait)
     if query.wait:
         call.need_room_to_wait()
     waits = call.shared.feed_waits
@@ -40,6 +49,7 @@ async def ended(call: Call) -> web.Response:
                 await call.pace_next_look("feed waits")
     call.check_key()
     shown = [msgspec.Raw(call.shown(job).json) for job in jobs]
+    cursor += "" if is_at_end else _BEHIND
     return replies.json({"jobs": shown, "cursor": cursor, "more": not is_at_end})
 
 
