@@ -11,11 +11,12 @@ With `min_model` and a weaker newcomer it was the same.
 What stands in for a removed model follows such a rename too.
 
 **Test.** `test_a_step_follows_its_model_though_another_takes_the_name` and the three tests after it, in `tests/routing/server_choice/test_step_bounds.py`.
-Eleven of their cases failed before, and two are controls.
+Eleven of their cases failed before, and two are controls. On a real node, 8 of 8 jobs ran on the new model before, and none after.
 
 **Cost.** None that was measured. The lookup is cached.
 
 **Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
 
 **Limits.** If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place.
-So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted.
+So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted. Making that job wait
+would strand jobs when the reload is undone, which gives the same two lists.

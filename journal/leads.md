@@ -26,10 +26,9 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Answers and routing
 
-- On SGLang with a `reasoning_tag`, `stop_token_ids` that lists the model's own end token fails an answer that has no reasoning.
 - Follow-up tool calls may fail on hosted models that want their reasoning, or a signature of it, sent back.
-- In a small context, a live chat's first request is too large by design, and spends one of its attempts.
-- With 20 tenants' slow schema checks on four cores, a trivial check waited 13.7 s.
+- If a server refuses a live chat for its size without giving numbers, the next request trusts an estimate, which may cut the answer and fail it.
+  On a virtual clock that took 6 characters a token, and a prompt that filled 60% of the context.
 - Where a model has fewer slots in all than there are partitions, its jobs may stay on a slow or starved node.
 - On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
 
@@ -48,6 +47,11 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - Mistral's models refuse a user's message straight after a tool's. Mending that would put words in another role, so the manual says how to avoid it.
 - A model whose requests all stall keeps its old speed in `/v1/pool`, though jobs avoid it. Learning from silence would let one hung server slow a model.
 - A node that lacks over a fifth of one model's servers ranks below a runner whose key is denied. The other order strands jobs after a passing 401.
+- On SGLang with a `reasoning_tag`, `stop_token_ids` that lists the model's own end token fails an answer that has no reasoning. Reasoning that a stop
+  token cut gives the same reply. The manual says to leave that token out.
+- In a small context, a live chat's first request is too large by design, and spends one of its eight attempts. None of 192 such chats on a virtual clock
+  took over four. Not counting it would allow a ninth failed request.
+- Beside 20 tenants' slow schema checks, a trivial one waits for its turn: 3 to 7 s on three cores, and once 13.7 s on four. Each of eight such jobs completed in one attempt.
 - Not reproduced: jobs that stayed 503 beside one struck catalog, a full disk that `Leftovers` could not free, a stop with equal disks of 60 MiB,
   and refusals for CPU beside jobs of 256 steps.
 
