@@ -32,9 +32,12 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     """A node's view of the cluster. After a change of membership, a guest's file is out of date."""
 
     book: AddressBook
-    # These two are about that node, for its own workers.
+    # The rest are about that node, for its own workers.
     is_leaving: bool
     dispute: str
+    # Whether it hears a leader, and the book has that leader's epoch. A leader calls only the
+    # members' own addresses, so no backup that is restored elsewhere hears the live one.
+    has_leader: bool = False
 
 
 def read_guest(greeting: bytes) -> Guest | None:

@@ -13,7 +13,7 @@ import msgspec
 from keelhaul.config.schema import Config
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
-from keelhaul.leader.protocol import Notice, Notices, Orders
+from keelhaul.leader.protocol import Notice, Notices, Order, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
 from keelhaul.membership.sides import sides, strays
@@ -58,6 +58,8 @@ class Uplink:
         # A runner has no history of its own, so it goes by every node's last word, in reach or not.
         self._books: dict[str, AddressBook] = {}
         self._strays: set[str] = set()
+        # Each node's latest invitation or its end, until this process's own node has had a leader.
+        self._held: dict[str, list[Order]] | None = None if guest.profile.is_runner else {}
         # The nodes that it may ask. It dials the rest of its file too, in case of a restore.
         self._members: set[str] = set()
         self._began_at = time.monotonic()
@@ -130,6 +132,11 @@ class Uplink:
             # A backup that is restored elsewhere calls the live nodes, and must not run their jobs.
             epoch = self.own.book.epoch
             self._ignore({name for name, told in self._told.items() if told.book.epoch != epoch})
+            # Until it has begun its own epoch, it has the same as theirs.
+            if self._held is not None and self.own.has_leader:
+                held, self._held = self._held, None
+                for name, orders in held.items():
+                    self._take_orders(name, orders)
 
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
@@ -158,16 +165,24 @@ class Uplink:
             self.hear(self._names[link.peer], decoded)
         elif not isinstance(decoded, Orders):
             self._calls.received(link, decoded)
-        elif self._executor is not None and self._names[link.peer] not in self._strays:
-            self._executor.receive(self._names[link.peer], decoded.orders)
+        else:
+            self._take_orders(self._names[link.peer], decoded.orders)
 
     def disconnected(self, link: Link) -> None:
         assert link.peer is not None
         self._calls.disconnected(link)
         if (name := self._names[link.peer]) != self._machine:
             self._told.pop(name, None)
+        if self._held is not None:
+            self._held.pop(name, None)
         if self._executor is not None:
             self._executor.disconnected(name)
+
+    def _take_orders(self, node: str, orders: list[Order]) -> None:
+        if self._held is not None:
+            self._held[node] = orders
+        elif self._executor is not None and node not in self._strays:
+            self._executor.receive(node, orders)
 
     def _keep_to_one_history(self) -> None:
         members, self._members = self._members, set(self._nodes())
