@@ -17,8 +17,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - A leader that was replaced for its narrow link stands for election on stale heartbeats, and costs its successor up to 1 s.
 - Five nodes with two partitions on full links accepted about 10% fewer jobs than before the bandwidth probe, and the lead moved in one run of four.
 - A runner with round trips over 5 s stretched a fail-over from 1 s to 6 s.
-- In `tls-moves` (seed 51097) a runner logged one traceback from uvloop, for a TLS handshake that was reset and whose error nobody read.
-- While a cluster forms, a node may once log that a peer "hung up on the proof", and advise checking secrets that match.
 
 ## Requests
 

@@ -36,6 +36,9 @@ def stop_process(error: BaseException | None) -> NoReturn:
 def handle_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """An error from elsewhere, such as parsing a stranger's bytes, must not stop the process."""
     error = context.get("exception")
+    if "future" in context and isinstance(error, ConnectionError) and not error.__traceback__:
+        # uvloop leaves this unread if a TLS dial is reset just as it is cancelled.
+        return
     frames = traceback.walk_tb(error.__traceback__) if error else ()
     modules = [frame.f_globals.get("__name__", "") for frame, _ in frames]
     prefixes = tuple(f"keelhaul.{package}." for package in _STATEFUL)
