@@ -1,23 +1,30 @@
-# C70: erasing jobs does not free a follower whose disk has filled (open)
+# C70: a follower whose disk had filled kept the text of erased jobs (open for unfinished jobs)
 
 **Found by** the independent tester of the core and its promises (a model).
 
 **How it showed.** A follower's smaller disk filled, and the jobs were erased by their tag. 130 s later it was still full, and
 still held their text.
 
-**Cause.** Such a node gets deletions only in pages, in the order of the log. It has no room for the kept jobs that come first.
+**Cause.** Such a node got deletions only in pages, in the order of the log. It had no room for the kept jobs that came first.
 
-**Fix.** None. More space or an expiry frees the node, and so does a start on an empty folder.
+**Fix.** While it cannot follow, it asks its peers every 2 s for the deletions past its archive (`disk/missed_deletions.py`).
+It erases their jobs, but stores no deletion and claims no further index. That is the archive that it would have had by copying
+from a peer, whose pages leave out deleted jobs, so the protocol meets no new state. A deletion erases only earlier rows of its own key,
+and is believed only from a peer that is up and of the same history. The answer also carries the time of expiry, since a deletion may
+expire before it is asked for.
 
-**What failed.** I tried storing the deletions of a page that is refused. The test failed in both runs: the one page that was
+**Still open.** A job that was unfinished when the node fell behind is in its ledger, and so in each checkpoint of its log. To take it
+out would give the node a state that no prefix of the log gives, which it could send to a peer or be vouched for with.
+
+**What failed.** I first tried storing the deletions of a page that is refused. The test failed in both runs: the one page that was
 ever refused held a kept job and no deletion, and no later one is asked for.
 
 **Options.** These were only reasoned.
 
-- Asking peers for deletions alone needs a new request, and a write that erases rows ahead of the archive's coverage and outside
-  the replica's checks of history. That was judged too risky for a node whose absence stops no job.
+- Storing the deletions would leave a gap in the coverage between each two, and move the index from which the node catches up.
 - Giving up the archive, as for damage, would copy all of it again for one deletion, and it might still not fit.
 
-**Test.** `test_erasing_jobs_takes_their_text_from_a_full_follower` in `tests/disk/test_small_disk.py`, which is expected to fail.
+**Test.** `test_erasing_jobs_takes_their_text_from_a_full_follower` in `tests/disk/test_small_disk.py`, which failed without the fix, and
+`tests/disk/test_missed_deletions.py`, whose last test shows what is open and is expected to fail.
 
-**Cost.** None.
+**Cost.** One new request between peers. A node that cannot follow sends it to each peer for each shard every 2 s.

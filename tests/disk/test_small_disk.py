@@ -197,13 +197,12 @@ def test_a_lower_retention_gives_a_full_follower_its_room_back_under_load(tmp_pa
 
 
 @pytest.mark.heavy
-@pytest.mark.xfail(reason="deletions come only behind jobs that it has no room for")
 def test_erasing_jobs_takes_their_text_from_a_full_follower(tmp_path):
     with small_disk(tmp_path, 60) as (machines, start, disk):
         machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
         start()
         machines.wait_ready("n1", "n2", "n3")
-        first = machines.submit("n2", tags=["bulk"])
+        kept, first = [machines.submit("n2")], machines.submit("n2", tags=["bulk"])
         archive = disk / "data" / "worker-0" / "archive"
         assert within(30, lambda: files_holding(archive, first))
 
@@ -211,14 +210,23 @@ def test_erasing_jobs_takes_their_text_from_a_full_follower(tmp_path):
             for _ in range(count):
                 job_id = machines.submit("n2", os.urandom(200_000).hex(), tags=[tag])
                 machines.call("n2", f"/v1/jobs/{job_id}?wait=10")
+                yield job_id
 
-        submit(50, "bulk")
+        erased = [first, *submit(50, "bulk")]
         assert within(30, lambda: sum(f.stat().st_size for f in archive.glob("rows/*")) > 10**7)
         (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
         assert within(30, lambda: machines.leader("n2") != "n1")
-        submit(120, "kept")
+        kept += submit(120, "kept")
         assert within(30, lambda: machines.call("n2", "/v1/tags/bulk", method="DELETE")[1]["done"])
-        assert within(45, lambda: not files_holding(archive, first))
+        assert within(45, lambda: not any(files_holding(archive, job_id) for job_id in erased))
+        assert files_holding(archive, kept[0])
+        (disk / "other").unlink()
+        assert within(45, lambda: all(files_holding(archive, job_id) for job_id in kept))
+        assert [machines.call("n1", f"/v1/jobs/{job}")[0] for job in (first, *kept[:2])] == [
+            404,
+            200,
+            200,
+        ]
 
 
 def test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits(tmp_path):

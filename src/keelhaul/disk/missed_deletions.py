@@ -1,0 +1,71 @@
+"""Erases deleted jobs from the archive of a node that has no room to follow the log.
+
+Deletions come in the order of the log, so they would wait behind the kept jobs that do not fit.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from operator import attrgetter
+
+import msgspec
+
+from keelhaul.consensus.epochs import Forks
+from keelhaul.consensus.shard import Shard
+from keelhaul.disk.archiver import Archiver, Deletions
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.peers.requests import CopyDeletions
+
+_ROUND_S = 2.0
+_decode = msgspec.msgpack.Decoder(Deletions).decode
+
+AskPeers = Callable[[CopyDeletions], Awaitable[list[msgspec.Raw]]]
+
+
+def goes_on_from(shard: Shard, forks: Forks) -> bool:
+    """Whether a log with these forks is of the shard's own history."""
+    return forks[: len(shard.forks)] == shard.forks and not shard.history.is_cut_by(forks)
+
+
+class MissedDeletions:
+    def __init__(
+        self,
+        shards: list[Shard],
+        archiver: Archiver,
+        ask_peers: AskPeers,
+        is_wanted: Callable[[], bool],
+    ) -> None:
+        self._shards = shards
+        self._archiver = archiver
+        self._ask_peers = ask_peers
+        self._is_wanted = is_wanted
+        # By shard: what the archive held, and the index through which deletions were applied to it.
+        self._done: dict[int, tuple[Coverage, int]] = {}
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(_ROUND_S)
+            for shard in self._shards:
+                await self.apply(shard)
+
+    async def apply(self, shard: Shard) -> None:
+        held, after = self._done.get(shard.number, (None, 0))
+        if held != shard.archived:
+            # The rows that have come since may be of jobs whose deletions were passed.
+            held, after = shard.archived, shard.archived.whole_through
+        while self._is_wanted() and (news := await self._furthest(shard, after)):
+            self._archiver.hear_of_expiry(shard.number, news.expired_through_s)
+            if news.through <= after:
+                break
+            if news.rows and not await self._archiver.erase_ahead(shard.number, news.rows):
+                break
+            after = news.through
+        self._done[shard.number] = held, after
+
+    async def _furthest(self, shard: Shard, after: int) -> Deletions | None:
+        # In another history, the same key and index may stand for another job.
+        believed = [
+            news
+            for news in map(_decode, await self._ask_peers(CopyDeletions(shard.number, after)))
+            if goes_on_from(shard, news.history.forks) and not news.history.is_cut_by(shard.forks)
+        ]
+        return max(believed, key=attrgetter("through"), default=None)
