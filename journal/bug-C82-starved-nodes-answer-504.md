@@ -19,3 +19,7 @@ to fail, and did in both runs.
 
 **Tried.** Letting one refusal for CPU speak, at the door, for all of a tenant's kinds of job gave 139 in one run.
 That was too little evidence, so it was left out. No earlier build was run as a control.
+
+Refusing a submit that has waited 1.5 s for the intake's window after one round, not eight, is safe, since it has not been
+sent. It did not help: the test had 1,960 and 1,799 replies of 504 among about 7,200, against 1,683 and 2,935 without it, in
+alternate runs. Once a submit has been sent, only its leader can say that it did nothing, and that reply is as late as any other.
