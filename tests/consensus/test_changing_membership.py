@@ -1,3 +1,5 @@
+from copy import copy
+
 import pytest
 from simulation.endings import finish_change
 from simulation.reconfiguring import ask_for
@@ -160,3 +162,34 @@ def test_an_absent_learner_keeps_no_emptied_voter_from_recovering():
     for node in cluster.pick(0, 1, 2):
         cluster.start(node)
     assert cluster.within(8, cluster.is_led)
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone(was_restored):
+    """Its old disk is from the learning stage, and a peer has told it only of the next one."""
+    cluster = Script(1, shards=1)
+    first = cluster.nodes[0]
+    if was_restored:
+        cluster.restart(0, vouched=True)
+    begin(cluster, "abc")
+    cluster.commit(0, count=2)
+    learning, joint = copy(first.disk), cluster.membership.advanced()
+    finish_change(cluster)
+    assert cluster.within(5, cluster.is_led)
+    mend = cluster.cut([2], [0, 1])
+    cluster.wait(3)
+    cluster.commit(0)
+    for node in cluster.nodes:
+        cluster.kill(node)
+    mend()
+    cluster.restore_disk(first, learning)
+    # The identity file has no forks for a later partition.
+    first.disk.membership, first.disk.membership_forks = joint, ()
+    cluster.start(first)
+    assert not cluster.within(5, lambda: first.up)
+    assert "2 other nodes" in cluster.replica(0).recovery.waiting_for
+    cluster.start(cluster.machines[2])
+    assert not cluster.within(5, cluster.is_led)
+    cluster.start(cluster.machines[1])
+    assert cluster.within(10, cluster.is_led)
+    cluster.commit(0)
