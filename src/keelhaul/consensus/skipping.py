@@ -49,7 +49,7 @@ class Skipping:
         image = _reconciled(shard, rows, newest)
         image.last_ended_s = max(image.last_ended_s, ended_s)
         index, time_s = max(rows[1], shard.log.last_index) + 1, max(shard.log.last.time_s, ended_s)
-        forks = (*shard.forks, Fork(shard.term, index, shard.log.position, rows))
+        forks = (*shard.forks, Fork(shard.term, index, shard.log.position, rows, shard.commit))
         shard.replace(
             Transfer(shard.number, index, shard.term, time_s, [], image, membership, forks)
         )

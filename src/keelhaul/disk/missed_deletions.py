@@ -23,7 +23,8 @@ AskPeers = Callable[[CopyDeletions], Awaitable[list[msgspec.Raw]]]
 
 def goes_on_from(shard: Shard, forks: Forks) -> bool:
     """Whether a log with these forks is of the shard's own history."""
-    return forks[: len(shard.forks)] == shard.forks and not shard.history.is_cut_by(forks)
+    ours, theirs = ([fork.term for fork in each] for each in (shard.forks, forks))
+    return theirs[: len(ours)] == ours and not shard.history.is_cut_by(forks)
 
 
 class MissedDeletions:

@@ -1,4 +1,4 @@
-"""A place in the feed of ended jobs: an index in each shard of each partition, and its epoch.
+"""A place in the feed of ended jobs: an index in each shard of each partition, and its term.
 
 A cursor is sealed for its tenant. For any other it would skip jobs, and its indexes would show how
 much the others write.
@@ -15,26 +15,26 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from keelhaul.jobs.problem import Problem
 from keelhaul.membership.identity import ClusterLayout
 
-_INDEX_BYTES, _EPOCH_BYTES = 6, 4
+_INDEX_BYTES, _TERM_BYTES = 6, 8
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=1 << 8 * _INDEX_BYTES)]
 _decode_unsealed = msgspec.msgpack.Decoder(tuple[int, list[list[_Index]]]).decode
 
 
 class Place(NamedTuple):
-    """In one partition, by shard. Both are empty at first, and the epochs if they are unknown."""
+    """In one partition, by shard. Both are empty at first, and the terms if they are unknown."""
 
     positions: list[int]
-    epochs: list[int]
+    terms: list[int]
 
 
 def write_cursor(layout: ClusterLayout, tenant: str | None, places: list[Place]) -> str:
     # Of one width, so that the cursor's length says nothing either.
     packed = [
         [
-            (epochs[shard].to_bytes(_EPOCH_BYTES) if epochs else b"") + index.to_bytes(_INDEX_BYTES)
+            (terms[shard].to_bytes(_TERM_BYTES) if terms else b"") + index.to_bytes(_INDEX_BYTES)
             for shard, index in enumerate(positions)
         ]
-        for positions, epochs in places
+        for positions, terms in places
     ]
     sealed = _cipher(layout).encrypt(msgspec.msgpack.encode(packed), _purpose(tenant))
     return base64.urlsafe_b64encode(sealed).decode().rstrip("=")
@@ -65,7 +65,7 @@ def _places(layout: ClusterLayout, tenant: str | None, data: bytes) -> list[Plac
     return [
         Place(
             [int.from_bytes(each[-_INDEX_BYTES:]) for each in shards],
-            [int.from_bytes(epoch) for each in shards if (epoch := each[:-_INDEX_BYTES])],
+            [int.from_bytes(term) for each in shards if (term := each[:-_INDEX_BYTES])],
         )
         for shards in msgspec.msgpack.decode(opened, type=list[list[bytes]])
     ]

@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from keelhaul.consensus.epochs import epoch_of
+from keelhaul.consensus.epochs import epoch_of, shared_through
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.eventloop.room import Room
@@ -40,7 +40,7 @@ class FeedPart(msgspec.Struct, array_like=True):
     positions: list[int]
     is_at_end: bool
     size: int = 0
-    epochs: list[int] = []
+    terms: list[int] = []
 
 
 class Results:
@@ -67,16 +67,20 @@ class Results:
             raise Problem(400, "invalid_request", "`cursor` is not one of this cluster's.")
         async with in_time():
             await self._read_barrier.catch_up_all()
-            part.epochs = [epoch_of(shard.log.at(shard.commit).term) for shard in shards]
-            for shard, then, now in zip(shards, read.epochs, part.epochs, strict=False):
-                if then != now:
+            part.terms = list(map(_term, shards))
+            for shard, then, now in zip(shards, read.terms, part.terms, strict=False):
+                # A vouch uses the indexes of lost entries again.
+                if epoch_of(then) != epoch_of(now):
                     position = part.positions[shard.number]
-                    part.positions[shard.number] = min(position, _shared_through(shard, then))
+                    part.positions[shard.number] = min(position, shared_through(shard.forks, then))
             # Starting with the one that is furthest behind, so that none is starved.
             for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
                 end = shard.commit
                 if part.positions[shard.number] < end:
                     await self._read_on(shard, read, part)
+                    # The position may be in a term that began meanwhile.
+                    if epoch_of(_term(shard)) == epoch_of(part.terms[shard.number]):
+                        part.terms[shard.number] = _term(shard)
                 part.is_at_end &= part.positions[shard.number] >= end
         return part
 
@@ -190,15 +194,8 @@ class Results:
         return job.render(), sum([unpacked_bytes(entry.record) for entry in history])
 
 
-def _shared_through(shard: Shard, epoch: int) -> int:
-    """How far the log surely is as it was in that epoch. A vouch uses lost entries' indexes again.
-
-    Nothing says where an epoch that a restore gave up began, so jobs may be repeated after that.
-    """
-    forks = shard.forks
-    if any(epoch_of(fork.term) == epoch for fork in forks):
-        forks = tuple(fork for fork in forks if epoch_of(fork.term) > epoch)
-    return forks[0].index - 1 if forks else shard.commit
+def _term(shard: Shard) -> int:
+    return shard.log.at(shard.commit).term
 
 
 def _jobs_among(
