@@ -34,6 +34,7 @@ BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 STRAYED = "cluster_takes_nothing_unwanted"
+SERVES_OLD = "old_disk_serves_nothing"
 # Only the machines that the restore left out lose their disks, or only the live ones.
 SAW_A_STOP = "STOPS LOSERS=24"
 REHEARSAL = "REHEARSAL LOSERS=7"
@@ -83,6 +84,14 @@ def strays(name, switches, breaks=None):
 
 def copies(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "copies.pml", 40_000_000 if large else 100_000)
+
+
+def growth(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "growth.pml")
+
+
+def abandonment(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="abandonment.pml")
 
 
 MUST_HOLD = [
@@ -136,11 +145,14 @@ MUST_HOLD = [
     strays("strays that saw a stop", f"N=5 {SAW_A_STOP}"),
     strays("a rehearsal", REHEARSAL),
     strays("an id that is used again", "REUSED_ID"),
-    restarts("restarts of 3", "N=3"),
+    restarts("restarts of 3", "N=3 THAWS"),
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
     copies("copies on 3", "N=3"),
     copies("copies on 4", "N=4 LOSSES=1", large=True),
+    growth("a disk from before a growth", ""),
+    growth("its later partitions", "PARTITIONS"),
+    abandonment("an abandoned job", ""),
 ]
 
 # Each removes one safeguard, but for those that show a stated limit.
@@ -217,6 +229,14 @@ MUST_FAIL = [
     strays("an id is enough", "NO_NAME_CHECK REUSED_ID", "entry_is_on_the_members"),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
+    restarts("a vouch lasts", "VOUCH_LASTS N=3 THAWS", FORGOTTEN),
+    growth("any answer will do", "ANY_ANSWER", SERVES_OLD),
+    growth("any majority of the file will do", "ANY_MAJORITY", SERVES_OLD, large=True),
+    growth("one of two does not ask", "TWO_DO_NOT_ASK", SERVES_OLD, large=True),
+    growth("an empty member does not ask", "EMPTY_DOES_NOT_ASK", SERVES_OLD, large=True),
+    growth("a log overrules the file", "LOG_OVERRULES PARTITIONS", SERVES_OLD),
+    growth("learners are not asked", "LEARNERS_NOT_ASKED PARTITIONS", SERVES_OLD, large=True),
+    abandonment("a holder joins", "HOLDER_JOINS", "nodes_that_meet_answer_alike"),
     late("doubt is forgotten", "FORGET_DOUBT", "refusal_did_nothing"),
     late("any 404 is a deletion", "ANY_404", "confirmed_deletion"),
     late("a submit names no deletion", "NO_FOLLOWS", ACTS_LATE),
@@ -229,6 +249,9 @@ MUST_FAIL = [
     late("limit: a late hang-up", "PLAIN LATE_HANG_UP", ACTS_LATE),
     late("limit: later than retention", "EXPIRY", ACTS_LATE),
     strays("limit: strays that saw a stop", "STOPS ONLY_FORKS", "unwanted_history_stays_idle"),
+    growth("limit: an old disk and file", "OLD_FILE", SERVES_OLD, large=True),
+    growth("limit: a silent second node", "ONE_SILENT_OF_TWO", SERVES_OLD, large=True),
+    growth("limit: a learner missed the rest", "STALE_LEARNER", SERVES_OLD, large=True),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),
     restarts(

@@ -3,6 +3,7 @@
  * One entry, any number of crashes, and one planned stop each of nodes 0 and 1. A recovery is
  * atomic, which leaves room for five nodes; replication.pml has the same rules with their races.
  * At most half the disks are lost at once, and at most one of those is old.
+ * With THAWS, node 0 was vouched for, and may freeze beside enough peers and thaw after its replacement.
  */
 #ifndef N
 #define N 5
@@ -22,9 +23,15 @@ byte as_stopped, held_at_stop;      /* its disk is the one of its stop; that dis
 /* By stopper: its witnesses, those that have heard of no start since, and those that attest this one. */
 byte named[N], unspent[N], attests[N];
 byte n, s;
+#ifdef THAWS
+byte vouched = 1, frozen, frozen_vouch;
+#endif
 hidden byte i, may, recovered_node_holds_what_it_acked;
 
 inline restart() {
+#ifdef THAWS
+    vouched = vouched & ~ME;
+#endif
     up = up & ~ME; attests[n] = 0;
     for (i : 0 .. N - 1) { unspent[i] = unspent[i] & ~ME; attests[i] = attests[i] & ~ME }; skip
 }
@@ -54,6 +61,9 @@ inline recover() {      /* s is the reporters */
     may = may || quorum(s | ME) && as_stopped & ME && attests[n] == named[n];
 #else
     may = may || quorum(s | ME) && as_stopped & ME && attests[n] == named[n] && quorum(named[n] | ME);
+#endif
+#ifdef THAWS
+    may = may || vouched & ME && quorum(s | ME);
 #endif
     for (i : 0 .. N - 1) {
         may = may || (i != n && !(s >> i & 1) && quorum(s | ME) && (!(emptied & ME) || within(s, up))
@@ -92,6 +102,16 @@ active proctype Cluster() {
             may_age && named[n] -> restart(); lose();
             old = old | ME; as_stopped = as_stopped | ME; holds = holds | held_at_stop & ME
         }
+#ifdef THAWS
+        :: d_step {
+            n == 0 && up & ME && 2 * size(up & ~ME) >= N ->
+#ifndef VOUCH_LASTS
+            vouched = 0;
+#endif
+            frozen = ME; frozen_vouch = vouched
+        }
+        :: d_step { frozen & ME && may_age -> restart(); lose(); old = old | ME; vouched = frozen_vouch }
+#endif
         :: select (s : 1 .. ALL);
             if
             :: d_step { !acked && s & ME && quorum(s) && within(s, up) -> acked = s; holds = s }
