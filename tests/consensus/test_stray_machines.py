@@ -125,3 +125,11 @@ def test_a_stray_does_not_speak_for_the_nodes_that_stopped_for_the_restore(size,
     assert not cluster.replica(empty).history.is_apart_from(cluster.replica(0).history)
     # Of three, one live node is too few to recover from.
     assert cluster.nodes[empty].up == (size == 5)
+
+
+@pytest.mark.xfail(strict=True, reason="It is just like the maintenance of a node that stopped.")
+def test_an_empty_disk_that_hears_only_a_stray_never_serves_its_history():
+    cluster, _ = beside_a_stray(3, 0, restores=1, stray_is_up=True, stops=True)
+    cluster.cut([1], [0])
+    cluster.wipe(1)
+    assert not cluster.within(10, lambda: cluster.nodes[1].up)

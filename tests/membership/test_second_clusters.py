@@ -194,6 +194,31 @@ def test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth(
         assert statuses(m, "n1", jobs) == {200}
 
 
+nobody_knows = pytest.mark.xfail(strict=True, reason="It is just like a restart before the growth.")
+
+
+@pytest.mark.heavy
+@pytest.mark.parametrize("founders", [1, 2])
+@pytest.mark.parametrize("others_run", [True, pytest.param(False, marks=nobody_knows)])
+def test_a_disk_and_a_file_from_before_growth_deny_no_job(tmp_path, founders, others_run):
+    """A second founder comes back empty, with the old file too."""
+    five = *NODES, "n4", "n5"
+    with machines_in(tmp_path, founders) as m:
+        m.pause("n1")
+        shutil.copytree(m.folder("n1"), tmp_path / "older")
+        m.resume("n1")
+        change_to(m, five, "n1")
+        jobs = m.completed("n3", 3)
+        m.kill(*(m.founders if others_run else five))
+        for machine in m.founders:
+            shutil.rmtree(m.folder(machine))
+        (tmp_path / "older").rename(m.folder("n1"))
+        with repeating(lambda: statuses(m, "n1", jobs), pause_s=0.05) as reads:
+            m.start(*m.founders, file=m.root / "keelhaul.toml")
+            within(20, lambda: m.is_ready("n1"))
+        assert statuses(m, "n1", jobs).union(*(seen for *_, seen in reads)) <= {0, 200, 503}
+
+
 def test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added(tmp_path):
     with machines_in(tmp_path, 1) as m:
         jobs = m.completed("n1", 1)
