@@ -7,8 +7,16 @@ No job is lost. They come up once one folder is emptied and that node is vouched
 
 **Cause.** The older backup is a holder of abandoned jobs like any other.
 
-**Fix.** None. Letting them join would bring back W92, in which ready nodes answer differently, and that is worse. The holder would have to discard
-its archive unasked, though it has the only copy of those jobs. That was not tried. The manual now says to back every node up again.
+**Tried**, in the simulator, with a holder of 29 abandoned rows beside a node that has the note. Both were vouched for.
+
+| attempt | comes up | rows at each |
+| --- | --- | --- |
+| A vouched holder is admitted | yes | 0 and 29, which is W92 again |
+| The holder's archive is set aside | no | 0 and 29, since its log has the jobs too and archives them again |
+| The holder's whole folder is set aside | yes | 0 and 0 |
+
+**Fix.** None. Only the third works, and it is what the operator does now. A node that did it unasked would take a vouch for its disk as leave to stop using that disk.
+Moving the folder away keeps the only copy, so the manual says that. `HOLDER_JOINS` in `spec/abandonment.pml` shows the first attempt too.
 
 **Test.** `test_disks_from_before_and_after_jobs_were_abandoned_come_up_on_a_vouch` in `tests/consensus/test_backfilling.py` is expected to fail unless
 the holder is emptied.

@@ -25,4 +25,5 @@ second before it takes its own removal for final.
 partition. The second test cuts those calls off.
 
 **What remains.** A node on a backup, or an empty one, that hears only machines of the abandoned history has
-nothing to judge them by.
+nothing to judge them by. [C25](bug-C25-empty-node-joins-an-earlier-restore.md) shows why no rule can.
+`test_an_empty_disk_that_hears_only_a_stray_never_serves_its_history` in `tests/consensus/test_stray_machines.py` is expected to fail.

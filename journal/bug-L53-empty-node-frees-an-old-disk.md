@@ -20,6 +20,16 @@ of the file may be silent, so a file of five needs three running. And with three
 joins only once each node of its file that its peers do not have as a member has answered, so it waits if its file lists a new or removed node that is not running. At first former members were left out of that, and the same tester forked a cluster that had added them again. The tests are
 `test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` and `test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_growth`, which failed before.
 
-**What remains.** If that node's file is as old as its disk, it has no reason to ask. And if a lone node grew to two, and returns on its earlier disk while the second is
-silent and a third waits to be added, it serves that disk. One case of the first test is expected to fail for that. Waiting for every node mends it, and was built, but a lone
-node with a file of three is promised to go on once one of the new nodes answers.
+**What remains.** In each case the node sees just what it would after a harmless restart, in which it is promised to go on. So no rule can tell them apart.
+`spec/growth.pml` gives each trace, and finds no other for one to three founders among five nodes.
+
+| the old disk's node has | and hears | which is just like | switch |
+| --- | --- | --- | --- |
+| its old file | none of the added nodes, and at most founders that are emptied or missed the growth | a restart of a cluster that never grew | `OLD_FILE` |
+| a file of three, after growing from one to two | only the third, which waits to be added | a lone node's restart while one of its two new nodes is not yet running | `ONE_SILENT_OF_TWO` |
+| a disk from the learning stage, as the sole voter | only a new node that missed the later stages | a crash in that stage, with the other new node down | `STALE_LEARNER` |
+
+Waiting for every node of the file mends the second, and was built, but a lone node is promised to go on once one of them answers. The third was shown only in Spin.
+`test_a_disk_and_a_file_from_before_growth_deny_no_job` is expected to fail for the first, and one case of `test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` for the second.
+
+Members that are running call the old node before it serves, since it listens for 0.5 s and they dial every 0.15 s. The first of those tests passes for that, with one founder and with two.

@@ -12,7 +12,6 @@ mends a restore too. Cursors of 0.4.0 count as epoch 0.
 
 **Test.** `tests/operations/test_feed_after_a_vouch.py` failed before the fix.
 
-**Cost.** Four more bytes for each shard. A job whose end was undone comes again. A cursor from an epoch that a
-restore gave up goes back to the first fork, so it may repeat many jobs. By reading, a job can still be missed if it
-ended in a deposed leader's uncommitted tail, that disk is vouched for, and the reader had passed that index but not
-the job's end in the lost history. A fork does not record how much of its log was committed.
+**Cost.** Four more bytes for each shard. A job whose end was undone comes again.
+
+**What remained.** Two cases still skipped jobs: see [W97](bug-W97-feed-skips-a-replaced-tail.md).

@@ -5,8 +5,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Stored data and histories
 
-- An old sole voter's disk from the learning stage of a change, told only of the joint stage by a peer that then dies, may still lead its later partitions alone.
-- The feed may skip jobs after a vouch whose uncommitted tail differs from the lost history. A cursor from an epoch that a later vouch gave up may repeat jobs.
 - `Mender._note_failure` can take a new read error for a lasting one. `check_replaced` holds the GIL while it reads, so a hung read would freeze the node.
 - A change that waits beside a lost verdict logs no job id. One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
 - On a lone node, the jobs of a removed `.rows` file give 404 after a vouch, and those of an emptied one 503.

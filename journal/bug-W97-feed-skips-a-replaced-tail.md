@@ -1,0 +1,20 @@
+# W97: after a vouch, the feed still skipped jobs in two cases
+
+**Found by** the fixer of [W89](bug-W89-feed-skips-jobs-after-a-vouch.md) (a model), by reading. We showed both on real nodes.
+
+**How it showed.** Two jobs timed out in a deposed leader's uncommitted tail, and its disk was vouched for. A reader that had got one of them from the
+lost history never got the other. And a reader that had followed a restore missed 5 of 5 jobs when the newer disk was brought back after all.
+
+**Cause.** A cursor went back only to the fork, but a fork takes over entries that the lost history had replaced. A cursor from an epoch
+that was given up went back to the first fork, though its own may have been earlier.
+
+**Fix.** A cursor holds terms in place of epochs, and a fork notes how much of its log was known to be committed. A cursor from a later term than the
+fork's last entry goes back to there. One from an epoch that was given up starts again.
+
+**Test.** `test_a_reader_gets_a_job_that_ended_in_the_tail_of_a_deposed_leader` and `test_a_reader_gets_the_jobs_of_a_disk_that_is_brought_back_after_a_restore`
+in `tests/operations/test_feed_after_a_vouch.py`. Both failed without the fix.
+
+**Cost.** Four more bytes of cursor for each shard, and a field with a default in each fork. After a vouch that lost a whole term, a few more jobs may come again.
+After a restore that gave up the cursor's epoch, every kept job does. Nothing in the restored cluster says where that epoch began, so fewer could mean a miss.
+
+**Options**, only reasoned. Going back to the known commit at every fork needs no terms, but repeats jobs after a vouch that lost nothing.
