@@ -17,4 +17,7 @@ in `tests/operations/test_feed_after_a_vouch.py`. Both failed without the fix.
 **Cost.** Four more bytes of cursor for each shard, and a field with a default in each fork. After a vouch that lost a whole term, a few more jobs may come again.
 After a restore that gave up the cursor's epoch, every kept job does. Nothing in the restored cluster says where that epoch began, so fewer could mean a miss.
 
+**What went wrong on the way.** The first fix knew an epoch only by a fork's log, so a lone node that lost its log after an earlier vouch repeated every job.
+A fork's archive now counts too. The last test in that file failed before.
+
 **Options**, only reasoned. Going back to the known commit at every fork needs no terms, but repeats jobs after a vouch that lost nothing.

@@ -88,3 +88,19 @@ def test_a_reader_gets_the_jobs_of_a_disk_that_is_brought_back_after_a_restore(t
         m.start("n1", vouch=True)
         m.wait_ready("n1")
         assert sorted(follow(m, cursor)[0]) == sorted(job["id"] for job in jobs.values())
+
+
+@pytest.mark.heavy
+def test_a_reader_gets_no_job_again_when_a_node_that_was_once_vouched_for_loses_its_log(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.stop("n1")
+        m.start("n1", vouch=True)
+        m.completed("n1", 5, "archived")
+        _, cursor = follow(m)
+        # Long enough for them to be archived.
+        time.sleep(6)
+        m.stop("n1")
+        (m.folder("n1") / "worker-0" / "log" / "manifest").write_bytes(b"spoilt")
+        m.start("n1", vouch=True)
+        new = m.completed("n1", 3, "new")
+        assert sorted(follow(m, cursor)[0]) == sorted(job["id"] for job in new.values())
