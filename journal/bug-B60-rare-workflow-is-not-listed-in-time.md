@@ -14,8 +14,16 @@ times slower.
 **What failed.** Without the checksum, and with the GIL kept for the read, the scan beside the loop still took 0.2 to 0.3 s. The call
 from SQLite into Python is what waits.
 
-**Options.** An index on the workflow would remove the scan. It changes the disk format, and to build it a start must sort every
-kept job in memory, on a disk that may be full or damaged.
+**Options.** These were only reasoned. Each is a new mechanism whose mistakes would leave jobs out of a list without a sign, where
+today the caller gets a 503 that says what to do.
+
+- An index on the workflow would remove the scan. It changes the disk format, and to build it a start must sort every
+  kept job in memory, on a disk that may be full or damaged.
+- Entries in the table of tags need no new table. But every kept job needs one first, which takes a second upgrade with its own mark
+  of progress, and each new job of a workflow would write two more pages.
+- The sums for reports know the workflows of each tick, but leave out unreported and lost jobs, so skipping by them is not exact.
+- A set in memory of the 8 s periods that hold each workflow needs a scan of the catalog at each start. At 5,000 jobs a second,
+  100 matches in different periods would still pass over 4 million jobs.
 
 **Test.** `test_a_list_by_workflow_does_not_pass_over_every_other_job` in `tests/storage/test_sums_and_tags.py`, which is
 expected to fail.

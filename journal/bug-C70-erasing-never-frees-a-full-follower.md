@@ -26,5 +26,8 @@ ever refused held a kept job and no deletion, and no later one is asked for.
 
 **Test.** `test_erasing_jobs_takes_their_text_from_a_full_follower` in `tests/disk/test_small_disk.py`, which failed without the fix, and
 `tests/disk/test_missed_deletions.py`, whose last test shows what is open and is expected to fail.
+On real nodes, 200 jobs' text went within 2 s from a disk with no free byte, and within 6 s of a start on a nearly full one. Once there
+was room, every node served all 320 kept jobs.
 
 **Cost.** One new request between peers. A node that cannot follow sends it to each peer for each shard every 2 s.
+If a job and its feedback are erased in different commits, its reports drop that label where its peers' still count it: 1 to 3 of 134 in those runs.

@@ -5,9 +5,9 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Stored data and histories
 
-- `Mender._note_failure` can take a new read error for a lasting one. `check_replaced` holds the GIL while it reads, so a hung read would freeze the node.
-- A change that waits beside a lost verdict logs no job id. One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
-- On a lone node, the jobs of a removed `.rows` file give 404 after a vouch, and those of an emptied one 503.
+- A read error that begins just as a copy leaves a lasting bad range of 256 jobs or more is taken for a part of that range (see L56).
+- `check_replaced` holds the GIL while it reads, so a hung read would pause the worker. In 41 commits with scrubs between them, none of its 1,076 reads went to the disk.
+- One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
 - With apsw 3.53, a start with two partitions often hung. It no longer does, the cause was not found, and 3.55 is required.
 
 ## Leaders and links

@@ -208,3 +208,19 @@ def test_a_lone_node_that_has_lost_its_archive_gives_no_backup(tmp_path):
         assert within(30, lambda: not machines.alive("n1"))
         made = machines.run("backup", "--data", machines.folder("n1"), "--to", tmp_path / "copy")
         assert made.returncode == 1 and "lacks" in made.stderr
+
+
+def test_a_lone_node_denies_no_job_of_a_removed_file_after_a_vouch(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        jobs = only_archived(machines, ["n1"], 3)
+        compact_logs(machines, ["n1"])
+        machines.kill("n1")
+        for path in archive_of(machines, "n1").glob("rows/*"):
+            path.unlink()
+        machines.start("n1", vouch=True)
+        machines.wait_ready("n1")
+        for path in [f"/v1/jobs/{each['id']}" for each in jobs.values()]:
+            calls = [
+                machines.call("n1", path, method=method) for method in ("GET", "DELETE", "GET")
+            ]
+            assert [status for status, _ in calls] == [503, 204, 404]

@@ -1,6 +1,7 @@
 import asyncio
 import errno
 import math
+import os
 import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -17,8 +18,9 @@ from keelhaul.consensus.messages import Page
 from keelhaul.disk import archiver, space
 from keelhaul.disk.thread import DiskThread
 from keelhaul.disk.troubles import DiskTrouble, DiskTroubles
+from keelhaul.gateway.naming import verdict_key_hash
 from keelhaul.jobs.coverage import RowRange
-from keelhaul.jobs.row import LOST
+from keelhaul.jobs.row import LOST, Row
 from keelhaul.storage.archive import Archive, row_files, writer
 
 GB = 1 << 30
@@ -291,6 +293,48 @@ async def test_a_long_bad_range_is_sent_in_short_pages_after_one_wait(tmp_path, 
     assert first.through == len(first.rows) == 256
     second = await keeper.read_page(0, first.through, 1 << 20)
     assert [row.index for row in first.rows + second.rows] == list(range(1, 401))
+    await keeper.close()
+
+
+async def test_a_new_read_error_is_waited_for_though_the_row_before_its_page_is_bad(
+    tmp_path, monkeypatch
+):
+    archive, rows = Archive(tmp_path), [job_row(0, index) for index in range(1, 31)]
+    archive.store([RowRange(0, rows, 30)])
+    bad_bytes = 1
+
+    def pread(descriptor, size, offset):
+        if offset < bad_bytes:
+            raise OSError(errno.EIO, "bad sector")
+        return os.pread(descriptor, size, offset)
+
+    monkeypatch.setattr(row_files, "os", SimpleNamespace(O_RDONLY=0, pread=pread))
+    replica = Mock(electing=False, me=0, membership=Membership.founding(("a",)), shards=[Mock()])
+    replica.detector.in_reach = dict
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
+    keeper._mender._now = lambda: 0.0
+    assert await keeper.read_page(0, 0, 0) is None
+    keeper._mender._now = lambda: 11.0
+    assert [row.is_lost for row in (await keeper.read_page(0, 0, 0)).rows] == [True]
+    bad_bytes = math.inf
+    assert await keeper.read_page(0, 1, 1 << 20) is None
+    bad_bytes = 1
+    assert (await keeper.read_page(0, 1, 1 << 20)).rows == rows[1:]
+    await keeper.close()
+
+
+async def test_a_change_that_waits_beside_lost_feedback_names_its_job(tmp_path, caplog):
+    job = job_row(0, 1)
+    lost = Row(2, verdict_key_hash(job.key_hash, job.job_id), 1.0, LOST)
+    archive = Archive(tmp_path)
+    archive.store([RowRange(0, [job, lost], 2)])
+    stable = Membership.founding(("a", "b"))
+    shrinking = replace(stable, stage=Stage.LEARNING, after=frozenset({0}))
+    replica = Mock(electing=False, me=0, membership=shrinking, shards=[Mock()])
+    replica.detector.in_reach = dict
+    keeper = archiver.Archiver(archive, replica, pump=None, ask_peers=AsyncMock(return_value=[]))
+    assert await keeper.read_page(0, 0, 1 << 20) is None
+    assert caplog.records[-1].job == job.job_id
     await keeper.close()
 
 

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
-from support.archive_rows import all_rows, job_row
+from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import files_limited_to, flip_bit
 
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
@@ -103,3 +103,21 @@ def test_a_full_disk_does_not_cut_an_unread_log_short(folder):
         unread.put_back_what_reads()
     unread.put_back_what_reads()
     assert live_jobs(folder, vouched=True) == LIVE
+
+
+@pytest.mark.parametrize("other_files", [0, 1])
+def test_the_jobs_of_a_missing_file_stay_known_as_lost(folder, monkeypatch, other_files):
+    monkeypatch.setattr("keelhaul.storage.archive.writer.FILE_BYTES", 1)
+    rows = [job_row(0, 6, key="gone"), deletion_row(7, "gone"), job_row(0, 8)]
+    later = [job_row(0, 9)] * other_files
+    with closing(Archive(folder / "archive")) as archive:
+        archive.store([RowRange(0, rows, 8, after=4, term=1)])
+        archive.store([RowRange(0, later, 9, after=8, term=1)])
+    for path in sorted(folder.glob("archive/rows/*"))[:2]:
+        path.unlink()
+    first, deletion, last, *rest = ended_jobs(folder, vouched=True)
+    assert [(row.job_id, row.is_lost) for row in (first, last)] == [
+        ("job_0-4", True),
+        ("job_0-8", True),
+    ]
+    assert (deletion, rest) == (rows[1], later)

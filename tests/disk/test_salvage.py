@@ -281,9 +281,11 @@ def test_a_missing_file_costs_no_row_of_another(tmp_path, monkeypatch, missing):
     runs = [RowRange(0, [job_row(0, n + 1) for n in range(a, b)], b, a) for a, b in ends]
     source = set_aside_with(tmp_path / "archive", *runs)
     (source / "rows" / f"{missing:012}.rows").unlink()
-    del runs[missing - 1]
+    lost = runs.pop(missing - 1).rows
     sound = [row for run in runs for row in run.rows]
-    assert kept(tmp_path / "archive", 603) == sound
+    rows = kept(tmp_path / "archive", 603)
+    assert [row for row in rows if not row.is_lost] == sound
+    assert [row.job_id for row in rows if row.is_lost] == [row.job_id for row in lost]
     with open_remains(source, checked=True) as remains:
         assert [row for run in remains.readable(0, 0, 603) for row in run.rows] == sound
 

@@ -115,7 +115,16 @@ def _require_room(folder: Path, rows: Iterable[Row], sources: list[Path]) -> Non
 
 def _sources(folder: Path) -> list[Path]:
     # A start that failed may have set an empty one aside.
-    return [source for source in copies_set_aside(folder) if any(source.glob("rows/*"))]
+    return [source for source in copies_set_aside(folder) if _had_jobs(source)]
+
+
+def _had_jobs(source: Path) -> bool:
+    if any(source.glob("rows/*")):
+        return True
+    with ExitStack() as opened, suppress(Damaged):
+        remains = _open(source, opened)
+        return bool(remains and remains.last_jobs())
+    return False
 
 
 def _open(source: Path, opened: ExitStack) -> Remains | None:

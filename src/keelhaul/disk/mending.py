@@ -14,6 +14,7 @@ from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.row import Row
 from keelhaul.peers.requests import CopyRow
 from keelhaul.storage.archive import Archive, StandIns
+from keelhaul.storage.archive.archive import MOST_STAND_INS
 from keelhaul.storage.errors import DamagedRow
 
 _log = logging.getLogger(__name__)
@@ -40,6 +41,8 @@ class Mender:
         self._now = asyncio.get_running_loop().time
         # The rows that could not be repaired lately: when that first happened, and last.
         self._failing: dict[CopyRow, tuple[float, float]] = {}
+        # Those of them at which a page was cut short, in the middle of a long bad range.
+        self._cuts: set[CopyRow] = set()
 
     async def read(
         self, thread: DiskThread, call: Callable[[StandIns], _T], *, to_keep: CopyRow | None = None
@@ -52,6 +55,8 @@ class Mender:
         mended: set[CopyRow] = set()
         stand_ins: dict[tuple[int, int], Row] = {}
         waiting: list[DamagedRow] = []
+        # One bad row that happens to come last in a page says nothing of the next page.
+        before = to_keep if to_keep in self._cuts else None
         while True:
             try:
                 result = await thread.run(partial(call, stand_ins))
@@ -64,8 +69,9 @@ class Mender:
                     mended.add(wanted)
                     _log.warning("repaired a job from another node", extra={"cause": str(damage)})
                     continue
+                await self._log_failure(thread, wanted, damage)
                 # A bad range holds many rows, and one read begins the wait for all in its page.
-                if not self._note_failure(wanted, damage, to_keep):
+                if not self._note_failure(wanted, damage, before):
                     waiting.append(damage)
                 if to_keep and not self._are_all_empty(replies, self._replica.membership.voters):
                     raise
@@ -76,6 +82,8 @@ class Mender:
             else:
                 if to_keep and waiting:
                     raise waiting[0]
+                if to_keep and len(stand_ins) >= MOST_STAND_INS:
+                    self._cuts = {CopyRow(*max(stand_ins)), *(self._cuts & self._failing.keys())}
                 return result
 
     async def recover(self, thread: DiskThread, lost: Row) -> bool:
@@ -101,6 +109,7 @@ class Mender:
             return False
         name = lost.job_id or "the feedback on a job"
         damage = DamagedRow(f"{name} was unreadable when this node copied it", shard, lost.index)
+        await self._log_failure(self._writer, wanted, damage)
         self._note_failure(wanted, damage)
         raise damage
 
@@ -121,6 +130,18 @@ class Mender:
             and not any(msgspec.msgpack.decode(reply) for reply in replies)
         )
 
+    async def _log_failure(self, thread: DiskThread, wanted: CopyRow, damage: DamagedRow) -> None:
+        """Once while it goes on, with the id by which the operator can delete the job."""
+        if wanted in self._failing and self._now() - self._failing[wanted][1] < _FORGOTTEN_S:
+            return
+        job_id = await thread.run(partial(self._archive.job_id_at, wanted.shard, wanted.index))
+        replica = self._replica
+        absent = replica.membership.voters - {replica.me, *replica.detector.in_reach()}
+        names = ", ".join(replica.membership.names(absent))
+        hint = f"; copies of it wait for {names}, unless it is deleted" if absent else ""
+        fields = {"cause": str(damage), "job": job_id}
+        _log.error(f"no node in reach can read a job{hint}", extra=fields)
+
     def _note_failure(
         self, wanted: CopyRow, damage: DamagedRow, before: CopyRow | None = None
     ) -> bool:
@@ -129,12 +150,6 @@ class Mender:
         self._failing = {
             row: times for row, times in self._failing.items() if now - times[1] < _FORGOTTEN_S
         }
-        if wanted not in self._failing:
-            replica = self._replica
-            absent = replica.membership.voters - {replica.me, *replica.detector.in_reach()}
-            names = ", ".join(replica.membership.names(absent))
-            hint = f"; copies of it wait for {names}, unless it is deleted" if absent else ""
-            _log.error(f"no node in reach can read a job{hint}", extra={"cause": str(damage)})
         since, _ = self._failing.get(wanted) or self._failing.get(before or wanted, (now, now))
         self._failing[wanted] = since, now
         return not isinstance(damage.__cause__, OSError) or now - since >= _LASTING_S

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,6 +25,12 @@ SELECT file, start, length, checksum, id FROM rows WHERE id < ?4 AND failed IS N
 """
 
 
+def job_search(key_hash: bytes, row_id: int, unindexed: list[int]) -> tuple[Any, ...]:
+    """A statement, and its values, for the address of the job of the verdict at `row_id`."""
+    start = key_hash[:SHARED_KEY_BYTES]
+    return _JOB, start, start.ljust(16, b"\xff"), as_json(unindexed), row_id
+
+
 def is_unplaced(row: Row) -> bool:
     """True of a verdict on a background job too."""
     return isinstance(row.facts, Verdict) and row.facts.ended_s is None
@@ -40,8 +47,7 @@ def placed(
     completed = {}
     for row_id, row in verdicts.items():
         start = row.key_hash[:SHARED_KEY_BYTES]
-        unindexed = as_json([*arriving[start], *recent.row_ids(start)])
-        search = _JOB, start, start.ljust(16, b"\xff"), unindexed, row_id
+        search = job_search(row.key_hash, row_id, [*arriving[start], *recent.row_ids(start)])
         if not (found := database.execute(*search)):
             database.check(*search)
         # A job that has expired may have lost its file.

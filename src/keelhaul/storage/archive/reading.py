@@ -21,16 +21,21 @@ NO_STAND_INS: StandIns = {}
 
 
 class RowReader:
-    def __init__(self, query: Callable[..., list[Any]], folder: Path) -> None:
+    def __init__(
+        self, query: Callable[..., list[Any]], folder: Path, *, is_set_aside: bool = False
+    ) -> None:
         self._query = query
         self._folder = folder
+        self._is_set_aside = is_set_aside
 
     def read(self, addresses: list[Address], stand_ins: StandIns) -> list[Row]:
         known = {row_id(*place): row for place, row in stand_ins.items()}
         while True:
             try:
                 wanted = [address for address in addresses if address[-1] not in known]
-                found = map(with_facts, read_rows(self._folder, wanted))
+                found = map(
+                    with_facts, read_rows(self._folder, wanted, is_set_aside=self._is_set_aside)
+                )
                 return [known.get(address[-1]) or next(found) for address in addresses]
             except DamagedRow as damage:
                 address = next(at for at in wanted if at[-1] == row_id(damage.shard, damage.index))

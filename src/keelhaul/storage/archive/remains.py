@@ -25,7 +25,7 @@ class Remains:
     def __init__(self, folder: Path, connection: apsw.Connection) -> None:
         self._folder = folder
         self._connection = connection
-        self._rows = RowReader(self._query, folder / ROWS_FOLDER)
+        self._rows = RowReader(self._query, folder / ROWS_FOLDER, is_set_aside=True)
 
     def archived(self) -> dict[int, Coverage]:
         state = catalog.decode_state(self._query(catalog.READ_STATE)[0][0])

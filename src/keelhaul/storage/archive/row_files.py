@@ -40,15 +40,20 @@ def file_sizes(folder: Path) -> dict[int, int]:
     return {int(path.stem): path.stat().st_size for path in folder.glob("[0-9]" * 12 + ".rows")}
 
 
-def read_rows(folder: Path, addresses: Iterable[Address]) -> list[Row]:
+def read_rows(
+    folder: Path, addresses: Iterable[Address], *, is_set_aside: bool = False
+) -> list[Row]:
+    """A missing file condemns an archive, but in one that `is_set_aside` only its own rows."""
     rows: list[Row] = []
     for number, in_file in groupby(addresses, itemgetter(0)):
-        path = file_path(folder, number)
+        path, runs = file_path(folder, number), _adjacent_runs(in_file)
         try:
             with files.opened(path, os.O_RDONLY) as descriptor:
-                for run in _adjacent_runs(in_file):
+                for run in runs:
                     rows += _read_run(descriptor, path, run)
         except FileNotFoundError:
+            if is_set_aside:
+                raise _damaged(f"{path} is missing", runs[0][0][-1]) from None
             raise Damaged(f"{path} is missing") from None
     return rows
 
