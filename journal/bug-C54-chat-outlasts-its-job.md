@@ -28,3 +28,6 @@ after its deletion, and a limit of 5 s would fail every chat beside a leader wit
 **What remains.** A node whose round trips stay just under 6 s hears of the end late, and then needs as long again to
 read the job. With 4.6 s inward and 1 s outward a chat ended 12 s after its job, and in the plan `slow-links` (seed
 41002) one stream took 10.8 s. `test_a_chat_ends_within_10_s_of_a_job_whose_end_is_heard_late` is expected to fail.
+
+**Why it stays open.** By reasoning only, there are two small changes. Taking a read index from 1.5 s earlier, as a fresh replica may, saves only that much.
+Giving the read what is left of the 10 s turns the late answer of a completed job into an error. A full fix has another node send the end, which is a new mechanism.

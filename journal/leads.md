@@ -14,7 +14,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 - A leader that was replaced for its narrow link stands for election on stale heartbeats, and costs its successor up to 1 s.
 - Five nodes with two partitions on full links accepted about 10% fewer jobs than before the bandwidth probe, and the lead moved in one run of four.
-- A runner with round trips over 5 s stretched a fail-over from 1 s to 6 s.
 
 ## Requests
 
@@ -27,6 +26,8 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
   On a virtual clock that took 6 characters a token, and a prompt that filled 60% of the context.
 - Where a model has fewer slots in all than there are partitions, its jobs may stay on a slow or starved node.
 - On full cores, tokens stayed reserved on hung servers for 5.1 to 6.1 s. For 2 s after a cluster formed, `/v1/pool` listed a sound node as missing.
+  Neither repeated on three nodes, on idle cores or beside 12 busy loops on three. Tokens went within 3.0 s (6 runs), and no node was missing (10 formations,
+  1 to 3 workers). By reading, a reservation lasts 4.5 s at most, and a reply may then wait 1 s for a slow executor.
 
 ## Tried, and left as they are
 
@@ -35,6 +36,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 - `backup` passes a node that is apart or recovering. Refusing would stop the backup that one wants just before a vouch.
 - A removed node that never voted waits and does not exit. It looks like a wiped node that took a removed id from a stale peer.
 - A change is called off if a new node's workers take over 20 s to start, since they look like dead ones.
+- A runner with round trips over 5 s holds the dead leader's jobs up for 5 s at a fail-over. A new leader cannot yet tell it from one whose claims are on their way (J44).
 - A submit that is in flight when the leader changes gets 504, also under overload, since it is truly in doubt.
 - Background jobs are refused at the first lateness of 30 ms, which can be before a checker has seen full cores.
 - A whole answer that ends past `context_tokens` fails, since a server that shifts its context gives the same reply.
