@@ -31,3 +31,4 @@ read the job. With 4.6 s inward and 1 s outward a chat ended 12 s after its job,
 
 **Why it stays open.** By reasoning only, there are two small changes. Taking a read index from 1.5 s earlier, as a fresh replica may, saves only that much.
 Giving the read what is left of the 10 s turns the late answer of a completed job into an error. A full fix has another node send the end, which is a new mechanism.
+A later tester (a model) saw six calls end 10 to 13 s late in two runs of that plan (seed 71010), on overfull cores.
