@@ -1,6 +1,6 @@
 # J52: a step ran on the model that had taken its bound's name
 
-**Found by** a tester of the fixes to routing (a model), who left it as a lead. The fixer of routing (a model) reproduced it on a virtual clock.
+**Found by** a tester of the fixes to routing (a model), who left it as a lead. A developer (a model) reproduced it on a virtual clock.
 
 **How it showed.** A job with `max_model: large` outlasted the renaming of `large` and the arrival of a stronger model of that name, and ran on the new one.
 With `min_model` and a weaker newcomer it was the same.

@@ -1,6 +1,6 @@
 # J53: a later append cost a step its model's successor
 
-**Found by** a tester of the fixes to routing (a model), by reading. The fixer of routing (a model) reproduced it on a virtual clock.
+**Found by** a tester of the fixes to routing (a model), by reading. A developer (a model) reproduced it on a virtual clock.
 
 **How it showed.** A step with a `min_model` was appended. One reload added a stronger model, and a second removed the step's. If the job was then appended to
 again, it failed. Without that append it completed.

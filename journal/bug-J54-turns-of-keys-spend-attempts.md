@@ -17,3 +17,4 @@ The test after it shows that a job which every key is denied still fails. With a
 **Options.** Longer turns were not tried: a lone job would spend its attempts within one, and a key that has begun to work would wait longer.
 
 **Limits.** After those 30 s each move spends attempts again. In an outage of 40 s, jobs still fail with different keys that complete with one key.
+That case of `test_jobs_outlast_an_outage_of_40_s_whatever_the_keys` is expected to fail. Excusing every move would keep a job that no key can run until its time-out.

@@ -159,3 +159,20 @@ def test_a_job_that_every_key_is_denied_fails_in_the_end():
     job = partition.submit()
     deny_all(partition, 40)
     assert partition.state(job).error.code == "server_denied"
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "new",
+        pytest.param(
+            "its own", marks=pytest.mark.xfail(strict=True, reason="J54: moves spend attempts")
+        ),
+    ],
+)
+def test_jobs_outlast_an_outage_of_40_s_whatever_the_keys(key):
+    partition, _, _ = node_and_runner(api_key=key)
+    submitted = [partition.submit() for _ in range(3)]
+    deny_all(partition, 40)
+    partition.run(10, answering=True)
+    assert [partition.state(job).status for job in submitted] == ["completed"] * 3
