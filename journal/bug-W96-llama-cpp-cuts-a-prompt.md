@@ -18,5 +18,10 @@ of JSON cannot be counted, and gets no answer from llama.cpp.
 
 **Wrong guess.** The build number in `system_fingerprint` seemed a way to spare new releases. conda-forge's b6191 says 131 there, and its b9222 says 1.
 
+**What failed.** An independent tester of this fix (a model) found two faults. A count whose reply broke off, or was a 500, was taken for a missing endpoint, so a job
+completed on a cut prompt. Those now fail the attempt. And HAProxy answers 503 to a path that it has no rule for, so behind one that passed on only `/v1`, every job with
+a prompt of 128 tokens timed out. A 503 in HTML now counts as a missing endpoint if it comes twice, and `/v1/models` answers in between. An overloaded proxy could do just that.
+A proxy that drops such requests, or gives another 5xx, still fails those jobs. The file's last three tests show this, and five of their cases failed before.
+
 **What remains.** A server that answers 404 to `/apply-template` or `/tokenize`, as behind a proxy that passes on only `/v1`, gives nothing to tell a cut by.
 Its answers are used, since refusing them would fail every such job on sound servers too. That case is an expected failure.

@@ -1,7 +1,16 @@
 """With context shift, llama.cpp's older releases cut a long prompt and count only what is left."""
 
 import pytest
-from support.scripted_server import DONE, RESET, ScriptedServer, event, reply, streamed, usage
+from support.scripted_server import (
+    CLOSE,
+    DONE,
+    RESET,
+    ScriptedServer,
+    event,
+    reply,
+    streamed,
+    usage,
+)
 
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Completion, Fault, Task
@@ -69,3 +78,37 @@ async def test_a_server_that_offers_only_openais_api_still_answers(harness, own_
 async def test_a_cut_is_noticed_at_a_server_that_offers_only_openais_api(harness):
     outcome = await harness.play(llama_cpp(reply(404, b"Not Found")), task=task(900))
     assert not isinstance(outcome, Completion)
+
+
+@pytest.mark.parametrize(
+    "own_api",
+    [[reply(200, {"prompt": "word " * 900})[0][:200], CLOSE], reply(500), reply(408), reply(529)],
+    ids=["cut", "500", "408", "529"],
+)
+async def test_a_count_that_breaks_is_not_taken_for_a_missing_endpoint(harness, own_api):
+    assert not isinstance(await harness.play(llama_cpp(own_api), task=task(900)), Completion)
+
+
+def behind_haproxy(is_refused):
+    """It gives the same 503 for a path with no rule as for a server that is down."""
+    server, asked = llama_cpp(), []
+
+    def play(request):
+        asked.append(request.path)
+        if is_refused(asked):
+            return reply(503, b"<html><body><h1>503 Service Unavailable</h1></body></html>")
+        return reply(200, {"data": []}) if request.method == "GET" else server(request)
+
+    return play
+
+
+async def test_a_proxy_that_refuses_other_paths_than_openais_with_503_costs_no_answer(harness):
+    proxy = behind_haproxy(lambda asked: not asked[-1].startswith("/v1/"))
+    outcome = await harness.play(proxy, task=task(400))
+    assert outcome == Completion("Hi", "stop", 5, 401)
+
+
+@pytest.mark.parametrize("refused", [{2}, {3}, {2, 3}, {2, 3, 4}, {2, 5}])
+async def test_a_proxys_passing_503_lets_no_cut_prompt_through(harness, refused):
+    proxy = behind_haproxy(lambda asked: len(asked) in refused)
+    assert not isinstance(await harness.play(proxy, task=task(900)), Completion)

@@ -131,7 +131,9 @@ class _Fetch(Exchange):
 
     def on_response(self, connection: Connection, cause: str | None) -> None:
         status = connection.status
-        self.settle((status, bytes(connection.body)) if status else str(cause))
+        # A refusal says enough by its status, but half of a good reply is none.
+        is_cut = not status or (status == 200 and cause is not None)
+        self.settle(str(cause) if is_cut else (status, bytes(connection.body)))
 
     def settle(self, outcome: tuple[int, bytes] | str) -> None:
         self.close()

@@ -11,7 +11,7 @@ import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pool import ConnectionPool, own_route
+from keelhaul.backends.pool import ConnectionPool, own_route, route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.backends.stream import Stream
 from keelhaul.routing.interface import Completion, Fault
@@ -23,7 +23,7 @@ _LEAST_CUT_TOKENS = 128
 _SLACK_TOKENS = 16
 # The router decides when to give up.
 _TIMEOUT_S = 600.0
-_PASSING_STATUSES = (429, 502, 503, 504)
+_PASSING_STATUSES = (408, 429, 500, *range(502, 600))
 
 
 class _Rendered(msgspec.Struct):
@@ -68,9 +68,17 @@ async def _ask(
     pool: ConnectionPool, stream: Stream, path: str, request: bytes, shape: type[_Reply]
 ) -> _Reply | None:
     """None if the server has no such endpoint, as behind a proxy that passes on only `/v1`."""
-    target = own_route("POST", stream.attempt.server, path, stream.model.api_key)
+    server, key = stream.attempt.server, stream.model.api_key
+    target = own_route("POST", server, path, key)
     try:
         status, body = await fetch(pool, target, request, _TIMEOUT_S)
+        if _is_proxys_503(status, body):
+            # HAProxy says this of a path that it has no rule for, and of a server that is down.
+            listed, _ = await fetch(pool, route("GET", server, "/models", key), None, _TIMEOUT_S)
+            if listed not in _PASSING_STATUSES:
+                status, body = await fetch(pool, target, request, _TIMEOUT_S)
+                if _is_proxys_503(status, body):
+                    return None
     except FetchError as error:
         raise AttemptError(Fault.BROKEN, "llama.cpp did not count the prompt", str(error)) from None
     if status in _PASSING_STATUSES:
@@ -79,3 +87,8 @@ async def _ask(
         return msgspec.json.decode(body, type=shape) if status == 200 else None
     except (msgspec.DecodeError, ValueError, RecursionError):
         return None
+
+
+def _is_proxys_503(status: int, body: bytes) -> bool:
+    """llama.cpp's own errors are JSON."""
+    return status == 503 and body.lstrip().startswith(b"<")
