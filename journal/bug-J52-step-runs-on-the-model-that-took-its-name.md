@@ -15,8 +15,12 @@ Eleven of their cases failed before, and two are controls. On a real node, 8 of 
 
 **Cost.** None that was measured. The lookup is cached.
 
+**What failed.** An independent tester of this fix (a model) retired the weakest model and moved each name to the next, so that no name was new, and 6 of 6 steps ran outside
+their bounds. The name of a model that is gone now counts as free too. `test_a_step_follows_its_model_to_the_name_of_one_that_was_retired` failed before that.
+
 **Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
 
-**Limits.** If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place.
+**Limits.** Models that only exchange names are not followed. Nor is one whose name goes while it takes a retired model's: its steps get what a removal leaves them.
+If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place.
 So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted. Making that job wait
 would strand jobs when the reload is undone, which gives the same two lists.

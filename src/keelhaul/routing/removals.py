@@ -162,15 +162,20 @@ def _stand_ins(name: str, then: ModelList, now: ModelList) -> tuple[str | None, 
 
 
 def _renames(then: ModelList, now: ModelList) -> dict[str, str]:
-    """A model was renamed if its id has gone to a new name, or to one that a rename has freed."""
+    """A model was renamed if its id has gone to a new name, or to one that a rename has freed.
+
+    If another model has its own name now, the name of one that is gone counts as free too.
+    """
     old, new, renamed = dict(then), dict(now), dict[str, str]()
     # Some engines answer to any id, so a shared one does not tell which model it is.
     ids = list(old.values())
     moved = [name for name, its_id in then if new.get(name) != its_id and ids.count(its_id) == 1]
+    retired = {name for name, its_id in then if its_id not in new.values()}
     for _ in moved:
-        free = [(name, its_id) for name, its_id in now if name not in old or name in renamed]
         for former in moved:
-            if len(same := [name for name, its_id in free if its_id == old[former]]) == 1:
+            taken = old.keys() - renamed.keys() - (retired if former in new else set())
+            same = [name for name, its_id in now if its_id == old[former] and name not in taken]
+            if len(same) == 1:
                 renamed[former] = same[0]
     return renamed
 

@@ -439,3 +439,15 @@ def test_an_appended_step_goes_to_its_models_successor(is_appended_again):
     partition.run(10, answering=True)
     state = partition.state(job)
     assert state.status == "completed" and state.results[1].model == new.name
+
+
+@pytest.mark.parametrize(
+    ("file", "outcome"),
+    [(["small=medium", "medium=large"], "small"), (["medium=small", "large=medium"], "large")],
+)
+def test_a_step_follows_its_model_to_the_name_of_one_that_was_retired(file, outcome):
+    pool = ScriptedPool(models(1, 4, NAMES))
+    reload(pool, named(pool, *file))
+    task = accepted_with(pool.models, pool, StepRequest(min_model="medium", max_model="medium"))
+    pool.run(5)
+    assert task.results[0].model == outcome
