@@ -7,6 +7,9 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 - A read error that begins just as a copy leaves a lasting bad range of 256 jobs or more is taken for a part of that range (see L56).
 - `check_replaced` holds the GIL while it reads, so a hung read would pause the worker. In 41 commits with scrubs between them, none of its 1,076 reads went to the disk.
+- By reading, a restored node whose writes fail while it hears only a running machine that the restore left out would believe that machine's deletions (see C70).
+  In four runs on nearly full disks no write failed, so it did not show.
+- By reading, a cursor of 0.4.0 has no term, so if it is first used after a vouch, it can still skip a job in a replaced tail (see W97).
 - One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
 - With apsw 3.53, a start with two partitions often hung. It no longer does, the cause was not found, and 3.55 is required.
 
