@@ -104,3 +104,19 @@ def test_a_reader_gets_no_job_again_when_a_node_that_was_once_vouched_for_loses_
         m.start("n1", vouch=True)
         new = m.completed("n1", 3, "new")
         assert sorted(follow(m, cursor)[0]) == sorted(job["id"] for job in new.values())
+
+
+@pytest.mark.xfail(strict=True, reason="the cursor has passed the job, which ended before the fork")
+def test_a_reader_gets_a_deleted_job_that_a_restore_brings_back(tmp_path):
+    with machines_in(tmp_path, 1) as machines:
+        folder, backup = machines.folder("n1"), tmp_path / "backup"
+        jobs = [job["id"] for job in machines.completed("n1", 3).values()]
+        machines.run("backup", "--data", folder, "--to", backup).check_returncode()
+        machines.call("n1", f"/v1/jobs/{jobs[1]}", method="DELETE")
+        got, cursor = follow(machines)
+        machines.kill("n1")
+        shutil.rmtree(folder)
+        machines.run("restore", "--from", backup, "--data", folder).check_returncode()
+        machines.start("n1", vouch=True)
+        machines.wait_ready("n1")
+        assert set(got + follow(machines, cursor)[0]) == set(jobs)

@@ -78,9 +78,11 @@ class Results:
                 end = shard.commit
                 if part.positions[shard.number] < end:
                     await self._read_on(shard, read, part)
+                    if epoch_of(_term(shard)) != epoch_of(part.terms[shard.number]):
+                        # The position may be past the fork, where the next page would go back.
+                        return await self.feed(read)
                     # The position may be in a term that began meanwhile.
-                    if epoch_of(_term(shard)) == epoch_of(part.terms[shard.number]):
-                        part.terms[shard.number] = _term(shard)
+                    part.terms[shard.number] = _term(shard)
                 part.is_at_end &= part.positions[shard.number] >= end
         return part
 
