@@ -17,6 +17,11 @@ Eleven of their cases failed before, and two are controls. On a real node, 8 of 
 
 **What failed.** An independent tester of this fix (a model) retired the weakest model and moved each name to the next, so that no name was new, and 6 of 6 steps ran outside
 their bounds. The name of a model that is gone now counts as free too. `test_a_step_follows_its_model_to_the_name_of_one_that_was_retired` failed before that.
+That let a retired model's name, now another's, stand in for its neighbour (`test_a_name_that_a_rename_has_taken_does_not_stand_in_for_its_former_neighbour`).
+And when the newcomer was itself renamed, the record of that drew the steps to it (`test_a_step_stays_with_its_model_when_the_one_that_took_its_name_is_renamed`). Both are fixed.
+
+In 100,000 random histories of up to six changes, 9,181 steps could run outside their bounds before the fix, and 4,402 after. In 4,039 of those the bound's model was gone.
+Two of them had had no model before, and four other steps lost theirs.
 
 **Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
 

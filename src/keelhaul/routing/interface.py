@@ -74,6 +74,8 @@ class Attempt:
     streamed_chars: int = 0
     first_heard_at: float | None = None
     last_heard_at: float | None = None
+    # The model as it was when this was sent, since a reload may give its name to another.
+    config: Model | None = field(default=None, kw_only=True, repr=False)
     # What the server calls the model in its reply, from the first text on.
     model_id: str = field(default="", kw_only=True)
     # Whether the driver may end it as `Fault.LOOPING`. False once that has happened to its step.

@@ -65,12 +65,15 @@ class Removals:
                 # The step was stored without its models, by an earlier release.
                 return (gone.floor, gone.ceiling) if gone else (None, None)
             floor, ceiling = _stand_ins(name, then, self._models)
+            if floor is not None and floor == ceiling:
+                # Its model is here. What was removed may be a later one of that name.
+                return floor, ceiling
             if gone and _asked_at(task, index) <= gone.at:
                 # Only the removal knows the place of a model that came after the step.
                 floor = gone.floor if gone.floor not in (None, *dict(then)) else floor
                 ceiling = gone.ceiling if gone.ceiling not in (None, *dict(then)) else ceiling
             # If this file may be the older one, the name's neighbours may be other models here.
-            return (floor, ceiling) if gone or floor == ceiling else (None, None)
+            return (floor, ceiling) if gone else (None, None)
 
         return replace(
             step,
@@ -156,7 +159,8 @@ def _after_change(
 def _stand_ins(name: str, then: ModelList, now: ModelList) -> tuple[str | None, str | None]:
     """What a model of `then` comes to in `now`, as a `min_model` and as a `max_model`."""
     old, renamed = list(dict(then)), _renames(then, now)
-    names = [renamed.get(former, former if former in dict(now) else None) for former in old]
+    kept = dict(now).keys() - renamed.values()
+    names = [renamed.get(former, former if former in kept else None) for former in old]
     place = old.index(name)
     return next(filter(None, names[place:]), None), next(filter(None, names[place::-1]), None)
 

@@ -25,7 +25,7 @@ from keelhaul.routing.interface import (
     ServerLoad,
     Task,
 )
-from keelhaul.routing.model_ids import ModelIds
+from keelhaul.routing.model_ids import ModelIds, asked_for
 from keelhaul.routing.policy import Overload, Policy
 from keelhaul.routing.pool import rests
 from keelhaul.routing.pool.crashes import Loss
@@ -78,6 +78,9 @@ class PolicyRouter:
         self._watch.regroup(now)
         self.state.backlog.gauge()
         if [config for _, config in before] != list(models):
+            for model, config in before:
+                if asked_for(model.config) != asked_for(config):
+                    self._forget_failures(model)
             for step in [step for model, _ in before for step in model.waiting]:
                 self._recheck(now, step)
 
@@ -302,6 +305,14 @@ class PolicyRouter:
         except ValueError:
             return False
         return True
+
+    def _forget_failures(self, model: ModelState) -> None:
+        """Its name has gone to another model, of which the steps have found nothing out."""
+        for job in self.state.backlog.jobs.values():
+            if job.step is not None:
+                job.step.barred.discard(model)
+                job.step.fits.pop(model, None)
+                job.step.tries.pop(model, None)
 
     def _recheck(self, now: float, step: Step) -> None:
         """The models have changed since this waiting step chose one."""

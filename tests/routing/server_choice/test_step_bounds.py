@@ -10,6 +10,7 @@ from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.leader.protocol import Watch
 from keelhaul.routing.interface import Completion, Failure, Fault, Task
 
 NAMES = ("small", "medium", "large")
@@ -451,3 +452,64 @@ def test_a_step_follows_its_model_to_the_name_of_one_that_was_retired(file, outc
     task = accepted_with(pool.models, pool, StepRequest(min_model="medium", max_model="medium"))
     pool.run(5)
     assert task.results[0].model == outcome
+
+
+@pytest.mark.parametrize("newcomer", ["small", "large"])
+def test_a_step_stays_with_its_model_when_the_one_that_took_its_name_is_renamed(newcomer):
+    pool = ScriptedPool(models(1, 4, NAMES))
+    first = named(pool, "medium=medium")
+    pool.router = ScriptedPool(first).router
+    reload(pool, first)
+    step = StepRequest(min_model="medium", max_model="medium")
+    task = accepted_with(first, pool, step, steps=2)
+    for name in "medium", "new":
+        entries = ["old=medium", f"{name}={newcomer}"]
+        reload(pool, named(pool, *(entries if newcomer == "large" else entries[::-1])))
+    pool.run(10)
+    assert task.results[1].model == "old"
+
+
+@pytest.mark.parametrize("has_streamed", [False, True])
+def test_a_request_outlasts_a_reload_that_gives_its_models_name_to_another(has_streamed):
+    old, other = models(1, 4)
+    partition = ScriptedPartition([old])
+    node = partition.add_executor(is_runner=False)
+    job = partition.submit(live=True)
+    (attempt,) = node.attempts
+    attempt.model_id = old.name
+    node.receive(partition.now, "node", [Watch(job.record.key_hash, job.nonce, True)])
+    if has_streamed:
+        node.drafted(attempt, 0, "Be")
+    renamed = replace(old, name="old", model=old.name)
+    partition.models = [renamed, replace(other, name=old.name, model=other.name)]
+    partition.leader.executors.configure(partition.models)
+    node.configure(partition.now, partition.models)
+    partition.run(0.5)
+    if not has_streamed:
+        node.drafted(attempt, 0, "Be")
+    assert attempt.task.streaming is attempt
+    node.finished(partition.now, attempt, Completion("Because.", "stop", 3, model_id=old.name))
+    partition.run(0.5)
+    assert partition.state(job).status == "completed" and partition.sent == [attempt]
+
+
+def test_a_model_that_was_too_small_for_a_step_does_not_rule_out_the_next_of_its_name():
+    pool = ScriptedPool(models(1, 1, contexts=(1000, 30_000)))
+    full = Failure(Fault.CONTEXT, "full", 400, context_tokens=1000, prompt_tokens=1200)
+    pool.servers["small-0"].fault = full
+    pool.length = lambda attempt: 500
+    pool.submit(step=StepRequest(min_model="large"))
+    task = pool.submit(text="1" * 1200, step=StepRequest(max_tokens=20), deadline_s=2)
+    pool.run(1)
+    assert "small-0" in [attempt.server for attempt in pool.sent] and not pool.ended_at
+    reload(pool, named(pool, "tiny=small", "small=large"))
+    pool.run(20)
+    assert task in pool.completed
+
+
+def test_a_name_that_a_rename_has_taken_does_not_stand_in_for_its_former_neighbour():
+    pool = ScriptedPool(models(1, 4, (*NAMES, "huge")))
+    reload(pool, named(pool, "small=large", "large=huge"))
+    task = accepted_with(pool.models[:3], pool, StepRequest(max_model="medium"))
+    pool.run(5)
+    assert pool.failures == {task: "rejected"}

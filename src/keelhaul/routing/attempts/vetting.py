@@ -53,8 +53,9 @@ def _check_cut(run: Run, completion: Completion) -> Failure | None:
 def _accepts_id(run: Run, model_id: str, state: RouterState) -> bool:
     """A server's first id is its name for the model. Another means that the model has changed."""
     model, ids = run.choice.model, state.model_ids
-    if ids.accepts(model.config, run.server, model_id, (each.config for each in state.models)):
+    config = run.config or model.config
+    if ids.accepts(config, run.server, model_id, (each.config for each in state.models)):
         return True
     others = [other.config for other in state.models if other is not model]
     is_down = {s.url: s.down_at is not None and s is not run.host for s in model.servers}
-    return ids.accept_if_unanimous(model.config, run.server, others, is_down)
+    return ids.accept_if_unanimous(config, run.server, others, is_down)
