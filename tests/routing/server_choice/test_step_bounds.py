@@ -513,3 +513,12 @@ def test_a_name_that_a_rename_has_taken_does_not_stand_in_for_its_former_neighbo
     task = accepted_with(pool.models[:3], pool, StepRequest(max_model="medium"))
     pool.run(5)
     assert pool.failures == {task: "rejected"}
+
+
+@pytest.mark.xfail(strict=True, reason="J52: it looks like an upgrade in place")
+def test_a_step_whose_model_is_gone_does_not_run_on_one_that_it_had_ruled_out():
+    pool = ScriptedPool(models(1, 4, NAMES))
+    reload(pool, named(pool, "small=medium", "medium=large"))
+    accepted_with(pool.models, pool, StepRequest(max_model="small"))
+    pool.run(5)
+    assert not pool.sent
