@@ -1,6 +1,6 @@
 # J51: a step that every server refused was sometimes sent nine times
 
-**Found by** the fixer of routing (a model), as a reviewer's test of J10 failed in 4 runs of 14.
+**Found by** a developer (a model), as a reviewer's test of J10 failed in 4 runs of 14.
 
 **How it showed.** In a new pool, servers saw nine requests for a step whose limit is eight failed attempts. On a virtual clock that happened on 17 seeds of 300.
 

@@ -25,7 +25,7 @@ Two of them had had no model before, and four other steps lost theirs.
 
 **Options.** Following the id wherever it goes would send steps to the wrong servers when an operator puts two swapped ids right.
 
-**Limits.** Models that only exchange names are not followed. Nor is one whose name goes while it takes a retired model's: its steps get what a removal leaves them.
+**Limits.** Models that only exchange names are not followed (`test_a_step_follows_its_model_when_two_exchange_their_names` is expected to fail). Nor is one whose name goes while it takes a retired model's: its steps get what a removal leaves them.
 If the step's own model is in the file under no name, its name means the file's model. That is how a model is upgraded in place,
 and `test_a_step_whose_model_is_gone_does_not_run_on_one_that_it_had_ruled_out` is expected to fail.
 So until a machine is reloaded, a name there means its old model, also for a job that a reloaded machine accepted. Making that job wait

@@ -1,6 +1,6 @@
 # S56: one tenant's unusual scores changed how another's were read
 
-**Found by** the fixer of S10 (a model), as what that fix left.
+**Found by** the developer who fixed S10 (a model), as what that fix left.
 
 **How it showed.** On a virtual clock, a tenant with two thirds of the jobs always scored about 0.05. Another
 tenant's wrong outputs then ranked high and got no second attempt, so its share of right answers fell from 99% to

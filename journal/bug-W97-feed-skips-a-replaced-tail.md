@@ -1,6 +1,6 @@
 # W97: after a vouch, the feed still skipped jobs in two cases
 
-**Found by** the fixer of [W89](bug-W89-feed-skips-jobs-after-a-vouch.md) (a model), by reading. We showed both on real nodes.
+**Found by** the developer who fixed [W89](bug-W89-feed-skips-jobs-after-a-vouch.md) (a model), by reading. We showed both on real nodes.
 
 **How it showed.** Two jobs timed out in a deposed leader's uncommitted tail, and its disk was vouched for. A reader that had got one of them from the
 lost history never got the other. And a reader that had followed a restore missed 5 of 5 jobs when the newer disk was brought back after all.

@@ -55,3 +55,22 @@ Two more comparisons were made before that set, in turns and three times each.
 
 One run of that demo at `32207b6` went to its end, on a machine with other work. It completed and verified all 137,223 jobs that it
 acknowledged. It refused 12,445 more in its last 35 s, which the quiet runs did not. Until then 12.6 to 14.0% of jobs missed.
+
+## After the last set
+
+The first command with `--drain 90`, and then `cluster_changes.py kill --drain 1` beside `pause`, in turns and three times each. No job was refused, failed or lost,
+and no run waited over 5 s for the host's cores. The last few fixes came after this commit.
+
+| | `ecd6cc0` | `23786dd` |
+| --- | --- | --- |
+| CPU a step, ms | 2.87, 2.55, 2.76 | 3.62, 3.05, 3.31 |
+| Acknowledgement p50, ms | 17.8, 16.0, 17.2 | 22.0, 18.3, 20.0 |
+| Acknowledgement p99, ms | 47, 33, 42 | 65, 42, 56 |
+| Free-slot gap p99, ms | 53, 39, 48 | 65, 46, 63 |
+| Largest node, MiB | 218, 229, 220 | 229, 234, 232 |
+| A write after 5 of 12 nodes are killed, s | 0.09, 0.10, 0.06 | 0.11, 0.13, 0.12 |
+| The same after they are paused | 0.62, 0.64, 0.62 | 0.63, 0.68, 0.65 |
+
+At the medians a step takes 20% more CPU, and the three pairs give 26, 19 and 20%. Nothing was made faster since the third set, so its 31% shows how much
+these runs vary. With the simulated servers, the host counted 12% more. In one paused run of `23786dd`, 10 of the survivors' 3,031 requests were closed, against 3
+in the 5 s before; in the other eleven runs none was.

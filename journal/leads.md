@@ -21,6 +21,7 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 ## Requests
 
 - With jobs of 28 KB, one node accepted 12 to 17% fewer than before requests were paced. In one flood most refusals were `unavailable`, not `busy`.
+- `submit --idempotency-key " "` passes the check for an empty key, and the client sends `Decimal("NaN")` as text. Both were seen once, against a mock.
 
 ## Answers and routing
 

@@ -394,6 +394,15 @@ def test_a_name_that_is_still_there_moves_only_in_a_rename(file, outcome):
     assert task.results[0].model == outcome
 
 
+@pytest.mark.xfail(strict=True, reason="it looks just like two swapped ids that were put right")
+def test_a_step_follows_its_model_when_two_exchange_their_names():
+    pool = ScriptedPool(models(1, 4, NAMES))
+    reload(pool, named(pool, "medium=small", "small=medium"))
+    task = accepted_with(pool.models[:2], pool, StepRequest(min_model="medium", max_model="medium"))
+    pool.run(5)
+    assert task.results[0].model == "small"
+
+
 def test_a_step_that_only_its_renamed_model_rules_out_is_told_why():
     pool = ScriptedPool(models(1, 4))
     old, new = named(pool, "old=small", "small=large")
