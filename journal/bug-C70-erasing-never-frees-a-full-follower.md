@@ -13,6 +13,8 @@ from a peer, whose pages leave out deleted jobs, so the protocol meets no new st
 and is believed only from a peer that is up and of the same history. The answer also carries the time of expiry, since a deletion may
 expire before it is asked for.
 
+That argument missed a restore that gives up the deletion, and the fix caused [W103](bug-W103-erased-job-stays-gone-after-a-restore.md).
+
 **Still open.** A job that was unfinished when the node fell behind is in its ledger, and so in each checkpoint of its log. To take it
 out would give the node a state that no prefix of the log gives, which it could send to a peer or be vouched for with.
 

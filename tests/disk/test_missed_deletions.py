@@ -144,6 +144,16 @@ async def test_it_hears_of_an_expiry_that_has_taken_the_deletion(tmp_path):
         assert full.archiver._heard_s == {0: 1.0}
 
 
+@pytest.mark.xfail(strict=True, reason="nothing records how far ahead an archive has erased")
+async def test_a_restore_that_gives_up_a_deletion_is_noticed_by_a_node_that_applied_it(tmp_path):
+    async with pair(tmp_path, ROWS, 2) as (full, peer, ask):
+        await ask()
+        peer.fork(after=3)
+        held = full.archive.archived()[0]
+        is_apart = History(rows=(held.term, held.through)).is_cut_by(peer.shard.forks)
+        assert is_apart or full.archive.find(slot_of("gone")) == ROWS[0]
+
+
 @pytest.mark.xfail(strict=True, reason="only the log's own entries may change a ledger")
 async def test_a_job_that_was_unfinished_leaves_the_next_checkpoint(tmp_path):
     async with pair(tmp_path, ROWS, 2) as (full, peer, _):
