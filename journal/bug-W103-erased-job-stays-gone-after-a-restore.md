@@ -5,11 +5,12 @@
 **How it showed.** A follower's disk was full, and the other two nodes were backed up. A job was deleted, and the follower erased it.
 The other two were then restored and vouched for, and the follower rejoined on its own disk. The job gave 200 at those and 404 at the
 follower, with no warning. When the follower led, the job's key made a second job. If it was killed before the deletion, all gave 200.
+It also showed by the manual's procedure, with a vouch for the follower's disk and one restored node. Four runs of four failed, and both controls passed.
 
 **Cause.** Erasing ahead stores no deletion and claims no index. So nothing shows that the archive depends on an entry that the restore
 gave up, and its coverage still claims the job's index.
 
-**Fix.** None. It was found after the last change to the source. Starting that node on an empty folder ends it.
+**Fix.** None. It was found after the last change to the source.
 
 **Options.** These were only reasoned.
 

@@ -11,6 +11,8 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
   In four runs on nearly full disks no write failed, so it did not show.
 - By reading, a cursor of 0.4.0 has no term, so if it is first used after a vouch, it can still skip a job in a replaced tail (see W97).
 - One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
+- Seen once, with no control: a file kept no old node, so the new nodes formed an empty cluster. With old and new nodes in `--url`, `reconfigure` was refused
+  once and then exited 0, though only the old node had the jobs. By reading, `cli/reconfigure.py` checks for such a cluster only after a node was unavailable.
 - With apsw 3.53, a start with two partitions often hung. It no longer does, the cause was not found, and 3.55 is required.
 
 ## Leaders and links
