@@ -25,3 +25,5 @@ A proxy that drops such requests, or gives another 5xx, still fails those jobs. 
 
 **What remains.** A server that answers 404 to `/apply-template` or `/tokenize`, as behind a proxy that passes on only `/v1`, gives nothing to tell a cut by.
 Its answers are used, since refusing them would fail every such job on sound servers too. That case is an expected failure.
+Any other 4xx but 408 and 429, and a whole reply of another shape, count the same. And with `--keep -1`, b6191 cuts only the excess, so the tester saw cuts of up to 16 tokens
+pass with `max_tokens` at 1. A longer answer then ends past `context_tokens`, and is an overflow.

@@ -74,3 +74,12 @@ and no run waited over 5 s for the host's cores. The last few fixes came after t
 At the medians a step takes 20% more CPU, and the three pairs give 26, 19 and 20%. Nothing was made faster since the third set, so its 31% shows how much
 these runs vary. With the simulated servers, the host counted 12% more. In one paused run of `23786dd`, 10 of the survivors' 3,031 requests were closed, against 3
 in the 5 s before; in the other eleven runs none was.
+
+Misses were compared on the final source, with `keelhaul demo --scale 0.1 --speed 8 --nodes 12 --duration 25 --seed 1`, in turns. Each run completed and verified all its 9,964 jobs.
+Two runs of `ecd6cc0` waited 9 and 12 s for the host's cores.
+
+| | `ecd6cc0` | `1640f2f` |
+| --- | --- | --- |
+| Misses, % | 13.2, 14.0, 14.1 | 13.8, 13.6, 14.4 |
+| CPU a step, ms | 3.70, 3.89, 3.98 | 4.64, 4.91, 4.81 |
+| Acknowledgement p99, ms | 158, 205, 253 | 233, 206, 222 |

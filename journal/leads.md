@@ -35,6 +35,16 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
   Neither repeated on three nodes, on idle cores or beside 12 busy loops on three. Tokens went within 3.0 s (6 runs), and no node was missing (10 formations,
   1 to 3 workers). By reading, a reservation lasts 4.5 s at most, and a reply may then wait 1 s for a slow executor.
 
+## From the last check of the promises
+
+Each was seen in one run, on a machine with more work than cores, and was not repeated.
+
+- `servers`, seed 74011: a hung server went from `down` back to `up` as its slots moved, and held 14 reserved tokens 7.4 to 8.4 s after it hung. They came with a
+  background request. By reading, `_answer_probe` in `routing/background/router.py` takes the other router's stale `up` for an answered probe.
+- `stale-models`, seed 74045: one node was reloaded with a file that lacked a model. A job that it had just accepted failed with `rejected`, though the other nodes had that model.
+- `slow-links`, seed 74037: 12 to 15 s after one node began to lag, another was not ready. It had lagged just before, so it may have been passed over as leader.
+- `last-disk-moves`, seed 74042: after a restore, reports counted one more ended job than the checker allowed. Whether the checker or the report is wrong was not found.
+
 ## Tried, and left as they are
 
 - A node that knows of no commit past a wrong vouch can follow it. Its disk looks like one with an uncommitted tail after a harmless vouch.
@@ -63,4 +73,4 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 Only read, met only in a storm, or not run at all: L34, L50, L54, W62, W82, W86 to W88, W90, W91, W93 to W95, S42, S46, S53, S57, S59, S60,
 S62 to S67, C46, C60 to C66, C68 to C71, C75 to C77, C83, J28, J35, J37, J40 to J46, J49 to J51, B50, B53, B55 to B57, B59, B61, B62 and B64 to B66.
-Also the last changes to L53 and to the pacing of uploads, and B52 with a kill just after a hang-up.
+Also L55, L56, S68, S69, J47, J53 to J56, W101, B73 to B75, the last changes to L53, J52 and W96, those to the pacing of uploads, and B52 with a kill just after a hang-up.
