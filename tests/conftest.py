@@ -1,4 +1,8 @@
 import gc
+import os
+
+# Tests of forming and of `cluster.plaintext` set it to "" for their own processes.
+os.environ["KEELHAUL_THROWAWAY"] = "1"
 
 
 def pytest_collection_finish():

@@ -9,6 +9,7 @@ It needs `llama-server` on the PATH, compiled for the machine, and takes 15 minu
 import argparse
 import contextlib
 import json
+import os
 import random
 import re
 import socket
@@ -42,7 +43,8 @@ def call(url, body=None):
 
 
 def start(stack, command, ready_url):
-    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    env, quiet = os.environ | {"KEELHAUL_THROWAWAY": "1"}, subprocess.DEVNULL
+    process = subprocess.Popen(command, stdout=quiet, stderr=quiet, env=env)
     stack.callback(process.wait)
     stack.callback(process.terminate)
     while process.poll() is None:

@@ -30,7 +30,7 @@ def command(config: Path, data: Path) -> None:
     SIGHUP makes them reread the file. A node that ends is reported, and not restarted. Exits 1 if
     any node ended with an error.
     """
-    with supervising(), LocalCluster(config, data) as cluster:
+    with supervising(), LocalCluster(config, data, throwaway=False) as cluster:
         _refuse_misplaced_data(cluster)
         # Otherwise a cluster that is already running would pass for ours.
         for node in cluster.config.nodes:

@@ -11,6 +11,7 @@ from typing import Self
 from keelhaul.config.addresses import api_url, join_address
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Node
+from keelhaul.config.throwaway import THROWAWAY
 from keelhaul.local.fetch import fetch
 from keelhaul.local.ports import free_ports
 from keelhaul.local.processes import KEELHAUL, STOP_S, Child, kill_all, stop_all
@@ -26,6 +27,7 @@ class LocalCluster:
         *,
         command: Sequence[str] | None = None,
         env: Mapping[str, str] | None = None,
+        throwaway: bool = True,
     ) -> None:
         """`command` replaces `keelhaul`, for example with that of another checkout."""
         self.config_path = config_path
@@ -33,6 +35,7 @@ class LocalCluster:
         self.data = data
         self.command = command or KEELHAUL
         self.env = env
+        self._own_env = {THROWAWAY: "1"} if throwaway else {}
         self._urls = {node.name: api_url(self.config, node) for node in self.config.nodes}
         self.names = list(self._urls)
         self.urls = list(self._urls.values())
@@ -66,7 +69,7 @@ class LocalCluster:
                 earlier.kill()
             argv: list[str | Path] = [*self.command, "node", "--config", self.config_path]
             argv += ["--name", name, "--data", self.folder(name), *["--vouch"] * vouch]
-            self.children[name] = Child(argv, log=self.log(name), env=self.env)
+            self._spawn(name, argv)
 
     def start_runner(self) -> str:
         """On free ports. Returns its name, which is its API address."""
@@ -74,7 +77,7 @@ class LocalCluster:
         argv: list[str | Path] = [*self.command, "runner", "--config", self.config_path]
         argv += ["--api", name, "--peer", peer]
         self._urls[name] = api_url(self.config, Node(name, name, peer))
-        self.children[name] = Child(argv, log=self.log(name), env=self.env)
+        self._spawn(name, argv)
         return name
 
     def is_ready(self, name: str) -> bool:
@@ -114,6 +117,10 @@ class LocalCluster:
     def reload(self, *names: str) -> None:
         for child in self._started(names):
             child.signal(signal.SIGHUP)
+
+    def _spawn(self, name: str, argv: Sequence[str | Path]) -> None:
+        env = {**self._own_env, **(self.env or {})}
+        self.children[name] = Child(argv, log=self.log(name), env=env)
 
     def _started(self, names: Sequence[str]) -> list[Child]:
         return [self.children[name] for name in names or self.children]

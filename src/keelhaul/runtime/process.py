@@ -19,6 +19,7 @@ from keelhaul.config.error import ConfigError
 from keelhaul.config.load import load_config
 from keelhaul.config.paths import anchored
 from keelhaul.config.schema import Config, Node, split_address
+from keelhaul.config.throwaway import THROWAWAY, is_throwaway
 from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
@@ -95,6 +96,12 @@ class Process(ABC):
         if number == 0:
             _check_api_is_free(self._own.api)
         configure_logging(f"{name}/{number}" if number else name)
+        if number == 0 and is_throwaway():
+            _log.warning(
+                "%s is set, so this is a throwaway cluster: empty folders form a new one unasked, "
+                "and the API may be plain text on any address",
+                THROWAWAY,
+            )
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         # While another thread runs Python, the loop waits this long before each of its callbacks.

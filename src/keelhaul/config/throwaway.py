@@ -1,0 +1,12 @@
+"""`KEELHAUL_THROWAWAY=1`, for tests and demos whose data does not matter.
+
+It stands for the mark of `keelhaul init` and for `cluster.plaintext`, and for nothing else.
+"""
+
+import os
+
+THROWAWAY = "KEELHAUL_THROWAWAY"
+
+
+def is_throwaway() -> bool:
+    return os.environ.get(THROWAWAY) == "1"
