@@ -141,10 +141,9 @@ class PolicyRouter:
             job.prefix = None
         spent = 0 if job.last_server else task.inherited_failures
         task.streaming = None
-        job.step = Step(
-            job, index, request.steps[index], now, prompt_chars, job.step_tokens[0], spent
-        )
-        job.step.attempts, task.obstacle = spent, ""
+        job.step = Step(job, index, request.steps[index], now, prompt_chars, job.step_tokens[0])
+        job.step.attempts = job.step.history.spent = spent
+        task.obstacle = ""
         if job.last_server:
             task.crashes, task.memo = (), b""
         elif task.memo:
@@ -193,7 +192,10 @@ class PolicyRouter:
             requests.release(self.state, now, attempt)
             if attempt.step.original is not None:
                 # A request that is refused for what it says counts, whatever it was sent for.
-                attempt.step.original.spent += failure.fault in (Fault.CONTEXT, Fault.REJECTED)
+                attempt.step.original.history.spent += failure.fault in (
+                    Fault.CONTEXT,
+                    Fault.REJECTED,
+                )
                 if failure.fault is not Fault.CONTEXT:
                     blame.note_failure(self.state, now, attempt, failure)
                 self._dispatcher.end_side(now, attempt, None)
@@ -310,9 +312,9 @@ class PolicyRouter:
         """Its name has gone to another model, of which the steps have found nothing out."""
         for job in self.state.backlog.jobs.values():
             if job.step is not None:
-                job.step.barred.discard(model)
-                job.step.fits.pop(model, None)
-                job.step.tries.pop(model, None)
+                job.step.history.barred.discard(model)
+                job.step.history.fits.pop(model, None)
+                job.step.history.tries.pop(model, None)
 
     def _recheck(self, now: float, step: Step) -> None:
         """The models have changed since this waiting step chose one."""

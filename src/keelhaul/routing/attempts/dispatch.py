@@ -78,7 +78,12 @@ class Dispatcher:
 
     def retry(self, now: float, step: Step) -> None:
         """A failed attempt has used the step's turn, so it waits for another like any step."""
-        if step.drafts or step.runs or step.is_given_up or not self._state.shared_queue.places:
+        if (
+            step.drafts
+            or step.runs
+            or step.history.is_given_up
+            or not self._state.shared_queue.places
+        ):
             self.route(now, step)
         else:
             self.start(now, step)
@@ -93,8 +98,8 @@ class Dispatcher:
             if not streaming.live:
                 self.end_live_step(now, step, "attempts_exhausted", "Its request was closed.")
             return
-        if step.is_given_up and step.problem is not None:
-            self.give_up(now, step, *step.problem)
+        if step.history.is_given_up and step.history.problem is not None:
+            self.give_up(now, step, *step.history.problem)
             return
         if self._state.slow_checks.holds_back(step):
             self._await_checks(step)
@@ -117,7 +122,7 @@ class Dispatcher:
             self.sides.test(now, step, canary, server)
         if choice is None:
             self._strand(step)
-            if not step.setbacks:
+            if not step.history.setbacks:
                 step.job.task.obstacle = _lack_of_servers(allowed)
         else:
             self._place(now, step, choice)
@@ -125,7 +130,7 @@ class Dispatcher:
     def _go_without_model(self, now: float, step: Step) -> None:
         state = self._state
         if fitting.permitted_models(step.job, step.index, state.models):
-            self.give_up(now, step, *(step.problem or TOO_LONG))
+            self.give_up(now, step, *(step.history.problem or TOO_LONG))
             return
         cause = _lack_of_models(step, state.models)
         if state.removals.has_lost_a_bound(step.job.task, step.index):
@@ -210,7 +215,7 @@ class Dispatcher:
                 # They cannot all have a quicker server soon, and hide this one from other steps.
                 hurried[-1].spare_s, hurried[-1].is_too_hurried = math.inf, False
                 continue
-            if not (shunning := [step for step in steps if step.is_choosy]):
+            if not (shunning := [step for step in steps if step.history.is_choosy]):
                 return
             for step in shunning:
                 self.postpone(step, now + STANDING_ASIDE_S)
@@ -273,7 +278,7 @@ class Dispatcher:
             if not postponed or postponed[0][0] > now:
                 break
             if (ticket := heapq.heappop(postponed)[2]).step is not None:
-                is_retry = ticket.choice is None and ticket.step.setbacks
+                is_retry = ticket.choice is None and ticket.step.history.setbacks
                 (self.retry if is_retry else self.route)(now, ticket.step)
         for step in self._state.slow_checks.due(REROUTED_PER_TICK):
             self._reroute(now, step)
@@ -307,7 +312,7 @@ class Dispatcher:
         if step.ticket is None:
             return
         allowed = fitting.allowed_models(step, self._state.models)
-        if step.drafts or step.is_choosy or not any(model.slots for model in allowed):
+        if step.drafts or step.history.is_choosy or not any(model.slots for model in allowed):
             self.route(now, step)
         else:
             self.start(now, step)
@@ -317,7 +322,7 @@ class Dispatcher:
         if step.drafts:
             self._commit(now, step, self._policy.best_draft(step))
         elif step.runs:
-            step.problem, step.is_given_up = (code, message), True
+            step.history.problem, step.history.is_given_up = (code, message), True
             self.withdraw(step)
         else:
             self.forget(now, step.job)

@@ -31,13 +31,14 @@ class _Memo(msgspec.Struct, array_like=True):
 
 
 def write(step: Step) -> bytes:
+    history = step.history
     memo = _Memo(
         step.tokens,
-        step.default_tokens,
-        step.has_guessed_limit,
-        step.stop_loops,
-        sorted([model.name for model in step.barred]),
-        {model.name: tries for model, tries in step.tries.items()},
+        history.default_tokens,
+        history.has_guessed_limit,
+        history.stop_loops,
+        sorted([model.name for model in history.barred]),
+        {model.name: tries for model, tries in history.tries.items()},
         {
             model.name: (
                 f.room,
@@ -47,13 +48,13 @@ def write(step: Step) -> bytes:
                 f.is_guessed,
                 f.restarts,
             )
-            for model, f in step.fits.items()
+            for model, f in history.fits.items()
         },
         {
-            zlib.crc32(server.url.encode()): (until == math.inf, server in step.judged_by)
-            for server, until in step.avoided.items()
+            zlib.crc32(server.url.encode()): (until == math.inf, server in history.judged_by)
+            for server, until in history.avoided.items()
         },
-        step.first_denied_at - step.job.task.accepted_at,
+        history.first_denied_at - step.job.task.accepted_at,
     )
     return msgspec.msgpack.encode(memo)
 
@@ -67,20 +68,22 @@ def recall(state: RouterState, now: float, step: Step, written: bytes) -> None:
     if all(model.name in memo.barred for model in allowed):
         # It had an output, which is lost, or the models have changed.
         return
-    step.default_tokens, step.stop_loops = memo.default_tokens, memo.stop_loops
-    step.has_guessed_limit, step.tokens = memo.has_guessed_limit, max(step.tokens, memo.tokens)
-    step.first_denied_at = step.job.task.accepted_at + memo.first_denied_s
+    history = step.history
+    history.default_tokens, history.stop_loops = memo.default_tokens, memo.stop_loops
+    history.has_guessed_limit, step.tokens = memo.has_guessed_limit, max(step.tokens, memo.tokens)
+    history.first_denied_at = step.job.task.accepted_at + memo.first_denied_s
     for model in allowed:
         if model.name in memo.barred:
-            step.barred.add(model)
+            history.barred.add(model)
         if model.name in memo.tries:
-            step.tries[model] = memo.tries[model.name]
+            history.tries[model] = memo.tries[model.name]
         if model.name in memo.fits:
             room, cut, refused, refusals, is_guessed, restarts = memo.fits[model.name]
-            step.fits[model] = Fit(room, cut, refused, refusals, [], is_guessed, restarts)
+            history.fits[model] = Fit(room, cut, refused, refusals, [], is_guessed, restarts)
         for server in model.servers if memo.failed_on else ():
             if (seen := memo.failed_on.get(zlib.crc32(server.url.encode()))) is not None:
                 is_shunned, has_judged = seen
-                step.avoided[server], step.first_setback_at = math.inf if is_shunned else now, now
+                history.avoided[server] = math.inf if is_shunned else now
+                history.first_setback_at = now
                 if has_judged:
-                    step.judged_by.add(server)
+                    history.judged_by.add(server)

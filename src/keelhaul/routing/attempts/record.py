@@ -21,7 +21,7 @@ def option(choice: Choice) -> Option:
 
 def note_setback(now: float, run: Run, outcome: str) -> None:
     """Record an attempt that gave no usable output."""
-    ended = run.step.ended
+    ended = run.step.history.ended
     ended.append(_decision(run, now, outcome, None))
     # The first attempt and the latest few are kept, since they say where the step began and how it
     # ended.
@@ -29,12 +29,12 @@ def note_setback(now: float, run: Run, outcome: str) -> None:
 
 
 def result(now: float, step: Step, best: Draft) -> StepResult:
-    drafts, routing = step.drafts or [best], step.ended[:]
+    drafts, routing = step.drafts or [best], step.history.ended[:]
     for draft in drafts:
         outcome = "committed" if draft is best else "outscored"
         score = draft.completion.quality_score
         routing.append(_decision(draft.run, draft.ended_at, outcome, score, draft.group))
-    if step.ended:
+    if step.history.ended:
         routing.sort(key=lambda decision: decision.started_s)
     queued_s = _round(routing[0].started_s - _round(step.ready_at - step.job.task.accepted_at))
     routing[0] = replace(routing[0], options=step.options, queued_s=queued_s)

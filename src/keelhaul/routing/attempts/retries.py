@@ -66,14 +66,14 @@ class Retries:
             if self._spend(now, step, TOO_LONG[0], f"{TOO_LONG[1]} {said}"):
                 self._dispatcher.retry(now, step)
             return
-        gave_up = f"Gave up after {step.spent + 1} failed attempts. {said}"
+        gave_up = f"Gave up after {step.history.spent + 1} failed attempts. {said}"
         if fault is Fault.REJECTED and fitting.guess_at_limit(run):
             # The few attempts that it has must also find any server that does take it.
-            step.avoided[run.host] = math.inf
+            step.history.avoided[run.host] = math.inf
             problem = _code(failure), gave_up
-            if step.problem is not None and step.problem[0] == TOO_LONG[0]:
+            if step.history.problem is not None and step.history.problem[0] == TOO_LONG[0]:
                 # An answer that was cut has shown that only its size is in the way.
-                problem = step.problem
+                problem = step.history.problem
             if self._spend(now, step, *problem):
                 self._dispatcher.retry(now, step)
             return
@@ -82,32 +82,34 @@ class Retries:
         is_considered = fault in _CONSIDERED and not self._may_get_other_servers(now, run, fault)
         _note_setback(now, run, is_considered=is_considered)
         if fault is Fault.LOOPING:
-            step.stop_loops = False
+            step.history.stop_loops = False
         elif is_considered:
             _doubt_model(step, run.choice.model)
-        has_grace = not is_considered and now - step.first_setback_at < OUTAGE_GRACE_S
+        has_grace = not is_considered and now - step.history.first_setback_at < OUTAGE_GRACE_S
         is_excused = has_grace and was_failing
         if fault is Fault.DENIED:
-            step.first_denied_at = min(step.first_denied_at, now)
+            step.history.first_denied_at = min(step.history.first_denied_at, now)
             # Denied executors take turns, and each has to find out anew that its servers fail.
-            has_moved = step.first_denied_at < step.ready_at
-            is_excused |= has_moved and now - step.first_denied_at < OUTAGE_GRACE_S
+            has_moved = step.history.first_denied_at < step.ready_at
+            is_excused |= has_moved and now - step.history.first_denied_at < OUTAGE_GRACE_S
         elif fault is Fault.WRONG_MODEL:
             is_excused = not is_considered or bool(eligible.untried_servers(step, run.choice.model))
         if fault in _CODES and not is_excused:
             # At the start of an outage, failures are counted before their servers are known to be
             # failing. Those failures are taken back here.
-            refunded = sum(server.breaker.tripped for server in step.avoided) if has_grace else 0
+            refunded = (
+                sum(server.breaker.tripped for server in step.history.avoided) if has_grace else 0
+            )
             if not self._spend(now, step, _code(failure), gave_up, refunded):
                 return
         self._retry(now, step)
 
     def _spend(self, now: float, step: Step, code: str, message: str, refunded: int = 0) -> bool:
         """Counts a failed attempt. False if that was the step's last."""
-        step.spent += 1
-        step.problem, step.job.task.memo = (code, message), memo.write(step)
+        step.history.spent += 1
+        step.history.problem, step.job.task.memo = (code, message), memo.write(step)
         self._state.actions.append(SpendRetry(step.job.task))
-        if is_last := step.spent - refunded >= MAX_FAILURES:
+        if is_last := step.history.spent - refunded >= MAX_FAILURES:
             self._dispatcher.give_up(now, step, code, message)
         return not is_last
 
@@ -121,16 +123,21 @@ class Retries:
 
     def crashed(self, now: float, server: Server, probed_at: float) -> None:
         for step in blame.note_crash(now, server, probed_at):
-            if is_poison(step.crashes):
+            if is_poison(step.history.crashes):
                 self._stop(now, step)
-            elif len(step.crashes) <= MOST_RECORDED_CRASHES:
+            elif len(step.history.crashes) <= MOST_RECORDED_CRASHES:
                 task = step.job.task
-                task.crashes = tuple((c.age_s, c.streamed_chars, c.alone) for c in step.crashes)
+                task.crashes = tuple(
+                    (c.age_s, c.streamed_chars, c.alone) for c in step.history.crashes
+                )
                 self._state.actions.append(SpendRetry(task, has_failed=False))
 
     def _may_get_other_servers(self, now: float, run: Run, fault: Fault) -> bool:
         """Servers that answer as another model soon count as failing, and others are dealt out."""
-        if fault is not Fault.WRONG_MODEL or now - run.step.first_setback_at >= OUTAGE_GRACE_S:
+        if (
+            fault is not Fault.WRONG_MODEL
+            or now - run.step.history.first_setback_at >= OUTAGE_GRACE_S
+        ):
             return False
         config = run.choice.model.config
         return bool(set(config.servers) - set(config.draining) - self._state.servers.keys())
@@ -138,13 +145,14 @@ class Retries:
     def _stop(self, now: float, step: Step) -> None:
         for run in step.runs[:]:
             requests.close(self._state, now, run)
-        message = f"{len(step.crashes)} servers crashed while running it, so it is not sent again."
+        crashes = len(step.history.crashes)
+        message = f"{crashes} servers crashed while running it, so it is not sent again."
         self._dispatcher.give_up(now, step, _CODES[Fault.DISCONNECTED], message)
 
     def _retry(self, now: float, step: Step) -> None:
         if step.ticket is not None or any(not other.stalled for other in step.runs):
             return
-        until = now if step.setbacks == 1 or step.drafts else self._backoff_until(now, step)
+        until = now if step.history.setbacks == 1 or step.drafts else self._backoff_until(now, step)
         until = max(until, self._await_verdicts(now, step))
         if until > now:
             self._dispatcher.postpone(step, until)
@@ -153,15 +161,15 @@ class Retries:
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""
-        lost_at = [server.lost[step].at for server in step.avoided if step in server.lost]
+        lost_at = [server.lost[step].at for server in step.history.avoided if step in server.lost]
         pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
-        if (losses := len(pending) + len(step.crashes)) < ISOLATING_CRASHES:
+        if (losses := len(pending) + len(step.history.crashes)) < ISOLATING_CRASHES:
             return now
-        step.needs_life_after = max([step.needs_life_after, *pending])
+        step.history.needs_life_after = max([step.history.needs_life_after, *pending])
         for model in fitting.allowed_models(step, self._state.models):
-            others = (server for server in model.open if server not in step.avoided)
+            others = (server for server in model.open if server not in step.history.avoided)
             for server in itertools.islice(others, PROBED_FOR_SUSPECT):
-                if server.probed_at is None and server.alive_at < step.needs_life_after:
+                if server.probed_at is None and server.alive_at < step.history.needs_life_after:
                     blame.probe(self._state, now, server)
         if not pending:
             return now
@@ -169,7 +177,8 @@ class Retries:
 
     def _backoff_until(self, now: float, step: Step) -> float:
         """Backs off exponentially from the first failure, so a slow attempt's time counts."""
-        due_at = step.first_setback_at + FIRST_BACKOFF_S * 2 ** min(step.setbacks - 1, 30)
+        history = step.history
+        due_at = history.first_setback_at + FIRST_BACKOFF_S * 2 ** min(history.setbacks - 1, 30)
         backoff_s = min(max(due_at - now, FIRST_BACKOFF_S), LONGEST_BACKOFF_S)
         return now + backoff_s * self._state.rng.uniform(0.5, 1.5)
 
@@ -189,17 +198,17 @@ def _note(now: float, run: Run, failure: Failure) -> str:
 
 
 def _note_setback(now: float, run: Run, *, is_considered: bool) -> None:
-    step = run.step
-    step.setbacks += 1
-    step.first_setback_at = min(step.first_setback_at, now)
+    history = run.step.history
+    history.setbacks += 1
+    history.first_setback_at = min(history.first_setback_at, now)
     if is_considered:
-        step.judged_by.add(run.host)
-    step.avoided[run.host] = math.inf if run.host in step.judged_by else now + SHUN_S
-    step.awaits_recovery = not is_considered
+        history.judged_by.add(run.host)
+    history.avoided[run.host] = math.inf if run.host in history.judged_by else now + SHUN_S
+    history.awaits_recovery = not is_considered
 
 
 def _doubt_model(step: Step, model: ModelState) -> None:
     """Give up on a model once all of its servers have failed the step, and a lone one twice."""
-    step.tries[model] = step.tries.get(model, 0) + 1
-    if step.tries[model] >= TRIES_PER_MODEL and not eligible.untried_servers(step, model):
-        step.barred.add(model)
+    step.history.tries[model] = step.history.tries.get(model, 0) + 1
+    if step.history.tries[model] >= TRIES_PER_MODEL and not eligible.untried_servers(step, model):
+        step.history.barred.add(model)

@@ -117,7 +117,6 @@ def _stand_in(step: Step, reason: str) -> Step:
         step.ready_at,
         step.prompt_chars,
         step.tokens,
-        spent=0,
         reason=reason,
         comparison=step.comparison,
         original=step,

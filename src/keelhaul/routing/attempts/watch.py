@@ -194,13 +194,13 @@ class Watchdog:
             self._dispatcher.sides.close(now, run)
         elif not run.stalled:
             run.stalled = True
-            step.avoided[server] = math.inf
+            step.history.avoided[server] = math.inf
             others_stalled = all(other.stalled for other in step.runs)
             if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
                 step.reason = "stalled"
                 self._dispatcher.route(now, step)
         elif silent_s > _abandon_s(run):
-            step.silences += run is step.runs[0]
+            step.history.silences += run is step.runs[0]
             requests.abandon(self._state, now, run)
             self._retries.fell_silent(now, run)
 
@@ -242,4 +242,4 @@ def _abandon_s(run: Run) -> float:
             least_s = ABANDON_THINKING_S if is_oldest else ABANDON_LIVE_S
         elif is_oldest and server.model.config.slots > 1:
             least_s = ABANDON_LIVE_S
-    return max(ABANDON_FACTOR * _patience_s(run), least_s) * 2.0 ** min(step.silences, 10)
+    return max(ABANDON_FACTOR * _patience_s(run), least_s) * 2.0 ** min(step.history.silences, 10)

@@ -65,12 +65,14 @@ class BackgroundPolicy(Planner):
         if not self.room(now, model) and (not step.runs or now < self.paused_until[model.name]):
             return None
         quota = self.quotas[model.name]
-        is_free = quota.is_idle or step.is_choosy
+        is_free = quota.is_idle or step.history.is_choosy
         working = [server for server in model.open if _may_use(server, tests=is_free)]
         if is_free and len(working) == len(model.open):
             return super().pick_server(now, step, choice)
-        if step.is_choosy:
-            working = [server for server in working if server not in step.avoided] or working
+        if step.history.is_choosy:
+            working = [
+                server for server in working if server not in step.history.avoided
+            ] or working
             working = [server for server in working if server.may_host(now, step)]
         return max(working, key=apartness, default=None)
 

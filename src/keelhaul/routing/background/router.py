@@ -98,7 +98,9 @@ class BackgroundRouter(PolicyRouter):
         steps = len(normal.waiting) + len(self._normal.shared_queue.places)
         if normal.open:
             # Of the steps that pass over a free slot, only those that it has failed need another.
-            steps = sum([bool(step.avoided) for step in normal.queue.front(QUEUE_LOOKAHEAD)])
+            steps = sum(
+                [bool(step.history.avoided) for step in normal.queue.front(QUEUE_LOOKAHEAD)]
+            )
         if not steps:
             return 0
         self.policy.paused_until[normal.name] = now + PAUSE_S

@@ -136,7 +136,9 @@ class ModelState:
 
     def has_server_for(self, now: float, step: Step) -> bool:
         """Whether it has a healthy server that has not lately let this step down."""
-        shunned = [s for s, until in step.avoided.items() if until > now and s.model is self]
+        shunned = [
+            s for s, until in step.history.avoided.items() if until > now and s.model is self
+        ]
         return self.slots > sum(server.counted_slots for server in shunned)
 
     def enqueue(self, step: Step, choice: Choice, priority: float) -> None:

@@ -135,12 +135,12 @@ class Server:
 
         Also false while it has told this step to wait.
         """
-        if now < step.refused_until.get(self, now):
+        if now < step.history.refused_until.get(self, now):
             return False
-        if step.suspected_until <= now:
+        if step.history.suspected_until <= now:
             return True
-        return self.alive_at >= step.needs_life_after and all(
-            max(len(step.crashes), len(other.crashes)) < ISOLATING_CRASHES
+        return self.alive_at >= step.history.needs_life_after and all(
+            max(len(step.history.crashes), len(other.history.crashes)) < ISOLATING_CRASHES
             for other in self.suspects_beside(now, step)
         )
 

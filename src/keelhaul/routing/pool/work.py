@@ -9,12 +9,12 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
-from keelhaul.jobs.result import Decision, Option
-from keelhaul.routing.interface import Attempt, Completion, Failure, Task
+from keelhaul.jobs.result import Option
+from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
-from keelhaul.routing.pool.crashes import Loss, is_past
-from keelhaul.routing.pool.limits import Fit, ServerProfile
+from keelhaul.routing.pool.crashes import is_past
 from keelhaul.routing.pool.prefixes import Prefix
+from keelhaul.routing.pool.step_history import StepHistory
 from keelhaul.routing.removals import Removals
 from keelhaul.routing.statistics.forecast import Forecast
 from keelhaul.routing.statistics.probability import Prospect, judged
@@ -26,7 +26,6 @@ if TYPE_CHECKING:
 # Timing out is worse than being late, so a job aims to end by this part of its time-out.
 TIMEOUT_MARGIN = 0.8
 LEAST_DEADLINE_S = 0.1
-DEFAULT_MAX_TOKENS = 8192
 # A request that has been silent for this long reserves nothing.
 SILENCE_S = 3.0
 # A request's remaining length is predicted again once about half of it has come. This is the
@@ -95,30 +94,8 @@ class Step(msgspec.Struct, eq=False):
     prompt_chars: int
     # Its predicted length on a typical model.
     tokens: float
-    # Failures that count against the budget, and all failures, which set the back-off.
-    spent: int
-    setbacks: int = 0
-    first_setback_at: float = math.inf
-    # When a server first denied it, here or on an earlier executor.
-    first_denied_at: float = math.inf
+    history: StepHistory = msgspec.field(default_factory=StepHistory)
     attempts: int = 0
-    # How often its oldest request was closed for silence. Each doubles the next one's time.
-    silences: int = 0
-    stop_loops: bool = True
-    # Whether its last failure was of a kind that passes, such as a 500, and so worth waiting out.
-    awaits_recovery: bool = False
-    # Set once a server that serves others has failed it, after which it counts against no server.
-    fails_everywhere: bool = False
-    # By model: how often it was rejected or its output was unusable.
-    tries: dict[ModelState, int] = {}
-    # The servers that rejected it, when and how. They are to blame only if another accepts it.
-    rejections: dict[Server, tuple[float, Failure]] = {}
-    # The crashes of servers that it was running on, and until when it may be their cause.
-    crashes: list[Loss] = []
-    suspected_until: float = -math.inf
-    # A server that was dead already would count as one more crash, so the next must have shown life
-    # after this time.
-    needs_life_after: float = -math.inf
     # Its place in any queue. It is kept if the step moves to another model.
     priority: float | None = None
     # The delay that it can bear, and the doubt in an output, if its policy says.
@@ -139,25 +116,6 @@ class Step(msgspec.Struct, eq=False):
     # Whole outputs, one of which will be committed.
     drafts: list[Draft] = []
     best: Draft | None = None
-    # Servers that failed it and until when to shun them, those of them that ran or rejected it,
-    # models that cannot run it, and room that differs from the estimate.
-    avoided: dict[Server, float] = {}
-    judged_by: set[Server] = set()
-    barred: set[ModelState] = set()
-    fits: dict[ModelState, Fit] = {}
-    # The servers that sent it a Retry-After, and when that ends.
-    refused_until: dict[Server, float] = {}
-    # By URL: the limits that servers gave in refusing it, which may only echo its own text.
-    stated: dict[str, ServerProfile] = {}
-    # The limit on its output if it has none of its own. It is raised after it has cut one.
-    default_tokens: int = DEFAULT_MAX_TOKENS
-    first_full_cache_at: float = math.inf
-    has_guessed_limit: bool = False
-    # The code and message to fail with if nothing else can be tried.
-    problem: tuple[str, str] | None = None
-    # Set once only the requests that are still open can save it.
-    is_given_up: bool = False
-    ended: list[Decision] = []
     options: tuple[Option, ...] = ()
     # Set if its outputs may have final answers, and the outputs that had one, in order.
     comparison: Comparison | None = None
@@ -171,11 +129,6 @@ class Step(msgspec.Struct, eq=False):
     def drop_outputs(self) -> None:
         """Their runs point back at the step, so this frees its job without the cycle collector."""
         self.drafts, self.voters, self.best = [], [], None
-
-    @property
-    def is_choosy(self) -> bool:
-        """Whether it has a history, here or elsewhere, that rules out some servers."""
-        return bool(self.avoided or self.crashes)
 
     @property
     def votes(self) -> list[Vote]:
@@ -193,7 +146,7 @@ class Step(msgspec.Struct, eq=False):
 
     @property
     def wanted_tokens(self) -> int:
-        return self.request.max_tokens or self.default_tokens
+        return self.request.max_tokens or self.history.default_tokens
 
     @property
     def billed_tokens(self) -> float:
@@ -279,11 +232,11 @@ class Run(Attempt):
     def is_suspect(self, now: float) -> bool:
         """Whether its step may have crashed servers, and it has yet to get past that point."""
         step = self.step
-        return step.suspected_until > now and not self.is_past_crashes()
+        return step.history.suspected_until > now and not self.is_past_crashes()
 
     def is_past_crashes(self) -> bool:
         age_s = (self.last_heard_at or self.started_at) - self.started_at
-        return is_past(self.step.crashes, age_s, self.streamed_chars)
+        return is_past(self.step.history.crashes, age_s, self.streamed_chars)
 
     def revise(self) -> None:
         self.predicted_rest = self.remaining_tokens()

@@ -8,7 +8,8 @@ import msgspec
 from keelhaul.jobs.request import StepRequest
 from keelhaul.routing.interface import Completion
 from keelhaul.routing.pool.model import ModelState
-from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, Draft
+from keelhaul.routing.pool.step_history import DEFAULT_MAX_TOKENS
+from keelhaul.routing.pool.work import Draft
 from keelhaul.routing.statistics.effects import Effect
 from keelhaul.routing.statistics.features import Features
 from keelhaul.routing.statistics.forecast import Forecast

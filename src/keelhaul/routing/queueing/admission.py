@@ -7,7 +7,8 @@ from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
-from keelhaul.routing.pool.work import DEFAULT_MAX_TOKENS, RoutedJob, Step
+from keelhaul.routing.pool.step_history import DEFAULT_MAX_TOKENS
+from keelhaul.routing.pool.work import RoutedJob, Step
 from keelhaul.routing.server_choice import eligible, fitting
 from keelhaul.routing.state import RouterState
 
@@ -74,7 +75,7 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
         chars = _prompt_chars(request, index, written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
-            step = Step(job, index, asked, now, chars, tokens, spent=0)
+            step = Step(job, index, asked, now, chars, tokens)
             confined = list(eligible.wanted(now, step, models))
             if asked.is_restricted or len(confined) < len(models):
                 wait_s += state.backlog.shortest_queue_s(confined, job.due_at)

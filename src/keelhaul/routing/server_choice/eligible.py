@@ -27,7 +27,7 @@ def wanted(now: float, step: Step, models: Sequence[ModelState]) -> MaxTokens:
 def usable(now: float, step: Step, limits: MaxTokens) -> MaxTokens:
     """Those with a healthy server, and if possible those that have not let this step down."""
     working = {model: limit for model, limit in limits.items() if model.slots}
-    if not step.is_choosy:
+    if not step.history.is_choosy:
         return working
     models = [
         model
@@ -36,7 +36,7 @@ def usable(now: float, step: Step, limits: MaxTokens) -> MaxTokens:
         and not _awaits_server(now, step, model)
     ]
     models = [model for model in models if model.has_server_for(now, step)] or models
-    failed = [server.model for server in step.avoided]
+    failed = [server.model for server in step.history.avoided]
     models = [model for model in models if failed.count(model) < TRIES_PER_MODEL] or models
     return {model: working[model] for model in models}
 
@@ -48,14 +48,14 @@ def untried_servers(step: Step, model: ModelState) -> list[Server]:
         for server in model.servers
         if server.slots
         and server.down_at is None
-        and server not in step.judged_by
+        and server not in step.history.judged_by
         and not (server.breaker.tripped and model.slots and not server.breaker.is_busy)
     ]
 
 
 def _awaits_server(now: float, step: Step, model: ModelState) -> bool:
     """Whether the healthy servers have all judged the step, and another is only busy."""
-    if not step.judged_by or now - step.first_setback_at >= OUTAGE_GRACE_S:
+    if not step.history.judged_by or now - step.history.first_setback_at >= OUTAGE_GRACE_S:
         return False
     untried = untried_servers(step, model)
     return bool(untried) and not any(server.counted_slots for server in untried)

@@ -50,8 +50,8 @@ MaxTokens = dict[ModelState, int]
 
 def room(step: Step, model: ModelState) -> int:
     """The output tokens that should fit after the prompt. It is negative if the prompt does not."""
-    if model in step.fits:
-        return step.fits[model].room
+    if model in step.history.fits:
+        return step.history.fits[model].room
     if step.job.task.is_live:
         # A refusal comes before any text and can be mended, whereas a cut ends the job.
         return model.config.context_tokens - _least_prompt_tokens(step) - TEMPLATE_TOKENS
@@ -94,7 +94,7 @@ def allowed_models(step: Step, models: Sequence[ModelState]) -> list[ModelState]
     return [
         model
         for model in permitted_models(step.job, step.index, models)
-        if model.config.context_tokens > least_context and model not in step.barred
+        if model.config.context_tokens > least_context and model not in step.history.barred
     ]
 
 
@@ -109,7 +109,7 @@ def suitable(step: Step, models: Sequence[ModelState]) -> MaxTokens:
 
     If none of those has a healthy server, any that has one and room for the usual output is added.
     """
-    is_plain = not (step.fits or step.barred or step.request.is_restricted)
+    is_plain = not (step.history.fits or step.history.barred or step.request.is_restricted)
     if is_plain and fits_all(_most_prompt_tokens(step), step.wanted_tokens, models):
         return dict.fromkeys(models, step.wanted_tokens)
     allowed = allowed_models(step, models)
@@ -132,11 +132,13 @@ def possible(step: Step, models: Sequence[ModelState]) -> MaxTokens:
 
 
 def _needs_most_room(step: Step) -> bool:
-    return step.job.task.is_live or (bool(step.fits) and step.spent >= ROOMIEST_AFTER)
+    return step.job.task.is_live or (
+        bool(step.history.fits) and step.history.spent >= ROOMIEST_AFTER
+    )
 
 
 def _likely_room(step: Step, model: ModelState) -> int:
-    if step.job.task.is_live and model not in step.fits:
+    if step.job.task.is_live and model not in step.history.fits:
         return model.config.context_tokens - _most_prompt_tokens(step) - TEMPLATE_TOKENS
     return room(step, model)
 
@@ -156,7 +158,11 @@ def _usual_room(step: Step, model: ModelState) -> int:
 
 def _roomiest(step: Step, models: list[ModelState]) -> list[ModelState]:
     def size(model: ModelState) -> float:
-        stated = [step.stated[s.url].room(0) for s in model.servers if s.url in step.stated]
+        stated = [
+            step.history.stated[s.url].room(0)
+            for s in model.servers
+            if s.url in step.history.stated
+        ]
         return min(max(stated, default=math.inf), model.config.context_tokens)
 
     largest = max(map(size, models), default=0)
@@ -172,7 +178,7 @@ def _limit(step: Step, model: ModelState) -> int:
 
 def profile_for(step: Step, model: ModelState, url: str) -> ServerProfile:
     """What the server has shown to this step, or else to others."""
-    return step.stated.get(url) or model.profiles[url]
+    return step.history.stated.get(url) or model.profiles[url]
 
 
 def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
@@ -183,7 +189,7 @@ def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
     """
     model = choice.model
     profile = model.profiles[server.url]
-    if profile.room(0) == math.inf or model in step.fits or step.job.task.is_live:
+    if profile.room(0) == math.inf or model in step.history.fits or step.job.task.is_live:
         return choice.max_tokens
     tokens = profile.room(_ample_prompt_tokens(step, model))
     return int(tokens) if 1 <= tokens < choice.max_tokens else choice.max_tokens
@@ -192,7 +198,7 @@ def max_tokens_on(server: Server, step: Step, choice: Choice) -> int:
 def note_accepted(run: Run, completion: Completion) -> None:
     """A server ran the request, so its limits are at least that large."""
     model, prompt_tokens = run.choice.model, completion.prompt_tokens
-    profile, fit = model.profiles[run.server], run.step.fits.get(model)
+    profile, fit = model.profiles[run.server], run.step.history.fits.get(model)
     run.host.most_running += RUNNING_GROWTH
     if not _is_within_accepted(run):
         model.most_accepted_tokens = max(model.most_accepted_tokens, run.max_tokens)
@@ -201,9 +207,9 @@ def note_accepted(run: Run, completion: Completion) -> None:
         profile.context_tokens = profile.most_output_tokens = math.inf
     if fit is None:
         return
-    for url in model.config.servers if run.step.stated else ():
+    for url in model.config.servers if run.step.history.stated else ():
         # Other steps get a stated limit only now that this one has succeeded within it.
-        stated = run.step.stated.get(url)
+        stated = run.step.history.stated.get(url)
         if stated is not None and run.max_tokens <= stated.room(prompt_tokens or 0):
             shared = model.profiles[url]
             shared.context_tokens = stated.context_tokens
@@ -214,7 +220,7 @@ def note_accepted(run: Run, completion: Completion) -> None:
             refuser.context_tokens = prompt_tokens + run.max_tokens
     if fit.is_guessed:
         # The rejections were our fault, and one model's servers are usually set up alike.
-        run.step.rejections.clear()
+        run.step.history.rejections.clear()
         for url in model.config.servers:
             model.profiles[url].most_output_tokens = run.max_tokens
 
@@ -233,7 +239,7 @@ def was_cut_by_default(run: Run, failure: Failure) -> bool:
         failure.prompt_tokens or _ample_prompt_tokens(run.step, run.choice.model)
     ) + run.max_tokens
     is_short = LEAST_GROWTH * used_tokens < run.choice.model.config.context_tokens
-    return failure.cut_tokens == run.max_tokens == run.step.default_tokens and is_short
+    return failure.cut_tokens == run.max_tokens == run.step.history.default_tokens and is_short
 
 
 def guess_at_limit(run: Run) -> bool:
@@ -243,14 +249,18 @@ def guess_at_limit(run: Run) -> bool:
     the first rejection was not just one server's. A step searches in this way only once.
     """
     step, model = run.step, run.choice.model
-    fit = step.fits.get(model)
+    fit = step.history.fits.get(model)
     if fit is None or not fit.is_guessed:
-        if step.has_guessed_limit or model not in step.tries or _is_within_accepted(run):
+        if (
+            step.history.has_guessed_limit
+            or model not in step.history.tries
+            or _is_within_accepted(run)
+        ):
             return False
-        fit = step.fits.setdefault(model, Fit(run.max_tokens))
-        step.has_guessed_limit = fit.is_guessed = True
+        fit = step.history.fits.setdefault(model, Fit(run.max_tokens))
+        step.history.has_guessed_limit = fit.is_guessed = True
     if run.max_tokens <= LEAST_GUESSED_TOKENS and not fit.cut_tokens:
-        del step.fits[model]
+        del step.history.fits[model]
         return False
     fit.refusals += 1
     fit.refused_tokens = run.max_tokens
@@ -259,7 +269,7 @@ def guess_at_limit(run: Run) -> bool:
     else:
         fit.room = run.max_tokens // (2 if fit.refusals == 1 else 4)
     if fit.room <= LEAST_GROWTH * fit.cut_tokens:
-        step.barred.add(model)
+        step.history.barred.add(model)
     return True
 
 
@@ -274,14 +284,14 @@ def is_momentary(now: float, run: Run, failure: Failure) -> bool:
         # ever.
         profile.crowded_at, run.host.most_running = now, len(run.host.runs)
         run.host.model.recount(run.host)
-    step.first_full_cache_at = min(step.first_full_cache_at, now)
-    return now - max(step.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
+    step.history.first_full_cache_at = min(step.history.first_full_cache_at, now)
+    return now - max(step.history.first_full_cache_at, profile.crowded_at) < FULL_CACHE_S
 
 
 def note_overflow(run: Run, failure: Failure, models: Sequence[ModelState]) -> None:
     """The request was too large for its server, or its output for the request. Choose the next."""
     step, model = run.step, run.choice.model
-    fit = step.fits.setdefault(model, Fit(run.max_tokens))
+    fit = step.history.fits.setdefault(model, Fit(run.max_tokens))
     if failure.cut_tokens is None:
         _ask_for_less(run, failure, fit)
     else:
@@ -298,7 +308,7 @@ def _share_refusal(step: Step, fit: Fit, context_tokens: int, models: Sequence[M
     """The prompt is longer than was thought, so no model as small need repeat the search."""
     for model in models:
         if model.config.context_tokens <= context_tokens:
-            other = step.fits.setdefault(model, Fit(room(step, model)))
+            other = step.history.fits.setdefault(model, Fit(room(step, model)))
             if not other.cut_tokens:
                 other.room = min(other.room, max(fit.room, 1))
                 other.refusals = max(other.refusals, fit.refusals)
@@ -308,7 +318,7 @@ def _ask_for_less(run: Run, failure: Failure, fit: Fit) -> None:
     step, model = run.step, run.choice.model
     profile = profile_for(step, model, run.server)
     if failure.context_tokens or failure.most_output_tokens:
-        step.stated[run.server] = profile = ServerProfile(
+        step.history.stated[run.server] = profile = ServerProfile(
             failure.context_tokens or profile.context_tokens,
             failure.most_output_tokens or profile.most_output_tokens,
         )
@@ -345,8 +355,10 @@ def _ask_for_more(run: Run, cut_tokens: int, prompt_tokens: int | None, fit: Fit
     step, model = run.step, run.choice.model
     step.reason, step.tokens = "more_room", max(step.tokens, cut_tokens)
     fit.cut_tokens = max(fit.cut_tokens, cut_tokens)
-    if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.default_tokens:
-        step.default_tokens = min(DEFAULT_GROWTH * step.default_tokens, MOST_DEFAULT_TOKENS)
+    if step.request.max_tokens is None and LEAST_GROWTH * cut_tokens >= step.history.default_tokens:
+        step.history.default_tokens = min(
+            DEFAULT_GROWTH * step.history.default_tokens, MOST_DEFAULT_TOKENS
+        )
     if cut_tokens < run.max_tokens:
         fit.room = 0  # the server stopped at the end of its context
         return
@@ -363,8 +375,8 @@ def _give_up_on_server(run: Run, fit: Fit) -> None:
     no_larger = [s for s in model.servers if profile_for(step, model, s.url).room(0) <= shown]
     has_other = model.slots > sum(server.counted_slots for server in no_larger)
     if has_other and shown < model.config.context_tokens and fit.restarts < MAX_RESTARTS:
-        step.avoided.update(dict.fromkeys(no_larger, math.inf))
-        del step.fits[model]
-        step.fits[model] = Fit(room(step, model), restarts=fit.restarts + 1)
+        step.history.avoided.update(dict.fromkeys(no_larger, math.inf))
+        del step.history.fits[model]
+        step.history.fits[model] = Fit(room(step, model), restarts=fit.restarts + 1)
     else:
-        step.barred.add(model)
+        step.history.barred.add(model)

@@ -67,7 +67,7 @@ def pick(now: float, step: Step, choice: Choice, rng: Random) -> Server | None:
 def _candidates(now: float, step: Step, choice: Choice, rng: Random) -> dict[Server, float]:
     """A few free servers and any warm ones, even if those are full, each with its cost."""
     model, prefix = choice.model, step.job.prefix
-    if step.is_choosy:
+    if step.history.is_choosy:
         return _costs(now, step, choice, _sample(_open_for_retry(now, step, choice), rng))
     if prefix is None:
         return _costs(now, step, choice, _sample(model.open, rng))
@@ -135,12 +135,12 @@ def _open_for_retry(now: float, step: Step, choice: Choice) -> list[Server]:
     """The free servers that have not failed the step, with the fewest suspects of a crash."""
     servers = choice.model.open
     if choice.model.has_server_for(now, step):
-        servers = [server for server in servers if step.avoided.get(server, now) <= now]
-    elif any(s.counted_slots and s not in step.judged_by for s in choice.model.servers):
-        servers = [server for server in servers if server not in step.judged_by]
-    if step.refused_until:
+        servers = [server for server in servers if step.history.avoided.get(server, now) <= now]
+    elif any(s.counted_slots and s not in step.history.judged_by for s in choice.model.servers):
+        servers = [server for server in servers if server not in step.history.judged_by]
+    if step.history.refused_until:
         servers = [server for server in servers if server.may_host(now, step)]
-    if step.suspected_until > now:
+    if step.history.suspected_until > now:
         counts = {s: len(s.suspects_beside(now, step)) for s in servers if s.may_host(now, step)}
         fewest = min(counts.values(), default=0)
         servers = [server for server, count in counts.items() if count == fewest]

@@ -38,10 +38,10 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         server.waits = [*[each for each in server.waits if each > now][1 - WITNESSES :], until]
         # A step that is told this again may itself be the cause, so it waits alone unless others
         # are waiting too.
-        if not step.refused_until or len(server.waits) >= WITNESSES:
+        if not step.history.refused_until or len(server.waits) >= WITNESSES:
             server.throttle(now, until, failure, Refused((step.job.tenant,), step.billed_tokens))
-        step.refused_until[server] = until
-    has_served_since = server.breaker.worked_at > step.first_setback_at
+        step.history.refused_until[server] = until
+    has_served_since = server.breaker.worked_at > step.history.first_setback_at
     if fault is Fault.OVERLOADED and has_served_since:
         # A hosted model always says this to a request that is larger than its limit for a minute.
         return
@@ -50,14 +50,14 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         server.strike(now, run, failure, state.rng, witness=object())
     elif has_served_since and not run.has_crashed:
         # The server has served another request since this step began to fail.
-        step.fails_everywhere = True
-        for other in step.avoided:
+        step.history.fails_everywhere = True
+        for other in step.history.avoided:
             other.forgive(step.job)
     elif fault is Fault.REJECTED:
-        step.rejections[server] = (now, failure)
-    elif not step.fails_everywhere:
+        step.history.rejections[server] = (now, failure)
+    elif not step.history.fails_everywhere:
         is_serving = fault in _LOSSES and now - server.heard_at < SILENCE_S
-        if not (step.setbacks and is_serving):
+        if not (step.history.setbacks and is_serving):
             server.strike(now, run, failure, state.rng)
 
 
@@ -65,10 +65,10 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
     """The step got an answer, so servers that rejected it or fell silent were at fault."""
     step = run.step
     run.host.succeed(run.answered_at(now), run)
-    for server, (rejected_at, failure) in step.rejections.items():
+    for server, (rejected_at, failure) in step.history.rejections.items():
         if server.breaker.worked_at < rejected_at:
             server.strike(now, run, failure, state.rng)
-    step.rejections.clear()
+    step.history.rejections.clear()
     for other in step.runs:
         if other.stalled and other.host.down_at is None and now - other.host.heard_at > SILENCE_S:
             other.host.strike(now, other, silence(now, other), state.rng)
@@ -83,21 +83,23 @@ def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
             run.has_crashed = True
             losses[run.step.original or run.step] = _loss(run, run.last_heard_at or run.started_at)
     suspects = [step for step in losses if step.job.step is step]
-    cleared = {s for s in suspects if is_past(s.crashes, losses[s].age_s, losses[s].streamed_chars)}
-    repeaters = {step for step in suspects if step.crashes} - cleared
+    cleared = {
+        s for s in suspects if is_past(s.history.crashes, losses[s].age_s, losses[s].streamed_chars)
+    }
+    repeaters = {step for step in suspects if step.history.crashes} - cleared
     for step in suspects:
         # Where only this step had met a crash before, it may just have got further this time.
         losses[step].alone = repeaters <= {step}
         suspect(now, step, losses[step])
-        step.avoided.setdefault(server, now)
+        step.history.avoided.setdefault(server, now)
     return suspects
 
 
 def suspect(now: float, step: Step, crash: Loss) -> None:
-    step.crashes.append(crash)
-    step.suspected_until = now + suspected_s(step.crashes)
-    if len(step.crashes) >= ISOLATING_CRASHES:
-        step.needs_life_after = max(step.needs_life_after, crash.at)
+    step.history.crashes.append(crash)
+    step.history.suspected_until = now + suspected_s(step.history.crashes)
+    if len(step.history.crashes) >= ISOLATING_CRASHES:
+        step.history.needs_life_after = max(step.history.needs_life_after, crash.at)
 
 
 def silence(now: float, run: Run) -> Failure:
@@ -112,8 +114,8 @@ def _note_loss(state: RouterState, now: float, run: Run) -> None:
     if not server.lost and server.probed_at is None:
         probe(state, now, server)
     server.lost[step] = _loss(run, now)
-    step.avoided.setdefault(server, now)
-    step.suspected_until = max(step.suspected_until, now + CRASH_WINDOW_S)
+    step.history.avoided.setdefault(server, now)
+    step.history.suspected_until = max(step.history.suspected_until, now + CRASH_WINDOW_S)
 
 
 def _loss(run: Run, at: float) -> Loss:

@@ -30,8 +30,8 @@ class Canaries:
             servers = [
                 server for model in allowed for server in model.servers if not server.healthy
             ]
-            servers.sort(key=lambda server: (server in step.avoided, len(server.runs)))
-        elif self.servers and not (step.setbacks or step.runs):
+            servers.sort(key=lambda server: (server in step.history.avoided, len(server.runs)))
+        elif self.servers and not (step.history.setbacks or step.runs):
             models = [model for model in allowed if model is choice.model or not model.slots]
             servers = [server for server in self.servers if server.model in models]
         else:
@@ -73,12 +73,12 @@ def _may_try_early(now: float, step: Step, server: Server, choice: Choice | None
         return False
     if breaker.is_untested_by(step.job.tenant) and (choice is None or not server.runs):
         return True
-    if choice is not None or step.awaits_recovery:
+    if choice is not None or step.history.awaits_recovery:
         return False
     if not breaker.turns_work_away:
         return True
     # The steps that it has turned away would otherwise take every turn, and may be the cause.
-    if step.setbacks or now - breaker.newcomer_at < NEWCOMERS_S:
+    if step.history.setbacks or now - breaker.newcomer_at < NEWCOMERS_S:
         return False
     breaker.newcomer_at = now
     return True

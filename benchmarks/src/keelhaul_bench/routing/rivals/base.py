@@ -72,7 +72,7 @@ class Rival(Policy):
         return next((other for other in choices if other.model is warm.model), choice)
 
     def pick_server(self, now: float, step: Step, choice: Choice) -> Server | None:
-        if not self._caches or step.avoided:
+        if not self._caches or step.history.avoided:
             return super().pick_server(now, step, choice)
 
         def cost(server: Server) -> float:

@@ -1,0 +1,73 @@
+"""What a step's failed attempts have shown. Most steps have none, and leave all of this empty."""
+
+from __future__ import annotations
+
+import math
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from keelhaul.jobs.result import Decision
+from keelhaul.routing.interface import Failure
+from keelhaul.routing.pool.crashes import Loss
+from keelhaul.routing.pool.limits import Fit, ServerProfile
+
+if TYPE_CHECKING:
+    from keelhaul.routing.pool.model import ModelState
+    from keelhaul.routing.pool.server import Server
+
+DEFAULT_MAX_TOKENS = 8192
+
+
+class StepHistory(msgspec.Struct, eq=False):
+    # Failures that count against the budget, and all failures, which set the back-off.
+    spent: int = 0
+    setbacks: int = 0
+    first_setback_at: float = math.inf
+    # When a server first denied it, here or on an earlier executor.
+    first_denied_at: float = math.inf
+    # How often its oldest request was closed for silence. Each doubles the next one's time.
+    silences: int = 0
+    stop_loops: bool = True
+    # Whether its last failure was of a kind that passes, such as a 500, and so worth waiting out.
+    awaits_recovery: bool = False
+    # The attempts that gave no usable output, for its record.
+    ended: list[Decision] = []
+    # The code and message to fail with if nothing else can be tried.
+    problem: tuple[str, str] | None = None
+    # Set once only the requests that are still open can save it.
+    is_given_up: bool = False
+
+    # Servers that failed it and until when to shun them, and those that ran or rejected it.
+    avoided: dict[Server, float] = {}
+    judged_by: set[Server] = set()
+    # The servers that rejected it, when and how. They are to blame only if another accepts it.
+    rejections: dict[Server, tuple[float, Failure]] = {}
+    # The servers that sent it a Retry-After, and when that ends.
+    refused_until: dict[Server, float] = {}
+    # Set once a server that serves others has failed it, after which it counts against no server.
+    fails_everywhere: bool = False
+    # By model: how often it was rejected or its output was unusable. And models that cannot run it.
+    tries: dict[ModelState, int] = {}
+    barred: set[ModelState] = set()
+
+    # The crashes of servers that it was running on, and until when it may be their cause.
+    crashes: list[Loss] = []
+    suspected_until: float = -math.inf
+    # A server that was dead already would count as one more crash, so the next must have shown life
+    # after this time.
+    needs_life_after: float = -math.inf
+
+    # By model: room that differs from the estimate.
+    fits: dict[ModelState, Fit] = {}
+    # By URL: the limits that servers gave in refusing it, which may only echo its own text.
+    stated: dict[str, ServerProfile] = {}
+    # The limit on its output if it has none of its own. It is raised after it has cut one.
+    default_tokens: int = DEFAULT_MAX_TOKENS
+    first_full_cache_at: float = math.inf
+    has_guessed_limit: bool = False
+
+    @property
+    def is_choosy(self) -> bool:
+        """Whether it rules out some servers."""
+        return bool(self.avoided or self.crashes)
