@@ -29,18 +29,38 @@ class ModelList(msgspec.Struct):
     object: Literal["list"] = "list"
 
 
-class Usage(msgspec.Struct):
+class PromptDetails(msgspec.Struct, frozen=True):
+    cached_tokens: int = 0
+
+
+class CompletionDetails(msgspec.Struct, frozen=True):
+    reasoning_tokens: int = 0
+
+
+class Usage(msgspec.Struct, omit_defaults=True):
     """The servers' own counts, summed over the committed steps."""
 
     prompt_tokens: int
     completion_tokens: int
     total_tokens: int
+    prompt_tokens_details: PromptDetails | None = None
+    completion_tokens_details: CompletionDetails | None = None
+
+    @property
+    def cached_tokens(self) -> int:
+        return (self.prompt_tokens_details or PromptDetails()).cached_tokens
+
+    @property
+    def reasoning_tokens(self) -> int:
+        return (self.completion_tokens_details or CompletionDetails()).reasoning_tokens
 
 
 class Answer(msgspec.Struct, omit_defaults=True):
     role: Literal["assistant"]
     content: str | None
     tool_calls: tuple[ToolCall, ...] | None = None
+    # Only beside calls, with which a caller should send it back.
+    reasoning_content: str | None = None
 
 
 class Choice(msgspec.Struct):
@@ -97,6 +117,7 @@ class Outcome:
     truncated: bool
     is_cut: bool
     usage: Usage
+    reasoning: str | None = None
 
     @classmethod
     def of(cls, job: Job, prompts: Sequence[PromptSize]) -> "Outcome":
@@ -104,7 +125,8 @@ class Outcome:
         answer, usage = _answering_step(job), _usage(job, prompts)
         calls = (answer and answer.tool_calls) or ()
         is_cut = answer is not None and answer.finish_reason == "length"
-        return cls(job.output or "", calls, job.truncated, is_cut, usage)
+        reasoning = answer.reasoning if answer else None
+        return cls(job.output or "", calls, job.truncated, is_cut, usage, reasoning)
 
 
 def may_answer_with_earlier_calls(job: Job) -> bool:
@@ -123,7 +145,7 @@ def _answering_step(job: Job) -> CompletedStep | None:
 
 
 def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
-    read = written = 0
+    read = written = cached = reasoned = 0
     named = {step.name: len(getattr(step, "output", "")) for step in job.steps}
     # A repeat may get a job with more steps than the workflow has now.
     for step, prompt in zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False):
@@ -137,7 +159,14 @@ def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
             quoted = sum(named.get(name, 0) * times for name, times in prompt.quotes.items())
             read += estimate_tokens(prompt.chars + quoted)
         written += step.output_tokens
-    return Usage(read, written, read + written)
+        cached, reasoned = cached + step.cached_tokens, reasoned + step.reasoning_tokens
+    return Usage(
+        read,
+        written,
+        read + written,
+        PromptDetails(cached) if cached else None,
+        CompletionDetails(reasoned) if reasoned else None,
+    )
 
 
 class ReplyFormat(Protocol):
@@ -165,7 +194,8 @@ class ChatFormat:
 
     def whole(self, outcome: Outcome) -> ChatCompletion:
         heading, calls = self._heading, outcome.tool_calls or None
-        answer = Answer("assistant", outcome.text or (None if calls else ""), calls)
+        text = outcome.text or (None if calls else "")
+        answer = Answer("assistant", text, calls, outcome.reasoning)
         choices = [Choice(0, answer, _finish_reason(outcome))]
         return ChatCompletion(
             heading.id, "chat.completion", heading.created, heading.model, choices, outcome.usage
@@ -181,7 +211,9 @@ class ChatFormat:
         return self._chunk({})
 
     def closing(self, outcome: Outcome) -> bytes:
-        events = [
+        thoughts = outcome.reasoning
+        events = [self._chunk({"reasoning_content": thoughts})] if thoughts else []
+        events += [
             self._chunk({"tool_calls": [msgspec.to_builtins(call) | {"index": index}]})
             for index, call in enumerate(outcome.tool_calls)
         ]

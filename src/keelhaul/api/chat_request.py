@@ -11,6 +11,7 @@ from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Workflow
 from keelhaul.jobs.history import digest_overrides
+from keelhaul.jobs.messages import Ignored
 from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import (
     MAX_LABEL_CHARS,
@@ -24,6 +25,7 @@ from keelhaul.jobs.request import (
 )
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 from keelhaul.jobs.steps import stand_ins
+from keelhaul.jobs.tool_choice import ToolChoice
 
 _TYPED_OPTIONS = ("temperature", "top_p", "stop", "seed", "presence_penalty", "frequency_penalty")
 _TOOL_OPTIONS = ("tool_choice", "parallel_tool_calls")
@@ -82,10 +84,14 @@ class ChatRequest(msgspec.Struct, forbid_unknown_fields=True):
     store: bool | None = None
     safety_identifier: str | None = None
     prompt_cache_retention: str | None = None
+    prompt_cache_options: Ignored = None
+    cache_control: Ignored = None
+    cache_prompt: Ignored = None
+    prediction: Ignored = None
 
     @property
     def demands_a_call(self) -> bool:
-        return self.tool_choice not in (None, "auto", "none")
+        return ToolChoice.of(self.tool_choice).mode == "required"
 
 
 def decode_chat(

@@ -51,11 +51,12 @@ class ResponsesFormat:
         response.output += itertools.starmap(self._call, enumerate(outcome.tool_calls))
         if outcome.tool_calls and outcome.is_cut:
             response.output[-1]["status"] = "incomplete"
+        cached = outcome.usage.cached_tokens
         response.usage = {
             "input_tokens": outcome.usage.prompt_tokens,
-            "input_tokens_details": {"cached_tokens": 0, "cache_write_tokens": 0},
+            "input_tokens_details": {"cached_tokens": cached, "cache_write_tokens": 0},
             "output_tokens": outcome.usage.completion_tokens,
-            "output_tokens_details": {"reasoning_tokens": 0},
+            "output_tokens_details": {"reasoning_tokens": outcome.usage.reasoning_tokens},
             "total_tokens": outcome.usage.total_tokens,
         }
         if outcome.truncated:

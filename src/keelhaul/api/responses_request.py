@@ -25,6 +25,7 @@ class _Part(msgspec.Struct, forbid_unknown_fields=True):
     annotations: Ignored = None
     logprobs: Ignored = None
     parsed: Ignored = None
+    prompt_cache_breakpoint: Ignored = None
 
 
 class _Message(_Item, tag="message"):
@@ -45,6 +46,17 @@ class _CallOutput(_Item, tag="function_call_output"):
     output: str | list[_Part]
 
 
+class _Thoughts(_Item, tag="reasoning"):
+    """No reply of ours holds one, so it is another provider's, which only that one can read."""
+
+    summary: Ignored = None
+    content: Ignored = None
+    encrypted_content: Ignored = None
+
+
+_Input = _Message | _Call | _CallOutput | _Thoughts
+
+
 class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     type: Literal["function"]
     name: str
@@ -53,26 +65,42 @@ class _Tool(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     strict: bool | None = None
 
 
-class _ToolChoice(msgspec.Struct, forbid_unknown_fields=True):
-    type: Literal["function"]
+class _ToolChoice(msgspec.Struct, forbid_unknown_fields=True, tag="function"):
     name: str
+
+
+class _AllowedTools(msgspec.Struct, forbid_unknown_fields=True, tag="allowed_tools"):
+    mode: Literal["auto", "required"]
+    tools: list[_ToolChoice]
+
+
+class _Reasoning(msgspec.Struct, forbid_unknown_fields=True):
+    effort: str | None = None
+    mode: Literal["standard"] | None = None
+    # These concern reasoning items, and no reply holds one.
+    summary: Ignored = None
+    generate_summary: Ignored = None
+    context: Ignored = None
 
 
 class _Text(msgspec.Struct, forbid_unknown_fields=True):
     format: _Fields | None = None
-    verbosity: Literal["medium"] | None = None
+    verbosity: Literal["low", "medium", "high"] | None = None
 
 
 class ResponsesRequest(msgspec.Struct):
     """Any other field is taken as in a chat, such as `temperature`, `stream` and `live`."""
 
     model: str
-    input: str | Annotated[list[_Message | _Call | _CallOutput], Meta(max_length=MAX_MESSAGES)]
+    input: str | Annotated[list[_Input], Meta(max_length=MAX_MESSAGES)]
     instructions: str | None = None
     max_output_tokens: Tokens | None = None
     tools: list[_Tool] = []
-    tool_choice: Literal["auto", "none", "required"] | _ToolChoice | None = None
+    tool_choice: Literal["auto", "none", "required"] | _ToolChoice | _AllowedTools | None = None
     text: _Text | None = None
+    reasoning: _Reasoning | None = None
+    # It counts only calls of built-in tools.
+    max_tool_calls: Ignored = None
     # These are accepted only with values that ask for the default behaviour. No reply holds
     # reasoning.
     include: list[Literal["reasoning.encrypted_content"]] = []
@@ -107,6 +135,14 @@ def as_chat(given: _Fields, *, reorders: bool = True) -> _Fields:
     }
     if isinstance(request.tool_choice, _ToolChoice):
         chat["tool_choice"] = _function(msgspec.to_builtins(request.tool_choice))
+    elif isinstance(choice := request.tool_choice, _AllowedTools):
+        tools = [_function(msgspec.to_builtins(tool)) for tool in choice.tools]
+        allowed = {"mode": choice.mode, "tools": tools}
+        chat["tool_choice"] = {"type": "allowed_tools", "allowed_tools": allowed}
+    if request.reasoning and request.reasoning.effort:
+        chat["reasoning_effort"] = request.reasoning.effort
+    if request.text and request.text.verbosity not in (None, "medium"):
+        chat["verbosity"] = request.text.verbosity
     others = {k: v for k, v in given.items() if k not in ResponsesRequest.__struct_fields__}
     if name := next((name for name in others if name in chat), None):
         raise invalid(f"`{name}` is a field of chat completions, and not of responses.")
@@ -129,12 +165,14 @@ def _messages(request: ResponsesRequest, *, reorders: bool) -> list[_Fields]:
     return messages + _history(request.input, reorders=reorders)
 
 
-def _history(items: list[_Message | _Call | _CallOutput], *, reorders: bool) -> list[_Fields]:
+def _history(items: list[_Input], *, reorders: bool) -> list[_Fields]:
     """In a chat, an answer's text and calls are one message, and their results follow at once."""
     # Each is a message, and then the results of its calls.
     turns: list[list[_Fields]] = []
     unanswered: dict[str, list[_Fields]] = {}
     for item in items:
+        if isinstance(item, _Thoughts):
+            continue
         last: list[_Fields] = turns[-1] if turns else [{"role": None}]
         if isinstance(item, _CallOutput):
             if (turn := unanswered.pop(item.call_id, None)) is None:

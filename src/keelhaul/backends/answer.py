@@ -57,6 +57,8 @@ class Answer:
         self._dialect = dialect
         self.model_id = ""
         self._pieces: list[str] = []
+        # The pieces joined, once the stream has ended.
+        self._content = ""
         self._reasoning: list[str] = []
         self._reasoning_chars = 0
         # The standard form of the server's finish_reason, and how much text had come by then.
@@ -226,22 +228,44 @@ class Answer:
             raise AttemptError(Fault.UNUSABLE, "the server announced a tool call and sent none")
         details = usage.get("prompt_tokens_details")
         cached = details.get("cached_tokens") if isinstance(details, dict) else None
+        if cached is None:
+            cached = usage.get("prompt_cache_hit_tokens")
         if cached is None and isinstance(self._timings, dict):
             cached = self._timings.get("cache_n")
         text, calls = self._checked_text(is_cut=is_cut), self._whole_calls(is_cut=is_cut)
         if self._prompt.step.tools or self._prompt.step.tool_choice == "none":
             checks.require_chosen_tools(self._prompt.step, calls or (), is_cut=is_cut)
+        tokens = counted or max(pieces, estimate_tokens(self.chars))
         return Completion(
             text,
             "length" if is_cut else "stop" if self._calls is None else "tool_calls",
-            counted or max(pieces, estimate_tokens(self.chars)),
+            tokens,
             prompt_tokens if counted else None,
             self._quality(),
             _count(cached, least=0),
             self.model_id or None,
             calls,
             came_by_token=is_cut and counted is None and self._came_by_token(pieces),
+            reasoning_tokens=_reasoning_tokens(usage) or self._share_of_reasoning(tokens, text),
+            reasoning=self._reasoning_before(text) if calls else None,
         )
+
+    def _share_of_reasoning(self, tokens: int, text: str) -> int:
+        """An estimate, for a server that does not count it."""
+        chars = self._reasoning_chars + len(self._cut_from_content(text))
+        return chars and math.ceil(tokens * chars / self.chars)
+
+    def _reasoning_before(self, text: str) -> str | None:
+        """It is stored with the output, so only as much of its end as that has room for."""
+        tag = self._model.reasoning_tag or "think"
+        block = self._cut_from_content(text).strip().removeprefix(f"<{tag}>")
+        thoughts = "".join(self._reasoning) or block.removesuffix(f"</{tag}>").strip()
+        encoded = storable(thoughts).encode()
+        excess = len(encoded) + self.chars - len(thoughts) - MAX_OUTPUT_BYTES
+        return encoded[max(excess, 0) :].decode(errors="ignore") or None
+
+    def _cut_from_content(self, text: str) -> str:
+        return self._content[: len(self._content) - len(text)]
 
     def _came_by_token(self, pieces: int) -> bool:
         """Outside ASCII, one character may take several tokens."""
@@ -273,9 +297,8 @@ class Answer:
         return counted >= self._prompt.max_tokens or fills_context
 
     def _checked_text(self, *, is_cut: bool) -> str:
-        text = "".join(self._pieces)
+        text = self._content = storable("".join(self._pieces))
         if not text.isascii():
-            text = storable(text)
             self._check_size(len(text.encode()))
         if is_cut:
             checks.require_no_loop(self._latest_text())
@@ -320,11 +343,15 @@ def _with_thoughts(
     Others leave a cached prompt out of `prompt_tokens`, so the total explains a cut and shows none.
     """
     spent = min((_count(usage.get("total_tokens")) or 0) - prompt_tokens, max_tokens)
-    details = usage.get("completion_tokens_details")
-    thoughts = _count(details.get("reasoning_tokens"), 0) if isinstance(details, dict) else None
-    if thoughts is not None:
+    if (thoughts := _reasoning_tokens(usage)) is not None:
         spent = min(spent, (counted or 0) + thoughts)
     return max(counted or 0, spent) or None
+
+
+def _reasoning_tokens(usage: dict[str, object]) -> int | None:
+    """SGLang gives the count beside the others, and not among their details."""
+    details = usage.get("completion_tokens_details")
+    return _count((details if isinstance(details, dict) else usage).get("reasoning_tokens"), 0)
 
 
 def _count(value: object, least: int = 1) -> int | None:

@@ -13,6 +13,7 @@ from keelhaul.backends.loops import looped_to_limit
 from keelhaul.backends.reasoning import after_reasoning
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.tool_choice import ToolChoice
 from keelhaul.routing.interface import Fault
 
 # Servers have many names for each ending. An unknown name is no evidence of a cut, so it counts as
@@ -55,18 +56,16 @@ def require_sound_stop(matched: str, stops: Sequence[object]) -> None:
 
 def require_chosen_tools(step: StepRequest, calls: Sequence[ToolCall], *, is_cut: bool) -> None:
     """Some servers, such as Ollama, ignore `tool_choice` and `parallel_tool_calls`."""
-    choice = step.tool_choice
-    function = choice.get("function") if isinstance(choice, dict) else None
-    name = function.get("name") if isinstance(function, dict) else None
+    mode, allowed = ToolChoice.of(step.tool_choice)
     names = [call.function.name for call in calls]
     # The step's own limit may come before the call, or in its name.
-    if is_cut and names and str(name).startswith(names[-1]):
+    if is_cut and names and any(each.startswith(names[-1]) for each in allowed or ()):
         names.pop()
-    if calls and choice == "none":
+    if calls and mode == "none":
         cause = "called a tool, which `tool_choice` forbids"
-    elif not (calls or is_cut) and (name or choice == "required"):
+    elif not (calls or is_cut) and mode == "required":
         cause = "called no tool, though `tool_choice` requires one"
-    elif name and any(each != name for each in names):
+    elif allowed is not None and not allowed.issuperset(names):
         cause = "called another tool than `tool_choice` names"
     elif len(calls) > 1 and step.parallel_tool_calls is False:
         cause = "made several tool calls, which `parallel_tool_calls` forbids"

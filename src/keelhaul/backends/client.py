@@ -137,8 +137,10 @@ class ModelClient:
         """If the server refused a choice of ours, the job must not pay for that."""
         if stream.attempt.streamed_chars or not error.wording:
             return False
-        roles = {message.role for message in stream.prompt.request.messages or ()}
-        roles |= {"system"} if stream.prompt.step.system else set()
+        prompt = stream.prompt
+        roles = {message.role for message in prompt.request.messages or ()}
+        roles |= {"system"} if prompt.step.system else set()
+        roles |= {"assistant"} if any(result.tool_calls for result in prompt.earlier) else set()
         dialect = stream.dialect.amended(error, roles)
         if dialect is not None:
             self._open(stream.attempt, stream.prompt, stream.model, dialect)

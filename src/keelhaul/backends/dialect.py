@@ -12,9 +12,13 @@ OLLAMA_FINGERPRINT = "fp_ollama"
 
 _UNSUPPORTED = re.compile(
     r"unsupported|not (be )?(support|allow|permit|accept)|unrecogni[sz]ed|unknown|unexpected"
-    r"|instead|deprecated",
+    r"|instead|deprecated|forbid|extra (input|field)|additional propert|(in|not )compatible"
+    r"|unavailable|not (available|implemented|enabled)|disabled",
     re.IGNORECASE,
 )
+_LOGPROBS = re.compile(r"log[ _-]?prob", re.IGNORECASE)
+_REASONING_NAME = re.compile(r"\breasoning(_content)?\b")
+_MISSING = re.compile(r"missing|requir|need|must|expect", re.IGNORECASE)
 _ABOUT_ROLES = re.compile(
     r"\broles?\b|(system|developer).{0,3}(message|prompt|instruction)|['\"`](system|developer)['\"`]",
     re.IGNORECASE,
@@ -34,6 +38,10 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
     takes_system: bool = True
     takes_stream_options: bool = True
     takes_logprobs: bool = True
+    # vLLM reads an earlier turn's reasoning under the second name, and most others under the first.
+    reasoning_names: tuple[str, ...] = ("reasoning_content", "reasoning")
+    # Whether every turn with calls must have some.
+    needs_reasoning: bool = False
 
     def amended(self, error: AttemptError, roles: Collection[str]) -> "Dialect | None":
         """A dialect to try next, if the error may be about how we wrote a chat with these roles.
@@ -51,13 +59,27 @@ class Dialect(msgspec.Struct, frozen=True, gc=False):
                 return replace(self, limit_name="max_completion_tokens")
         if self.takes_stream_options and is_unsupported and "stream_options" in wording:
             return replace(self, takes_stream_options=False)
-        if self.takes_logprobs and is_unsupported and "logprobs" in wording:
+        # Only we ask for them, so any refusal that speaks of them is worth a try without.
+        if self.takes_logprobs and _LOGPROBS.search(wording):
             return replace(self, takes_logprobs=False)
+        if "assistant" in roles and (dialect := self._with_other_reasoning(wording)):
+            return dialect
         if (_ABOUT_ROLES if error.fault is Fault.REJECTED else _FROM_TEMPLATE).search(wording):
             if self.takes_developer and "developer" in roles:
                 return replace(self, takes_developer=False)
             if self.takes_system and ("system" in roles or "developer" in roles):
                 return replace(self, takes_system=False)
+        return None
+
+    def _with_other_reasoning(self, wording: str) -> "Dialect | None":
+        named = {match[0] for match in _REASONING_NAME.finditer(wording)}
+        if named.isdisjoint(self.reasoning_names):
+            return None
+        if _UNSUPPORTED.search(wording):
+            names = tuple(name for name in self.reasoning_names if name not in named)
+            return msgspec.structs.replace(self, reasoning_names=names)
+        if _MISSING.search(wording) and not self.needs_reasoning:
+            return msgspec.structs.replace(self, needs_reasoning=True)
         return None
 
 

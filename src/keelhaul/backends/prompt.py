@@ -1,5 +1,6 @@
 """What a model server is sent for one attempt."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -13,6 +14,7 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
 from keelhaul.jobs.steps import caller_of, named_texts
+from keelhaul.jobs.tool_choice import ToolChoice, name_of
 from keelhaul.routing.interface import Attempt
 
 _SYSTEM_ROLES = ("system", "developer")
@@ -55,7 +57,7 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
 
 
 def chat_body(prompt: Prompt, model: Model, dialect: Dialect) -> bytes:
-    body = _body(prompt, model, step_messages(prompt, dialect))
+    body = _body(prompt, model, step_messages(prompt, dialect), dialect)
     body[dialect.limit_name], body["stream"] = prompt.max_tokens, True
     if dialect.takes_stream_options:
         body["stream_options"] = _USAGE
@@ -82,7 +84,7 @@ def counting_body(prompt: Prompt, model: Model, dialect: Dialect, filler_tokens:
         messages[oldest] = replace(turn, content=(TextPart("text", first.text + filler), *rest))
     else:
         messages[oldest] = _extended(turn, after=filler, gap="")
-    body = _body(prompt, model, messages) | {"max_tokens": 1}
+    body = _body(prompt, model, messages, dialect) | {"max_tokens": 1}
     body.pop("response_format", None)
     return _encode(body)
 
@@ -127,7 +129,10 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
             _add_user_text(messages, texts)
             # Servers refuse a call with no result, and want the results directly after the calls.
             calls = tuple(call for call in result.tool_calls or () if call.id in answers[index])
-            messages.append(Message("assistant", result.output or None, tool_calls=calls))
+            text, thoughts = result.output or None, result.reasoning
+            messages.append(
+                Message("assistant", text, tool_calls=calls, reasoning_content=thoughts)
+            )
             for call in calls:
                 answer = earlier[answers[index][call.id]]
                 messages.append(Message("tool", answer.output, tool_call_id=call.id))
@@ -207,18 +212,38 @@ def _extended(message: Turn, before: str = "", after: str = "", gap: str = _GAP)
     return replace(message, content=head + content + tail)
 
 
-def _with_content(turn: Turn) -> object:
-    """A `Message` leaves out a null `content`, but servers want either that or calls."""
-    if isinstance(turn, Message) and turn.content is None and not turn.tool_calls:
-        return msgspec.to_builtins(turn) | {"content": None}
-    return turn
+def _as_sent(turn: Turn, dialect: Dialect) -> object:
+    if not isinstance(turn, Message):
+        return turn
+    thoughts = turn.reasoning_content
+    if turn.tool_calls and dialect.needs_reasoning:
+        # Another model made these calls, or the caller dropped the reasoning. Some refuse "".
+        thoughts = thoughts or " "
+    if thoughts is not None:
+        turn = replace(turn, reasoning_content=None)
+    elif turn.content is not None or turn.tool_calls:
+        return turn
+    # A `Message` leaves out a null `content`, but servers want either that or calls.
+    fields = msgspec.to_builtins(turn) | ({} if turn.tool_calls else {"content": turn.content})
+    return fields | dict.fromkeys(dialect.reasoning_names if thoughts else (), thoughts)
 
 
-def _body(prompt: Prompt, model: Model, messages: list[Turn]) -> dict[str, Any]:
+def _tool_choice(tools: Sequence[dict[str, Any]], choice: str | dict[str, Any]) -> dict[str, Any]:
+    """vLLM and SGLang refuse a list of allowed tools, and llama.cpp ignores it."""
+    if not isinstance(choice, dict) or choice.get("type") != "allowed_tools":
+        return {"tool_choice": choice}
+    mode, names = ToolChoice.of(choice)
+    if allowed := [tool for tool in tools if name_of(tool) in (names or ())]:
+        return {"tools": allowed, "tool_choice": mode}
+    return {"tool_choice": "none"}
+
+
+def _body(prompt: Prompt, model: Model, messages: list[Turn], dialect: Dialect) -> dict[str, Any]:
     step = prompt.step
-    body: dict[str, Any] = {"model": model.model or model.name, "messages": messages}
-    if prompt.request.messages is not None:
-        body["messages"] = [_with_content(turn) for turn in messages]
+    body: dict[str, Any] = {
+        "model": model.model or model.name,
+        "messages": [_as_sent(turn, dialect) for turn in messages],
+    }
     # A job may be older than the settings, so the API's check of its options is not enough.
     for name, value in step.sampling.items() if step.sampling else ():
         if name in STANDARD_OPTIONS or name in model.extra_sampling:
@@ -229,7 +254,7 @@ def _body(prompt: Prompt, model: Model, messages: list[Turn]) -> dict[str, Any]:
     if step.tools:
         body["tools"] = step.tools
         if step.tool_choice is not None:
-            body["tool_choice"] = step.tool_choice
+            body.update(_tool_choice(step.tools, step.tool_choice))
         if step.parallel_tool_calls is not None:
             body["parallel_tool_calls"] = step.parallel_tool_calls
     return body

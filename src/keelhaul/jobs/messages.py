@@ -28,8 +28,9 @@ class TextPart(_Echoed, frozen=True):
     cache_control: Ignored = None
     id: Ignored = None
     index: Ignored = None
+    prompt_cache_breakpoint: Ignored = None
 
-    ignored: ClassVar = ("annotations", "cache_control", "id", "index")
+    ignored: ClassVar = ("annotations", "cache_control", "id", "index", "prompt_cache_breakpoint")
 
 
 class FunctionCall(_Echoed, frozen=True):
@@ -55,6 +56,9 @@ class Message(_Echoed, frozen=True):
     name: str | None = None
     tool_calls: tuple[ToolCall, ...] | None = None
     tool_call_id: str | None = None
+    # Servers have two names for an assistant's reasoning. It is kept under the first.
+    reasoning_content: str | None = None
+    reasoning: str | None = None
     # These would carry meaning that cannot be passed on, so only null is taken.
     refusal: None = None
     audio: None = None
@@ -72,6 +76,9 @@ class Message(_Echoed, frozen=True):
         if not self.tool_calls:
             # Servers refuse an empty list of calls.
             force_setattr(self, "tool_calls", None)
+        if self.reasoning is not None:
+            force_setattr(self, "reasoning_content", self.reasoning_content or self.reasoning)
+            force_setattr(self, "reasoning", None)
         if self.content is None and self.role != "assistant":
             raise ValueError(f"A {self.role} message needs `content`")
 
@@ -84,7 +91,8 @@ class Message(_Echoed, frozen=True):
     @property
     def chars(self) -> int:
         calls = (call.function for call in self.tool_calls or ())
-        return len(self.text) + sum(len(call.name) + len(call.arguments) for call in calls)
+        called = sum(len(call.name) + len(call.arguments) for call in calls)
+        return len(self.text) + len(self.reasoning_content or "") + called
 
 
 def last_user_text(messages: Sequence[Message]) -> str:

@@ -53,6 +53,11 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
     tool_calls: tuple[ToolCall, ...] | None = None
     # As the server counted them, if it did.
     prompt_tokens: int | None = None
+    # The parts of `prompt_tokens` and of `output_tokens`.
+    cached_tokens: int = 0
+    reasoning_tokens: int = 0
+    # What led to `tool_calls`. Models that reason between calls need it back with them.
+    reasoning: str | None = None
 
     @property
     def chars(self) -> int:
@@ -61,4 +66,5 @@ class StepResult(msgspec.Struct, frozen=True, gc=False):
             return 0
         if self.tool_calls is None:
             return len(self.output) + 2
-        return len(self.output) + sum(len(call.function.arguments) for call in self.tool_calls)
+        arguments = sum(len(call.function.arguments) for call in self.tool_calls)
+        return len(self.output) + len(self.reasoning or "") + arguments

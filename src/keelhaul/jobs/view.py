@@ -31,6 +31,10 @@ class CompletedStep(msgspec.Struct, tag_field="status", tag="completed", omit_de
     routing: tuple[Decision, ...]
     tool_calls: tuple[ToolCall, ...] | None = None
     prompt_tokens: int | None = None
+    cached_tokens: int = 0
+    reasoning_tokens: int = 0
+    # Only beside `tool_calls`.
+    reasoning: str | None = None
     name: str | None = None
 
     status: ClassVar[Literal["completed"]] = "completed"

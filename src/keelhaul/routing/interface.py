@@ -111,6 +111,9 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     tool_calls: tuple[ToolCall, ...] | None = None
     # Whether an estimated count is that of chunks which looked like one token each.
     came_by_token: bool = False
+    # The part of `output_tokens` that was reasoning, and its text if it led to calls.
+    reasoning_tokens: int = 0
+    reasoning: str | None = None
 
 
 class Fault(enum.Enum):

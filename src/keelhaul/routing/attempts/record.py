@@ -51,6 +51,9 @@ def result(now: float, step: Step, best: Draft) -> StepResult:
         tuple(routing),
         completion.tool_calls,
         completion.prompt_tokens,
+        completion.cached_tokens or 0,
+        completion.reasoning_tokens,
+        completion.reasoning,
     )
 
 
