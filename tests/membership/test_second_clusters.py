@@ -31,49 +31,6 @@ def test_an_emptied_first_node_with_its_old_file_joins_its_cluster(tmp_path):
         assert m.submit("n1", "job-0", "job-0") == jobs["job-0"]["id"]
 
 
-def test_a_lone_cluster_that_formed_unheard_stops_serving_when_the_first_calls(tmp_path):
-    with machines_in(tmp_path, 1, cluster=Cluster(workers=2)) as m:
-        change_to(m, NODES, "n1")
-        jobs = m.completed("n2", 10)
-        m.pause("n2", "n3")
-        lose_disk(m, "n1")
-        m.start("n1")
-        m.wait_ready("n1")
-
-        m.resume("n2", "n3")
-        assert within(20, lambda: "Another cluster calls n1" in why_unready(m, "n1"))
-        assert within(2, lambda: statuses(m, "n1", jobs) == {503})
-        assert {m.post("n1")[0] for _ in range(10)} == {503}
-        assert m.stop("n1") == [0]
-        with repeating(lambda: statuses(m, "n1", jobs)) as reads:
-            m.start("n1")
-            assert within(30, lambda: "Another cluster calls n1" in why_unready(m, "n1"))
-        assert set().union(*(seen for *_, seen in reads)) <= {0, 503}
-
-        lose_disk(m, "n1")
-        m.start("n1")
-        m.wait_ready("n1")
-        assert statuses(m, "n1", jobs) == {200}
-
-
-def test_one_stray_machine_raises_a_warning_and_half_its_cluster_stops_the_node(tmp_path):
-    with machines_in(tmp_path, 3) as m:
-        m.kill(*NODES)
-        new = m.file({"n1": "n1", "n2": "second", "n3": "third"}, "new")
-        shutil.rmtree(m.folder("n1"))
-        for name, machine in ("n1", "n1"), ("n2", "second"), ("n3", "third"):
-            m.start(machine, name=name, file=new)
-        m.wait_ready("n1", "second", "third")
-
-        m.start("n2")
-        assert within(30, lambda: "Another cluster calls n1" in str(m.warnings("second")))
-        m.completed("n1", 3)
-        m.start("n3")
-        assert within(30, lambda: "serves nothing" in why_unready(m, "n1"))
-        m.kill("n2", "n3")
-        m.wait_ready("n1")
-
-
 def test_founders_hear_the_cluster_that_one_of_them_belonged_to(tmp_path):
     with machines_in(tmp_path, 3) as m:
         jobs = m.completed("n1", 5)
@@ -250,16 +207,6 @@ def test_with_every_mount_missing_a_cluster_id_forbids_forming(tmp_path):
         m.start("n3", file=m.file(NODES, "other", cluster=Cluster(workers=1, id="0" * 32)))
         assert m.children["n3"].wait(60) == 1
         assert f"belongs to {cluster_id}" in m.log("n3")
-
-
-@pytest.mark.xfail(strict=True, reason="without cluster.id, this is just like a first start")
-def test_with_every_mount_missing_and_no_cluster_id_no_job_is_denied(tmp_path):
-    with machines_in(tmp_path, 1) as m:
-        jobs = m.completed("n1", 1)
-        m.kill("n1")
-        m.start("n1", data=tmp_path / "mount-point")
-        within(30, lambda: m.is_ready("n1"))
-        assert 404 not in statuses(m, "n1", jobs)
 
 
 @pytest.mark.parametrize("count", [1, 3])

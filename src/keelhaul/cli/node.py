@@ -16,6 +16,12 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     type=click.Path(file_okay=False, path_type=Path),
     help="This node's own folder.",
 )
+@click.option(
+    "--new-cluster",
+    is_flag=True,
+    help="Run `keelhaul init` first. Only for the first start of the file's first node: "
+    "a used folder refuses it.",
+)
 # Lets a cluster go on that would otherwise wait for disks that are gone. That gain has no figure.
 # It is off because a wrong vouch loses jobs: use it only when the missing disks cannot return. See
 # journal/membership.md.
@@ -40,6 +46,7 @@ def command(
     config: Path,
     name: str,
     data: Path,
+    new_cluster: bool,
     vouch: bool,
     abandon: bool,
     worker: int,
@@ -55,7 +62,14 @@ def command(
 
         try:
             NodeProcess(
-                config, name, data, vouch=vouch, abandon=abandon, worker=worker, workers=workers
+                config,
+                name,
+                data,
+                new_cluster=new_cluster,
+                vouch=vouch,
+                abandon=abandon,
+                worker=worker,
+                workers=workers,
             ).run()
         except Removed as notice:
             click.echo(notice, err=True)

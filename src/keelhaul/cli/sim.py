@@ -73,7 +73,7 @@ def command(servers: int, config: Path, nodes: int, api_port: int, **fields: Any
             click.echo(
                 f"{len(spec.placements_here())} servers are ready; control them at "
                 f"{spec.control_url}. Ctrl-C stops them. Next, in other terminals:\n"
-                f"  keelhaul up --config {config} --data data\n"
+                f"  keelhaul up --config {config} --data data --new-cluster\n"
                 f"  keelhaul load --config {config} --rate {spec.jobs_per_s():.3g}{pace}"
             )
             while True:

@@ -7,8 +7,13 @@ import click
 
 from keelhaul.cli._simulation import supervising
 from keelhaul.config.schema import split_address
+from keelhaul.config.throwaway import is_throwaway
 from keelhaul.local.cluster import LocalCluster
 from keelhaul.local.ports import require_free
+from keelhaul.membership.data_folder import is_forming, permit_or_resume_forming, require_unused
+from keelhaul.membership.identity import CannotStart
+from keelhaul.membership.mark import has_fresh_mark
+from keelhaul.storage.errors import StorageError
 
 
 @click.command()
@@ -24,7 +29,13 @@ from keelhaul.local.ports import require_free
     type=click.Path(file_okay=False, path_type=Path),
     help="Each node gets a folder and a log file in here.",
 )
-def command(config: Path, data: Path) -> None:
+@click.option(
+    "--new-cluster",
+    is_flag=True,
+    help="Form a new cluster, as `keelhaul init` lets. Only for the first start: "
+    "a used folder refuses it.",
+)
+def command(config: Path, data: Path, new_cluster: bool) -> None:
     """Run every node of a config file on this machine, until Ctrl-C.
 
     SIGHUP makes them reread the file. A node that ends is reported, and not restarted. Exits 1 if
@@ -35,6 +46,15 @@ def command(config: Path, data: Path) -> None:
         # Otherwise a cluster that is already running would pass for ours.
         for node in cluster.config.nodes:
             require_free(*split_address(node.api))
+        if new_cluster:
+            _permit_forming(cluster)
+        elif not _has_cluster_or_mark(cluster):
+            click.echo(
+                f"{data} holds no cluster, so the nodes will wait. If it should hold one, mount "
+                "its disk. To form a new one, start again with --new-cluster, or run "
+                f"`keelhaul init --data {cluster.folder(cluster.names[0])}`.",
+                err=True,
+            )
         cluster.start()
         signal.signal(signal.SIGHUP, lambda *_: cluster.reload())
         with suppress(KeyboardInterrupt):
@@ -50,8 +70,23 @@ def command(config: Path, data: Path) -> None:
         raise click.ClickException(f"These nodes ended with an error: {', '.join(failed)}.")
 
 
+def _permit_forming(cluster: LocalCluster) -> None:
+    first, *others = map(cluster.folder, cluster.names)
+    try:
+        for folder in () if is_forming(first) else others:
+            require_unused(folder)
+        permit_or_resume_forming(first, cluster.config)
+    except (CannotStart, StorageError) as error:
+        raise click.ClickException(str(error)) from None
+
+
+def _has_cluster_or_mark(cluster: LocalCluster) -> bool:
+    first = cluster.folder(cluster.names[0])
+    return is_throwaway() or has_fresh_mark(first) or any(cluster.data.glob("*/worker-*"))
+
+
 def _refuse_misplaced_data(cluster: LocalCluster) -> None:
-    """The nodes' own folders would be empty, so they would form a new cluster beside the old."""
+    """The nodes' own folders would be empty, so --new-cluster would form one beside the old."""
     if not any((cluster.folder(name) / "identity").exists() for name in cluster.names):
         for pattern in "identity", "*/identity", "*/*/identity":
             if found := min(cluster.data.glob(pattern), default=None):

@@ -6,7 +6,6 @@ from typing import Self
 import msgspec
 
 from keelhaul.config.schema import Config, split_address
-from keelhaul.consensus.epochs import epoch_of
 from keelhaul.membership.identity import Identity
 
 
@@ -19,8 +18,6 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
     peers: dict[str, str] = {}
     # The names that have left the cluster and been added again, perhaps on another machine.
     returned: frozenset[str] = frozenset()
-    # Those of its history's forks.
-    epochs: tuple[int, ...] = ()
 
     @classmethod
     def of(cls, identity: Identity, config: Config) -> Self:
@@ -29,7 +26,7 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
             name: recorded if name in returned else listed.get(name, recorded)
             for name, recorded in identity.peers.items()
         }
-        return cls(identity.age, peers, returned, tuple(epoch_of(f.term) for f in identity.forks))
+        return cls(identity.age, peers, returned)
 
     @property
     def epoch(self) -> int:

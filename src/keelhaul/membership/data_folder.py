@@ -18,6 +18,7 @@ from keelhaul.membership.identity import (
     read_identity,
     worker_folder,
 )
+from keelhaul.membership.mark import MARK_NAME, has_mark, put_mark
 from keelhaul.storage import files
 from keelhaul.storage.backup import CONTENTS_FILE
 from keelhaul.storage.errors import Damaged
@@ -27,7 +28,7 @@ _log = logging.getLogger(__name__)
 _WORKER = re.compile(r"worker-([0-9]+)(\.damaged-[0-9]+)?")
 _DRAFT = re.compile(r"split-[0-9]+")
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
-_NO_DATA = {*files.SYSTEM_NAMES, files.LOCK_NAME, "identity", "identity.new"}
+_NO_DATA = {*files.SYSTEM_NAMES, files.LOCK_NAME, "identity", "identity.new", MARK_NAME}
 _NAMES_SHOWN = 3
 
 
@@ -43,8 +44,55 @@ def require_own_or_empty(data: Path) -> None:
 
     The node's data may lie one level further down, and a new cluster would form beside it.
     """
-    names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
     _require_same_user(data)
+    _require_nothing_foreign(data)
+
+
+def permit_forming(data: Path) -> None:
+    """`keelhaul init`. The node may be running, so this takes no lock."""
+    require_unused(data)
+    put_mark(data)
+
+
+def permit_or_resume_forming(data: Path, config: Config) -> None:
+    """`--new-cluster`. A used folder refuses it, so it cannot be left in a service file."""
+    if config.cluster.id is not None:
+        raise CannotStart("cluster.id names an existing cluster, so no new one can form")
+    if not is_forming(data):
+        permit_forming(data)
+
+
+def is_forming(data: Path) -> bool:
+    """Whether this folder's node was stopped after the cluster's id was drawn, but too early."""
+    return has_mark(data) and _is_used(data)
+
+
+def require_unused(data: Path) -> None:
+    _require_nothing_foreign(data)
+    if _is_used(data):
+        raise CannotStart(
+            f"{data} already belongs to a cluster, and was left as it is. Start its node without "
+            "`keelhaul init` or --new-cluster. A new cluster needs empty folders"
+        )
+
+
+def _is_used(data: Path) -> bool:
+    try:
+        identity = read_identity(data)
+    except Damaged:
+        return True
+    if identity is None:
+        return data.is_dir() and bool(signs_of_data(data))
+    is_bound = identity.layout is not None or identity.met is not None or identity.orphaned
+    return is_bound or _has_run(data)
+
+
+def _has_run(data: Path) -> bool:
+    return any(data.glob("worker-*/archive"))
+
+
+def _require_nothing_foreign(data: Path) -> None:
+    names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
     # Once a node has run there, it has left SQLite's log, and there is no backup left to spoil.
     if (data / CONTENTS_FILE).is_file() and not any(data.glob("worker-*/archive/*-wal")):
         raise CannotStart(
@@ -132,8 +180,8 @@ def wait_as(data: Path, name: str, config: Config, saved: Identity | None) -> Id
     """Saves and returns the identity with which a node waits for a cluster, under this file."""
     waiting = Identity.blank(name, config)
     if saved is not None:
-        # Only a node that has run has an archive, so this one was copied in beside a blank file.
-        has_data = saved.met is None and any(data.glob("worker-*/archive"))
+        # Such data was copied in beside a blank file.
+        has_data = saved.met is None and _has_run(data)
         is_same = (saved.name, saved.nodes) == (waiting.name, waiting.nodes)
         waiting = replace(
             waiting,

@@ -52,9 +52,7 @@ class Inquiry(Waiting):
         own = self._identity
         if peer.layout is None:
             self._heard.add(peer.name)
-        elif own.layout is None or peer.layout.id != own.layout.id:
-            self._own.rivals.note(peer, link)
-        else:
+        elif own.layout is not None and peer.layout.id == own.layout.id:
             # If this disk's history is one that a restore gave up, a sole voter must not serve it.
             if not own.history.is_apart_from(peer.history):
                 self._heard.add(peer.name)
@@ -73,9 +71,6 @@ class Inquiry(Waiting):
         if not own.is_sole_voter:
             advice = "If no node was added, take the others out of its file"
             return self._once_told(others, advice) if self._may_have_outgrown_two() else own
-        if dispute := self._own.rivals.dispute(self._config(), is_sole_voter=True):
-            self.waiting_for = f"the operator. {dispute.rstrip('.')}"
-            return None
         advice = "If it is meant to be the only node, list it alone in its file"
         if not others and own.current.stage is Stage.LEARNING and not self._vouched:
             others = self._addresses().keys() - {own.name}

@@ -18,9 +18,7 @@ LISTEN_S = 0.5
 class Waiting(ABC):
     def __init__(self, identity: Identity, config: Callable[[], Config]) -> None:
         self.waiting_for = "the other nodes"
-        self.introductions = Introductions(
-            lambda: self._identity, config, self._addresses, self._greeted
-        )
+        self.introductions = Introductions(self._shown, config, self._addresses, self._greeted)
         self._identity = identity
         self._config = config
 
@@ -38,6 +36,10 @@ class Waiting(ABC):
     @abstractmethod
     def _patience_s(self, chosen: Identity) -> float:
         """How long a choice must stand, in case a peer that is yet to be heard knows better."""
+
+    def _shown(self) -> Identity:
+        """What it greets with."""
+        return self._identity
 
     async def _wait(self) -> Identity:
         now, mesh, said = asyncio.get_running_loop().time, self.introductions.mesh, ""

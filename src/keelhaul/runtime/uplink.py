@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -16,8 +15,6 @@ from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Notice, Notices, Order, Orders
 from keelhaul.membership.address_book import AddressBook, at_partition
 from keelhaul.membership.identity import ClusterLayout, peer_security, read_greeting
-from keelhaul.membership.sides import sides, strays
-from keelhaul.membership.waiting import LISTEN_S
 from keelhaul.peers.calls import CallMessage, Calls, Interrupted
 from keelhaul.peers.link import Link
 from keelhaul.peers.mesh import Addresses, Mesh, Unwelcome
@@ -55,14 +52,11 @@ class Uplink:
         # What each node in reach last said, this process's own included, and the newest ever heard.
         self._told: dict[str, Members] = {}
         self._newest = AddressBook()
-        # A runner has no history of its own, so it goes by every node's last word, in reach or not.
-        self._books: dict[str, AddressBook] = {}
         self._strays: set[str] = set()
         # Each node's latest invitation or its end, until this process's own node has had a leader.
         self._held: dict[str, list[Order]] | None = None if guest.profile.is_runner else {}
         # The nodes that it may ask. It dials the rest of its file too, in case of a restore.
         self._members: set[str] = set()
-        self._began_at = time.monotonic()
         # A node's place here is its number in the mesh.
         self._names: list[str] = []
         self.to_others = Relay(self._calls, partial(self._links, is_own=False), "No node answers.")
@@ -74,11 +68,6 @@ class Uplink:
     def own(self) -> Members | None:
         """What this process's own node last said."""
         return self._told.get(self._machine)
-
-    @property
-    def dispute(self) -> str:
-        """Why this process's own node must serve nothing, if so."""
-        return self.own.dispute if self.own else ""
 
     @property
     def is_removed(self) -> bool:
@@ -126,8 +115,7 @@ class Uplink:
         ):
             self._newest = members.book
         if self._guest.profile.is_runner:
-            self._books[node] = members.book
-            self._keep_to_one_history()
+            self._keep_to_members()
         elif self.own is not None:
             # A backup that is restored elsewhere calls the live nodes, and must not run their jobs.
             epoch = self.own.book.epoch
@@ -184,13 +172,8 @@ class Uplink:
         elif self._executor is not None and node not in self._strays:
             self._executor.receive(node, orders)
 
-    def _keep_to_one_history(self) -> None:
+    def _keep_to_members(self) -> None:
         members, self._members = self._members, set(self._nodes())
-        found = strays(self._books, self._told, self._listed())
-        for name in found - self._strays:
-            facts = {"peer": name, "partition": self._guest.partition}
-            _log.warning("ignoring a node of another history, or one behind a vouch", extra=facts)
-        self._ignore(found)
         # A removed node's calls then go to another.
         self._hang_up_on(members - self._members)
 
@@ -210,11 +193,7 @@ class Uplink:
     def _links(self, *, is_own: bool) -> dict[int, Link]:
         links, names = self.mesh.outgoing.items(), self._names
         if self._guest.profile.is_runner and not is_own:
-            # The first to answer may be of the side that a restore gave up.
-            is_early = time.monotonic() - self._began_at < LISTEN_S
-            if is_early and not self._listed().keys() <= self._books.keys():
-                return {}
-            usable = (self._told.keys() & self._members) - self._strays
+            usable = self._told.keys() & self._members
             return {n: link for n, link in links if names[n] in usable}
         return {n: link for n, link in links if (names[n] == self._machine) == is_own}
 
@@ -222,7 +201,7 @@ class Uplink:
         addresses, nodes = {}, self._nodes()
         if self._guest.profile.is_runner:
             # The mesh asks every round, so a reload or a lost link takes effect here.
-            self._keep_to_one_history()
+            self._keep_to_members()
             nodes = self._listed() | nodes
         for name, peers in nodes.items():
             if name not in self._names:
@@ -245,10 +224,6 @@ class Uplink:
                 nodes |= listed
             # The newest ever heard may be of a history that the operator has since given up.
             in_reach = max((m.book for m in self._told.values()), key=lambda b: b.age, default=None)
-            # Nor is the higher epoch always the side that a runner keeps to.
-            if len({book.epoch for book in self._books.values()}) > 1:
-                for book in sides(self._books):
-                    nodes |= book.addresses(config)
             nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:

@@ -33,7 +33,6 @@ from keelhaul.leader.protocol import Profile
 from keelhaul.leader.slots import shares_slots
 from keelhaul.membership.identity import ClusterLayout, worker_folder
 from keelhaul.membership.own_identity import OwnIdentity
-from keelhaul.membership.rivals import Rivals
 from keelhaul.peers.requests import ForLeader, Health, LearnMembership, Read, Request, Stop
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
@@ -72,7 +71,6 @@ class Worker:
         self.kept = range(0) if profile.is_runner else own
         self._profile = profile
         self._config = config
-        self._rivals = Rivals(profile.machine)
         self._counters = counters
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(counters)
@@ -126,7 +124,6 @@ class Worker:
         self, number: int, data: Path, own: OwnIdentity, *, vouched: bool, abandons_gaps: bool
     ) -> None:
         """Keep this node's copy of a partition until cancelled."""
-        self._rivals = own.rivals
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
             disk = await open_once_there_is_room(
@@ -149,7 +146,6 @@ class Worker:
                 self.uplinks[number].hear, own.identity.name
             )
             partition.peers.first_partition = lambda: self.uplinks[0].own
-            partition.condition.dispute = lambda: self.uplinks[0].dispute
             partition.path.pass_on = partial(_pass_on, self.uplinks[number].to_others)
             try:
                 await partition.run()
@@ -230,7 +226,7 @@ class Worker:
             background_jobs_waiting=sum(p.leader.background_jobs_waiting for p in kept),
             is_runner=self._profile.is_runner,
             vitals=self._vitals.report(now),
-            alerts=[*self.alerts, *self._rivals.alerts(), *self.uplinks[0].alerts()],
+            alerts=[*self.alerts, *self.uplinks[0].alerts()],
         )
         return [report]
 
