@@ -1,18 +1,19 @@
-# L56: a new read error passed for a lasting one
+# L56: a timer gave up jobs that could not be read
 
-**Found by** a tester of stored data (a model), by reading. A developer (a model) reproduced it in one process.
+**Found by** a tester of stored data (a model), by reading. A later tester (a model) showed the whole of it on real nodes.
 
-**How it showed.** One job had a lasting read error and came last in a page. A read error of a moment then struck the next page, and its
-29 sound jobs were sent to the new node as lost, with no wait.
+**How it showed.** At first, a read error of a moment sent 29 sound jobs to a new node as lost, because its page took over the wait of the
+bad row before it. That was mended in 0.5.0. But a read error on one job that lasted 24 s, through a move from n1 to n2, still ended in
+"Done", and only the removed disk had that job.
 
-**Cause.** Since C69, a page took over the wait of the row before it, whatever that row's error had been.
+**Cause.** An error that had lasted 10 s was taken to be permanent. No wait can show that.
 
-**Fix.** It does so only if the page before was cut short at 256 bad rows, which is the case that C69 was about.
+**Fix.** The timer is gone. A change that only adds nodes sends an unreadable job as lost at once, which costs nothing, since the disk that has it stays and the
+others keep asking for it. While a change removes a node, no page with such a job is sent or audited. The change ends once the job reads
+or is deleted, and the log names the job.
 
-**Left as it is.** An error that begins just as such a long range ends is still taken for a part of it. To tell them apart costs
-10 s for each 256 jobs, which held C69's change for minutes. The new node asks again for every job that it stored as lost.
+**Test.** `test_no_change_that_removes_a_node_passes_an_unreadable_job` in `tests/disk/test_damaged_jobs.py`, which fails on 0.5.0.
 
-**Test.** `test_a_new_read_error_is_waited_for_though_the_row_before_its_page_is_bad` in `tests/disk/test_disk_keeping.py`,
-which failed without the fix.
+**Cost.** An operator must delete a job that is damaged on every node before any node can be removed. A growth beside a bad range no longer waits 10 s.
 
-**Cost.** A bad range that crosses the end of an ordinary page waits 10 s once more.
+**Wrong guess.** Two earlier fixes (C55, C69) tuned how the wait was shared between rows, and each left a window.

@@ -96,6 +96,31 @@ def test_a_lone_node_with_a_damaged_job_can_grow(tmp_path, fault):
         assert len(feed(machines, "n3")) == 10
 
 
+@pytest.mark.parametrize("way_out", ["it reads", pytest.param("deletion", marks=pytest.mark.heavy)])
+def test_no_change_that_removes_a_node_passes_an_unreadable_job(tmp_path, way_out):
+    disk = WornDisk(tmp_path)
+    with Machines(tmp_path) as machines:
+        machines.start("n1", file=machines.file(["n1"]), env=disk.env)
+        machines.wait_ready("n1")
+        unread = only_archived(machines, ["n1"], 5)["job-3"]["id"]
+        rows, at = place_of(machines, "n1", unread)
+        disk.fail_reads(rows, start=at, end=at + 1)
+        machines.start("n2", file=machines.file(["n1", "n2"], "changed"))
+        assert reconfigure(machines, ["n1", "n2"]).returncode == 0
+        words = ["reconfigure", "--config", machines.file(["n2"], "last")]
+        machines.spawn("command", [*words, "--url", machines.url("n2")])
+        assert not within(5, lambda: not machines.alive("command"))
+        assert unread in machines.log("n2") and "the change of nodes waits" in machines.log("n2")
+        if way_out == "deletion":
+            assert machines.call("n2", f"/v1/jobs/{unread}", method="DELETE")[0] == 204
+        else:
+            disk.recover()
+        assert machines.children["command"].wait(30) == 0
+        machines.kill("n1")
+        status = patiently(machines, "n2", f"/v1/jobs/{unread}")[0]
+        assert status == (404 if way_out == "deletion" else 200)
+
+
 @pytest.mark.parametrize("name", ["rows/000000000001.rows", "catalog.sqlite"])
 def test_shrinking_to_a_node_whose_copy_is_damaged_keeps_every_job(tmp_path, name):
     with machines_in(tmp_path, 3) as machines:

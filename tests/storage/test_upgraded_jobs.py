@@ -130,7 +130,7 @@ def test_jobs_of_format_2_that_pass_todays_limits_still_open(tmp_path):
             assert [step["output"] == text for step in ended["steps"]] == [True] * 25
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
 def test_a_backup_from_before_an_upgrade_is_a_way_back_whichever_release_made_it(tmp_path, version):
     with Machines(tmp_path) as machines:
         machines.file(["n1"])
@@ -139,6 +139,9 @@ def test_a_backup_from_before_an_upgrade_is_a_way_back_whichever_release_made_it
         data, backup = machines.folder("n1"), tmp_path / "backup"
         assert machines.run("backup", "--data", data, "--to", backup).returncode == 0
         run_as(machines, ["n1"])
+        machines.kill("n1")
+        machines.start("n1", command=release(version))
+        assert machines.children["n1"].wait(30) == 1 and "disk format 4" in machines.log("n1")
         for how in {}, {"command": release(version)}:
             machines.kill("n1")
             shutil.rmtree(data)

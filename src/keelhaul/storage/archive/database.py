@@ -325,7 +325,7 @@ def _try_to_copy(source: Path, target: Path, progress: Progress) -> bool:
         Progress(commits, total=total).pack(),
         files.format_of(source / PROGRESS_FILE),
     )
-    length = None if version == files.FORMAT_VERSION else _EARLIER_PROGRESS_BYTES
+    length = _EARLIER_PROGRESS_BYTES if version < 3 else None
     files.write_atomically(target / PROGRESS_FILE, content[:length], version)
     return True
 
