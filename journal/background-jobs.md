@@ -104,6 +104,17 @@ On the virtual clock (`background_virtual.py`, 50 servers, three seeds), where b
 
 Background jobs are right less often than normal ones (about 90%), because under load nearly all their steps get the weakest model.
 
+## One router
+
+The second router is gone. Two views of one server could disagree (J58), and five more methods existed only to pass news between them.
+The fifteen branches that it was meant to save proved to be about ten, since three things do the isolating:
+
+- A model counts its background requests apart, so they are in no load, price or predicted wait.
+- Background jobs are in a `Backlog` of their own, so admission does not see them.
+- A waiting step is in a second queue of each model that it could use, and is routed afresh when one has room. So steps that need a busy model hide no others.
+
+Learning is shared, except that a background request is timed only while its model has no normal work, because it runs on fuller servers.
+
 ## Trials
 
 A job keeps a copy of its trial, so a reload changes no job under way, and executors need no new setting. A step's draw is a

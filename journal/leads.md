@@ -39,8 +39,6 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 Each was seen in one run, on a machine with more work than cores, and was not repeated.
 
-- `servers`, seed 74011: a hung server went from `down` back to `up` as its slots moved, and held 14 reserved tokens 7.4 to 8.4 s after it hung. They came with a
-  background request. By reading, `_answer_probe` in `routing/background/router.py` takes the other router's stale `up` for an answered probe.
 - `stale-models`, seed 74045: one node was reloaded with a file that lacked a model. A job that it had just accepted failed with `rejected`, though the other nodes had that model.
 - `slow-links`, seed 74037: 12 to 15 s after one node began to lag, another was not ready. It had lagged just before, so it may have been passed over as leader.
 - `last-disk-moves`, seed 74042: after a restore, reports counted one more ended job than the checker allowed. Whether the checker or the report is wrong was not found.

@@ -82,16 +82,44 @@ def test_background_requests_gather_on_servers_of_their_own():
     assert kinds.count({True}) >= 6 and kinds.count({True, False}) <= 2
 
 
-def test_background_jobs_teach_the_router_of_normal_jobs_nothing():
-    pool = ScriptedPool()
-    pool.score = lambda attempt: 0.3
+def test_background_jobs_change_no_price_wait_or_speed_of_normal_jobs():
+    def seen(background_jobs):
+        pool = ScriptedPool(models(4, 8, ONE))
+        pool.length = lambda attempt: 100
+        pool.run(10, jobs_per_s=5)
+        fill(pool, background_jobs, tenant="batch")
+        pool.run(20, jobs_per_s=5)
+        state, (load,) = pool.router.state, pool.router.model_loads(pool.now)
+        assert bool(background_jobs) == any(background_streams(pool))
+        return load.price, load.waiting, load.tokens_per_s, state.backlog.wait_s(), pool.refusals
+
+    beside, alone = seen(3000), seen(0)
+    assert beside[:4] == pytest.approx(alone[:4], rel=0.05) and not beside[4]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_nothing_is_reserved_on_a_server_that_hung_5_s_ago(seed):
+    pool = ScriptedPool(models(12, 16, ONE), seed)
+    fill(pool, 1)
+    pool.run(6)
+    for server in pool.servers.values():
+        server.hung = True
+    pool.run(2.5)
+    pool.run(2.5, jobs_per_s=20, priority="background")
+    for _ in range(60):
+        pool.run(0.1)
+        assert not pool.router.model_loads(pool.now)[0].reserved_tokens
+        assert not any(load.reserved_tokens for load in pool.router.server_loads(pool.now))
+
+
+def test_steps_that_wait_for_a_busy_model_hold_up_no_others():
+    pool = ScriptedPool(models(1, 2))
+    pool.length = lambda attempt: 5000 if attempt.model == "large" else 20
+    fill(pool, 100, step=StepRequest(min_model="large"))
     pool.run(1)
-    before = pool.router.save()
-    jobs = fill(pool, 50)
-    pool.run(20)
-    pool.router.feedback(pool.now, jobs[0], False)
-    assert len(pool.completed) == 50
-    assert pool.router.save() == before and pool.router.share(pool.now) is None
+    free = fill(pool, 20)
+    pool.run(6)
+    assert set(free) <= set(pool.completed)
 
 
 def test_a_cache_that_background_requests_have_filled_is_emptied_for_a_normal_step():
@@ -138,15 +166,6 @@ def test_a_background_step_goes_round_a_server_that_gives_no_answers():
     jobs = fill(pool, 30, step=StepRequest(max_tokens=50))
     pool.run(30)
     assert set(pool.completed) == set(jobs)
-
-
-def test_the_second_router_goes_when_background_jobs_stop_and_returns_with_them():
-    pool = ScriptedPool()
-    for _ in range(2):
-        (job,) = fill(pool, 1)
-        pool.run(70)
-        assert job in pool.completed
-        assert all(server.twin is None for server in pool.router.state.servers.values())
 
 
 @pytest.mark.parametrize("slope", [0.0, 0.5, 2.0])

@@ -100,20 +100,18 @@ class Storm:
 
     def check_every_step_has_a_future(self):
         steps = {}
-        for router in filter(None, (self.router, self.router._background)):
-            state = router.state
-            timed = {t.step for *_, t in router._dispatcher._postponed}
-            waiting = [step for model in state.models for step in model.waiting]
-            queued = {*waiting, *state.shared_queue.places, *state.stranded, *timed}
-            queued.update(*state.slow_checks.waiting.values())
-            queued.update(getattr(router, "_preempted", ()))
-            watched = {run for group in router._watch._groups for s in group for run in s.runs}
-            for task, job in state.backlog.jobs.items():
-                if (step := job.step) is not None:
-                    assert step in queued or step.runs
-                    assert all(run in watched or run in self.off_slot for run in step.runs)
-                    assert all(run in self.open for run in step.runs)
-                steps[task] = step
+        router, state = self.router, self.router.state
+        timed = {t.step for *_, t in router._dispatcher._postponed}
+        waiting = [step for model in state.models for step in model.waiting]
+        queued = {*waiting, *state.shared_queue.places, *state.stranded, *timed}
+        queued.update(state.background_steps.steps, *state.slow_checks.waiting.values())
+        watched = {run for group in router._watch._groups for s in group for run in s.runs}
+        for task, job in (state.backlog.jobs | state.background.jobs).items():
+            if (step := job.step) is not None:
+                assert step in queued or step.runs
+                assert all(run in watched or run in self.off_slot for run in step.runs)
+                assert all(run in self.open for run in step.runs)
+            steps[task] = step
         assert steps.keys() == self.tasks.keys()
         idle = {task for task, step in steps.items() if step is None}
         assert idle == {task for task, _ in self.committing if task in self.tasks}
@@ -303,7 +301,7 @@ def test_every_job_ends_and_nothing_is_left(seed, is_mixed, no_collector, monkey
             assert all(math.isfinite(load.price) for load in storm.router.model_loads(storm.now))
     storm.settle()
     assert not storm.tasks and not storm.open
-    assert not storm.router.state.backlog.jobs
+    assert not storm.router.state.backlog.jobs and not storm.router.state.background.jobs
     assert not any(load.running or load.waiting for load in storm.router.model_loads(storm.now))
     assert Storm(seed).router.restore(storm.router.save())
     storm.rest(10)

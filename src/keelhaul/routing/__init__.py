@@ -24,6 +24,7 @@ from keelhaul.routing.interface import Router
 
 def create_router(seed: int) -> Router:
     # Imported here so that a module that needs only the interface does not load numpy.
-    from keelhaul.routing.background.router import PriorityRouter
+    from keelhaul.routing.model_choice.planner import Planner
+    from keelhaul.routing.router import PolicyRouter
 
-    return PriorityRouter(seed)
+    return PolicyRouter(seed, Planner)

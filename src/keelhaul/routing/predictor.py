@@ -116,12 +116,15 @@ class Predictor:
             }
         return forecast
 
-    def read(self, now: float, run: Run, completion: Completion, woke_at: float) -> Draft:
+    def read(
+        self, now: float, run: Run, completion: Completion, woke_at: float, *, is_timed: bool
+    ) -> Draft:
         """Learn from an output, and say how likely it is to be right."""
         step, model, forecast = run.step, run.choice.model, run.step.job.forecast
         weight = model.sampler.draw()
         model.scored = completion.quality_score is not None
-        timing.measure(run.answered_at(now), run, completion, woke_at, weight > 0)
+        if is_timed:
+            timing.measure(run.answered_at(now), run, completion, woke_at, weight > 0)
         if step.best is None:
             overrun = self.lengths.learn(forecast, step.index, model, completion)
         else:

@@ -93,15 +93,18 @@ class PolicyRouter:
             server.model.recount(server)
 
     def vacate(self, now: float) -> None:
-        pass
+        self._dispatcher.room.vacate(now)
 
     def preempt(self, now: float, attempt: Attempt) -> None:
-        pass
+        if isinstance(attempt, Run) and attempt.live and attempt.task.is_background:
+            self._dispatcher.preempt(now, attempt)
 
     def weigh(self, weights: Mapping[str, float]) -> None:
         self.state.backlog.tenants.weigh(weights)
 
     def admit(self, now: float, task: Task) -> Refusal | None:
+        if task.is_background:
+            return None
         job = self._new_job(task)
         refusal = admission.refusal(now, job, self.state, self.policy)
         if refusal is None:
@@ -109,10 +112,13 @@ class PolicyRouter:
         return refusal
 
     def advance(self, now: float, task: Task) -> None:
-        job = self.state.backlog.jobs.get(task)
+        backlog = self.state.backlog_of(task)
+        job = backlog.jobs.get(task)
         if job is None:
             job = self._new_job(task)
-            self.state.backlog.enter(job)
+            backlog.enter(job)
+            if task.is_background:
+                self._dispatcher.room.open(now)
         index, request = len(task.results), task.request
         if job.step is not None:
             if job.step.index == index:
@@ -129,11 +135,11 @@ class PolicyRouter:
             self._dispatcher.forget(now, job)
             return
         if done := len(job.step_tokens) - (len(request.steps) - index):
-            self.state.backlog.revise(job, job.step_tokens[done:])
+            backlog.revise(job, job.step_tokens[done:])
         if request.steps[index].skip_if is not None:
             # It is known by now to run.
             own = self.state.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
-            self.state.backlog.revise(job, [own, *job.step_tokens[1:]])
+            backlog.revise(job, [own, *job.step_tokens[1:]])
         prompt_chars = steps.prompt_chars(request, task.results)
         if prompt_chars >= SHORTEST_PREFIX_CHARS:
             self._follow_prefix(job, prompt_chars)
@@ -153,9 +159,9 @@ class PolicyRouter:
         self._dispatcher.start(now, job.step)
 
     def drop(self, now: float, task: Task) -> None:
-        if task in self.state.backlog.jobs:
+        if (job := self.state.backlog_of(task).jobs.get(task)) is not None:
             self._dispatcher.sides.cancel(now, task)
-            self._dispatcher.forget(now, self.state.backlog.jobs[task])
+            self._dispatcher.forget(now, job)
 
     def finished(self, now: float, attempt: Attempt, completion: Completion) -> None:
         if not isinstance(attempt, Run) or not attempt.live:
@@ -171,11 +177,17 @@ class PolicyRouter:
             self.failed(now, attempt, failure)
             return
         run, step, model = attempt, attempt.step, attempt.choice.model
+        room = self._dispatcher.room
+        room.time_tokens(now, run, completion)
         requests.release(self.state, now, run)
         blame.note_answer(self.state, now, run)
         self._watch.clock.tick(now)
-        draft = self.state.predictor.read(now, run, completion, self._watch.clock.woke_at)
-        self.state.backlog.note_output(run)
+        # Background requests run on fuller servers than normal ones, and so more slowly.
+        is_usual = not run.task.is_background or room.is_idle(model)
+        woke_at = self._watch.clock.woke_at
+        draft = self.state.predictor.read(now, run, completion, woke_at, is_timed=is_usual)
+        if is_usual:
+            self.state.backlog.note_output(run)
         if step.original is not None:
             self._dispatcher.end_side(now, run, draft)
             return
@@ -189,6 +201,9 @@ class PolicyRouter:
 
     def failed(self, now: float, attempt: Attempt, failure: Failure) -> None:
         if isinstance(attempt, Run) and attempt.live:
+            is_crowded_out = failure.cache_was_full or failure.fault is Fault.OVERLOADED
+            if is_crowded_out and not attempt.task.is_background:
+                self._dispatcher.room.clear(now, attempt.host)
             requests.release(self.state, now, attempt)
             if attempt.step.original is not None:
                 # A request that is refused for what it says counts, whatever it was sent for.
@@ -226,10 +241,10 @@ class PolicyRouter:
         return actions
 
     def note_spare_cpu(self, has_spare: bool) -> None:
-        pass
+        self._dispatcher.room.has_spare_cpu = has_spare
 
     def background_room(self, now: float) -> BackgroundRoom:
-        return BackgroundRoom()
+        return self._dispatcher.room.total(now)
 
     def server_loads(self, now: float) -> list[ServerLoad]:
         leaving = [server for server in self.state.leaving.values() if server.runs]
@@ -253,7 +268,7 @@ class PolicyRouter:
             ModelLoad(
                 model.name,
                 model.slots,
-                model.running,
+                model.running + model.background,
                 len(model.waiting) + round(shared_queue * model.slots),
                 sum(server.reserve(now) for server in model.servers),
                 self.policy.price(model),
@@ -310,7 +325,7 @@ class PolicyRouter:
 
     def _forget_failures(self, model: ModelState) -> None:
         """Its name has gone to another model, of which the steps have found nothing out."""
-        for job in self.state.backlog.jobs.values():
+        for job in (self.state.backlog.jobs | self.state.background.jobs).values():
             if job.step is not None:
                 job.step.history.barred.discard(model)
                 job.step.history.fits.pop(model, None)
@@ -322,7 +337,6 @@ class PolicyRouter:
         allowed = fitting.allowed_models(step, self.state.models)
         step.companions = tuple(each for each in step.companions if each[0].model in allowed)
         if step.ticket.choice.model not in allowed:
-            # It is routed at the next tick, when the router for the other priority knows too.
             self._dispatcher.postpone(step, now)
 
     def _revise(self, step: Step, model: ModelState, output_tokens: int) -> None:
@@ -331,7 +345,7 @@ class PolicyRouter:
         tokens = output_tokens / self.state.predictor.lengths.stretch(job.forecast, model)
         step.tokens, step.priority = max(tokens, 1.0), None
         later = self._step_tokens(job.task, job.forecast, step.index + 1)
-        self.state.backlog.revise(job, [step.tokens, *later])
+        self.state.backlog_of(job.task).revise(job, [step.tokens, *later])
 
     def _follow_prefix(self, job: RoutedJob, prompt_chars: int) -> None:
         if job.prefix is None:

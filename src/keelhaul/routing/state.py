@@ -6,9 +6,10 @@ from random import Random
 
 from keelhaul.config.schema import Model
 from keelhaul.routing.backlog import Backlog
-from keelhaul.routing.interface import Action
+from keelhaul.routing.interface import Action, Task
 from keelhaul.routing.model_ids import ModelIds
 from keelhaul.routing.pool import rests
+from keelhaul.routing.pool.background_steps import BackgroundSteps
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.slow_checks import SlowChecks
@@ -34,11 +35,17 @@ class RouterState:
         # Steps that wait for any model, while every slot is taken.
         self.shared_queue = StepQueue()
         self.backlog = Backlog(self.models, self.shared_queue, self.predictor)
+        # Background jobs are counted apart, so that they hold up no normal job's admission.
+        self.background = Backlog(self.models, StepQueue(), self.predictor)
+        self.background_steps = BackgroundSteps()
         # Steps that no healthy server may run.
         self.stranded: dict[Step, None] = {}
         self.slow_checks = SlowChecks(self.models)
         self.closing: deque[tuple[float, Server]] = deque()
         self.actions: list[Action] = []
+
+    def backlog_of(self, task: Task) -> Backlog:
+        return self.background if task.is_background else self.backlog
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         old_models = {model.name: model for model in self.models}

@@ -3,11 +3,13 @@
 import heapq
 import itertools
 import math
+from collections.abc import Iterable, Mapping
 
 from keelhaul.config.permitted import step_objection
 from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.side_requests import SideRequests
-from keelhaul.routing.interface import Commit, Fail
+from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
+from keelhaul.routing.interface import TICK_S, Commit, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
@@ -38,7 +40,8 @@ class Dispatcher:
         self._policy = policy
         self.economizes = False
         self.canaries = Canaries()
-        self.sides = SideRequests(state)
+        self.room = Room(state, self.preempt)
+        self.sides = SideRequests(state, self.room)
         self._postponed: list[tuple[float, int, Ticket]] = []
         # Models whose free slots a waiting step has declined since the last tick.
         self._spurned: set[ModelState] = set()
@@ -66,7 +69,8 @@ class Dispatcher:
     def start(self, now: float, step: Step) -> None:
         """Route a step, unless every slot is taken and its model is better chosen later."""
         shared_queue = self._state.shared_queue
-        if self._policy.reconsiders and (shared_queue.places or self._is_full()):
+        may_wait = self._policy.reconsiders and not step.job.task.is_background
+        if may_wait and (shared_queue.places or self._is_full()):
             self.withdraw(step)
             step.ticket = Ticket(step)
             step.priority = self._policy.priority(now, step)
@@ -108,7 +112,13 @@ class Dispatcher:
         if not allowed:
             self._go_without_model(now, step)
             return
-        choices = self.choices(step, eligible.usable(now, step, allowed))
+        usable = eligible.usable(now, step, allowed)
+        if step.job.task.is_background and usable:
+            usable = {m: limit for m, limit in usable.items() if self.room.admits(now, step, m)}
+            if not usable:
+                self._await_room(step, allowed)
+                return
+        choices = self.choices(step, usable)
         choice = self._policy.choose(now, step, choices) if choices else None
         if not step.options:
             step.options = tuple(map(record.option, choices))
@@ -121,7 +131,7 @@ class Dispatcher:
             # A failure after its first token would end the job, so a copy makes the test.
             self.sides.test(now, step, canary, server)
         if choice is None:
-            self._strand(step)
+            self._strand(step, allowed)
             if not step.history.setbacks:
                 step.job.task.obstacle = _lack_of_servers(allowed)
         else:
@@ -137,12 +147,19 @@ class Dispatcher:
             self.give_up(now, step, "rejected", cause)
         else:
             # This machine's file may be older than the one that the step was accepted with.
-            self._strand(step)
+            self._strand(step, {})
             step.job.task.obstacle = f"{cause} Has every machine been reloaded?"
 
-    def _strand(self, step: Step) -> None:
-        self._state.stranded[step] = None
-        self._park(step)
+    def _strand(self, step: Step, allowed: MaxTokens) -> None:
+        if step.job.task.is_background:
+            self._await_room(step, allowed)
+        else:
+            self._state.stranded[step] = None
+            self._park(step)
+
+    def _await_room(self, step: Step, models: Iterable[ModelState]) -> Ticket:
+        self._state.background_steps.join(step, models)
+        return self._park(step)
 
     def _await_checks(self, step: Step) -> None:
         self.withdraw(step)
@@ -164,6 +181,8 @@ class Dispatcher:
             return
         if may_improve and not self._policy.is_content(step):
             usable = eligible.usable(now, step, fitting.suitable(step, self._state.models))
+            if job.task.is_background:
+                usable = self.room.for_second_attempt(now, step, usable)
             if choices := self.choices(step, usable):
                 choice = self._policy.try_again(now, step, choices)
         if choice is None:
@@ -184,7 +203,7 @@ class Dispatcher:
         heapq.heappush(self._postponed, (until, next(self._order), self._park(step)))
 
     def _park(self, step: Step) -> Ticket:
-        self._state.backlog.park(step.job)
+        self._state.backlog_of(step.job.task).park(step.job)
         step.ticket = Ticket(step)
         return step.ticket
 
@@ -197,7 +216,8 @@ class Dispatcher:
                     self.canaries.withdraw(step)
                 self._state.stranded.pop(step, None)
                 self._state.slow_checks.leave(step)
-                self._state.backlog.unpark(step.job)
+                self._state.backlog_of(step.job.task).unpark(step.job)
+                self._state.background_steps.leave(step)
                 self._state.shared_queue.leave(step)
             else:
                 ticket.choice.model.withdraw(step)
@@ -242,6 +262,33 @@ class Dispatcher:
             self._serve_shared_queue(now)
         if model.open and self._policy.reconsiders and model not in self._spurned:
             self._offer_to_others(now, model)
+        if model in self._state.background_steps.queues:
+            self._serve_background(now, model)
+
+    def _serve_background(self, now: float, model: ModelState) -> None:
+        queues, tenants = self._state.background_steps.queues, self._state.background.tenants
+        for _ in range(REROUTED_PER_TICK):
+            if model not in queues or not self.room.free(now, model):
+                return
+            for step in queues[model].next_up(QUEUE_LOOKAHEAD, tenants):
+                self.route(now, step)
+                if step.ticket is None:
+                    break
+                if step.history.is_choosy:
+                    self.postpone(step, now + STANDING_ASIDE_S)
+            else:
+                return
+
+    def preempt(self, now: float, run: Run) -> None:
+        """A background step starts again later, as if this attempt had never been made."""
+        step = run.step
+        if step.original is not None:
+            self.sides.close(now, run)
+            return
+        requests.abandon(self._state, now, run)
+        step.attempts -= 1
+        if step.ticket is None and all(other.stalled for other in step.runs):
+            self.postpone(step, now)
 
     def _is_full(self) -> bool:
         for model in self._state.models:
@@ -270,6 +317,7 @@ class Dispatcher:
 
     def tick(self, now: float) -> None:
         requests.free_closed_slots(self._state, now)
+        self.room.review(now, economizes=self.economizes)
         self._spurned.clear()
         for step in [step for step, commit_by in self._improving.items() if now >= commit_by]:
             self._commit(now, step, self._policy.best_draft(step))
@@ -290,12 +338,14 @@ class Dispatcher:
                 for step in list(itertools.islice(model.waiting, REROUTED_PER_TICK)):
                     self._reroute(now, step)
         self._serve_shared_queue(now, REROUTED_PER_TICK)
-        self._retry_stranded(now)
-
-    def _retry_stranded(self, now: float) -> None:
-        stranded, misses = self._state.stranded, 0
         for step in dict.fromkeys(self.canaries.next_up.values()):
             self._reroute(now, step)
+        self._retry_some(now, self._state.stranded)
+        # Their models may have changed, or have only servers that need a test.
+        self._retry_some(now, self._state.background_steps.steps)
+
+    def _retry_some(self, now: float, stranded: Mapping[Step, object]) -> None:
+        misses = 0
         for step in list(itertools.islice(stranded, REROUTED_PER_TICK)):
             # One that is still stranded goes to the back.
             self._reroute(now, step)
@@ -340,7 +390,7 @@ class Dispatcher:
             self.sides.cancel(now, job.task)
             self.stop(now, step)
             step.drop_outputs()
-        self._state.backlog.leave(job)
+        self._state.backlog_of(job.task).leave(job)
 
     def stop(self, now: float, step: Step) -> None:
         self.withdraw(step)
@@ -352,7 +402,7 @@ class Dispatcher:
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
         job, best = step.job, vetting.whole_first(step, best)
-        self._state.backlog.note_commit(len(step.drafts))
+        self._state.backlog_of(job.task).note_commit(len(step.drafts))
         job.last_server = best.run.host
         self._state.predictor.judge.commit(step, best)
         self._state.actions.append(Commit(job.task, record.result(now, step, best)))
@@ -362,6 +412,9 @@ class Dispatcher:
 
     def _place(self, now: float, step: Step, choice: Choice) -> None:
         model = choice.model
+        if step.job.task.is_background:
+            self._place_background(now, step, choice)
+            return
         if model.open and not model.waiting:
             server = self._policy.pick_server(now, step, choice)
             if server is not None:
@@ -377,6 +430,17 @@ class Dispatcher:
             heapq.heappush(self._postponed, (until, next(self._order), step.ticket))
         self.fill(now, model)
         self.sides.make_way(now)
+
+    def _place_background(self, now: float, step: Step, choice: Choice) -> None:
+        if (server := self.room.pick_server(now, step, choice)) is not None:
+            requests.send(self._state, now, step, choice, server)
+        elif step.drafts:
+            ticket = self._await_room(step, [choice.model])
+            until = max(step.drafts[-1].ended_at + SECOND_ATTEMPT_S, now + TICK_S)
+            heapq.heappush(self._postponed, (until, next(self._order), ticket))
+        else:
+            # It shuns the free servers, or waits for a warm one.
+            self.postpone(step, now + STANDING_ASIDE_S)
 
     def _send(self, now: float, step: Step, choice: Choice, server: Server) -> None:
         requests.send(self._state, now, step, choice, server)

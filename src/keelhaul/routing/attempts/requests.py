@@ -42,6 +42,7 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
     step.attempts, step.awaited = step.attempts + 1, None
     step.runs.append(run)
     server.runs[run] = None
+    server.background += job.task.is_background
     if now < server.awaited_at:
         server.awaited_at = now
     server.reserved_tokens += choice.tokens
@@ -82,8 +83,10 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
     server, model, rest = run.host, run.choice.model, run.reserved_tokens
     if not run.is_side:
         seconds, had_turn = now - run.started_at, run.reason not in _OUT_OF_TURN
-        state.backlog.tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
+        tenants = state.backlog_of(run.task).tenants
+        tenants.note_request(run.step.job.tenant, seconds, had_turn=had_turn)
     del server.runs[run]
+    server.background -= run.task.is_background
     server.reserved_tokens = server.reserved_tokens - rest if server.runs else 0.0
     if not server.runs and now - server.awaited_at < SILENCE_S:
         server.awaited_at = math.inf

@@ -5,12 +5,11 @@ reserves tokens like any request, starts only on a spare slot, and is closed whe
 slot.
 """
 
-from collections.abc import Callable
 from dataclasses import replace
 
 from keelhaul.routing.attempts import requests
+from keelhaul.routing.background.room import Room
 from keelhaul.routing.interface import Task
-from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import AGREEMENT, CANARY, Choice, Draft, Run, Step
 from keelhaul.routing.server_choice import placement
@@ -23,12 +22,11 @@ GRACE = 0.25
 
 
 class SideRequests:
-    def __init__(self, state: RouterState) -> None:
+    def __init__(self, state: RouterState, room: Room) -> None:
         self._state = state
+        self._room = room
         # With those of models that a reload has removed.
         self._runs: dict[Run, None] = {}
-        # Set while background jobs use the same slots. Their requests give way first.
-        self.preempt_background: Callable[[float, ModelState], int] | None = None
 
     def accompany(self, now: float, step: Step) -> None:
         """Starts any side requests for a step whose first attempt has just been sent."""
@@ -95,8 +93,9 @@ class SideRequests:
         """Free a slot for each step that waits for one. The newest requests have least to lose."""
         for model in self._state.models:
             steps = len(model.waiting) + len(self._state.shared_queue.places)
-            if steps and self.preempt_background is not None:
-                steps -= self.preempt_background(now, model)
+            if steps:
+                # Background requests give way first.
+                steps -= self._room.make_way(now, model)
             if steps and model.sides:
                 steps -= sum([server.closing for server in model.servers])
                 usable = [run for run in reversed(model.sides) if run.reason != CANARY]

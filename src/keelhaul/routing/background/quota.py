@@ -31,6 +31,10 @@ LEAST_SLOPE = 0.01
 class Quota:
     def __init__(self) -> None:
         self.requests = 0
+        # When no more than that were last running.
+        self.kept_at = -math.inf
+        # Until when no request starts, because normal steps have had to wait for the model.
+        self.paused_until = -math.inf
         # Whether no normal job has used the model lately.
         self.is_idle = True
         self.batching = Batching()
@@ -48,15 +52,13 @@ class Quota:
 
 
 def review(now: float, elapsed_s: float, quotas: Mapping[ModelState, Quota]) -> None:
-    """The models are as the router of normal jobs sees them."""
     for model, quota in quotas.items():
         quota.observe(now, elapsed_s, model)
     slowed = sum([q.normal for model, q in quotas.items() if _room(q.normal, model.slots) > 1])
     normal = sum([quota.normal for quota in quotas.values()])
     slowdown = min(MEAN_SLOWDOWN * normal / (slowed or 1), MOST_SLOWDOWN)
     for model, quota in quotas.items():
-        # With every server out of service, one request may still test them.
-        quota.requests = max(model.slots, 1)
+        quota.requests = model.slots
         if model.slots and not quota.is_idle:
             servers = sum([server.counted_slots > 0 for server in model.servers])
             fuller = slowdown / quota.batching.slope

@@ -34,14 +34,16 @@ class Planner(Pacing):
         self._opinions = Opinions(state)
 
     def choose(self, now: float, step: Step, choices: Sequence[Choice]) -> Choice:
-        self.note_step(step)
+        is_normal = not step.job.task.is_background
+        if is_normal:
+            self.note_step(step)
         if not step.options:
             step.comparison = self.state.predictor.agreement.comparison(
                 step.job.forecast, step.index
             )
         utility, comparison = self._look(now, step, choices), step.comparison
         hopes, opinions = [], None
-        if comparison is not None and comparison.is_trusted and not step.attempts:
+        if comparison is not None and comparison.is_trusted and is_normal and not step.attempts:
             opinions = SecondOpinions(comparison, choices, utility)
         if_wrong, stake = utility.if_wrong, utility.stake
         for choice in choices:
@@ -66,10 +68,11 @@ class Planner(Pacing):
             if worth + gain > most:
                 best, most, partner = choice, worth + gain, second
                 step.harmless_doubt = harmless_doubt
-        step.companions = self._opinions.companions(step, best, partner, choices)
         seconds = best.seconds + best.wait_s
         step.spare_s = SLOW_SERVER_SHARE * (step.job.due_at - now - seconds - utility.later_s)
-        if not step.options:
+        if is_normal:
+            step.companions = self._opinions.companions(step, best, partner, choices)
+        if is_normal and not step.options:
             self.prices.note_haste(
                 best.model, utility.haste(best.confidence, seconds), best.seconds
             )

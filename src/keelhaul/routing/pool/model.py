@@ -54,6 +54,8 @@ class ModelState:
         # down or on a slot that has moved away, and a slot may still run its last holder's request.
         self.running = 0
         self.taken = 0
+        # Its background requests, which give way, and so count in none of its other figures.
+        self.background = 0
         self.waiting: dict[Step, Choice] = {}
         self.waiting_tokens = 0.0
         self.running_tokens = 0.0
@@ -100,7 +102,7 @@ class ModelState:
         slots = server.slots if server.healthy else 0
         self.slots += slots - server.counted_slots
         server.counted_slots = slots
-        taken = len(server.runs) + server.occupied
+        taken = len(server.runs) - server.background + server.occupied
         taken = taken if taken < slots else slots
         self.taken += taken - server.counted_runs
         server.counted_runs = taken
@@ -111,12 +113,12 @@ class ModelState:
                 self.open.append(server)
             else:
                 self.open.remove(server)
-        if (twin := server.twin) is not None and twin.is_open != (
-            twin.counted_slots > 0 and twin.has_free_slot
-        ):
-            twin.model.recount(twin)
 
     def note_start(self, run: Run) -> None:
+        if run.task.is_background:
+            self.background += 1
+            run.reserved_tokens = run.predicted_rest
+            return
         self.running += 1
         self._started += self._started < USUAL_REQUESTS
         self._usual_tokens += (run.predicted_rest - self._usual_tokens) / self._started
@@ -124,12 +126,18 @@ class ModelState:
 
     def reserve(self, run: Run, tokens: float) -> None:
         """Revise what a request has still to write. A silent one counts as a usual one."""
+        if run.task.is_background:
+            run.reserved_tokens = tokens
+            return
         occupancy = self._chance_of_outlasting(tokens or self._usual_tokens)
         self._occupancy += occupancy - run.occupancy
         self.running_tokens += tokens - run.reserved_tokens
         run.occupancy, run.reserved_tokens = occupancy, tokens
 
     def note_end(self, run: Run) -> None:
+        if run.task.is_background:
+            self.background -= 1
+            return
         self.running -= 1
         self._occupancy = self._occupancy - run.occupancy if self.running else 0.0
         self.running_tokens = self.running_tokens - run.reserved_tokens if self.running else 0.0
@@ -165,7 +173,7 @@ class ModelState:
         # That holds while requests end at random. Those that began together end together.
         if self.rests is None:
             runs = [run for server in self.servers if server.counted_slots for run in server.runs]
-            self.rests = sorted([run.remaining_tokens() for run in runs])
+            self.rests = sorted([r.remaining_tokens() for r in runs if not r.task.is_background])
         # Slots that are free or run something else may come at any time.
         ends = min(place - max(self.slots - len(self.rests), 0), len(self.rests))
         least_s = self.rests[ends - 1] * speed.token_s if ends > 0 else 0.0

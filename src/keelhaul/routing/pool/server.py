@@ -40,12 +40,12 @@ class Server:
     slots: int = 0
     draining: bool = False
     runs: dict[Run, None] = field(default_factory=dict)
+    # How many of those are background jobs'.
+    background: int = 0
     # Requests just closed, whose slots it may not have freed yet.
     closing: int = 0
     # Its slots that their last holder's requests still fill.
     occupied: int = 0
-    # The same server in the router for the other priority, whose requests fill the same slots.
-    twin: Server | None = None
     # How many requests fit in its cache at once, if that has been found to be full.
     most_running: float = math.inf
     # The sum of what its runs reserve. `reserve` works it out afresh, so nothing can leak.
@@ -89,10 +89,9 @@ class Server:
 
     @property
     def has_free_slot(self) -> bool:
-        running, closing = len(self.runs), self.closing
-        if (twin := self.twin) is not None:
-            running, closing = running + len(twin.runs), closing + twin.closing
-        return running + closing + self.occupied < self.slots and running + 1 <= self.most_running
+        running = len(self.runs)
+        is_within_slots = running + self.closing + self.occupied < self.slots
+        return is_within_slots and running + 1 <= self.most_running
 
     @property
     def healthy(self) -> bool:

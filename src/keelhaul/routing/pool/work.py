@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from keelhaul.jobs.request import DEFAULT_TENANT, StepRequest
+from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Option
 from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
@@ -81,6 +81,9 @@ class RoutedJob:
         allowed_s = min(deadline_s, TIMEOUT_MARGIN * timeout_s) - self.task.appended_after_s
         self.deadline_s = max(allowed_s, LEAST_DEADLINE_S)
         self.due_at = self.began_at + self.deadline_s
+        if self.task.is_background:
+            # Its time has the usual price even with no deadline, or a long job would take hours.
+            self.deadline_s = min(self.deadline_s, DEFAULT_DEADLINE_S)
         self.last_chance_at = self.task.accepted_at + TIMEOUT_MARGIN * timeout_s
 
 

@@ -89,8 +89,6 @@ def _costs(now: float, step: Step, choice: Choice, servers: list[Server]) -> dic
     for server in servers:
         # Even an empty server takes the step's own time, which load can about double.
         cost_s = (choice.tokens + server.reserved_tokens / server.slots) * token_s
-        if server.twin is not None:
-            cost_s += server.twin.reserved_tokens / server.slots * token_s
         if server.slowness > SPEED_TOLERANCE:
             cost_s *= server.slowness / SPEED_TOLERANCE
         if server.reading_until > now:
