@@ -3,66 +3,25 @@
 import asyncio
 import time
 from random import Random
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
-from support.scripted_partition import ScriptedPartition
+from support.lone_leader import LoneLeader
 
 from keelhaul.admission import controller
 from keelhaul.gateway import leader_requests
-from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.naming import new_job_id
-from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.jobs.packing import pack_result
 from keelhaul.jobs.problem import Problem, deletion_in
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
 from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read, Subscribe, WantedDrafts
-from keelhaul.routing.interface import BackgroundRoom, Refusal
-
-
-class Alone(ScriptedPartition):
-    def __init__(self):
-        self.router = Mock(
-            **{"admit.return_value": None, "take_actions.return_value": []},
-            **{"server_loads.return_value": [], "share.return_value": None},
-            **{"background_room.return_value": BackgroundRoom()},
-        )
-        super().__init__(make_router=lambda seed: self.router)
-        self.executor = self.add_executor()
-        whole = SimpleNamespace(stranded_through=lambda shard: 0)
-        self.jobs, self.trouble = LocalJobs(self.replica, whole), None
-        self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
-        self.read_barrier = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
-        admission = controller.Controller(self.leader.account)
-        self.requests = leader_requests.LeaderRequests(
-            self.replica, self.leader, self.jobs, self.read_barrier, admission, str, self.settle
-        )
-
-    def settle(self):
-        self.pump()
-        self.requests.review()
-        self.read_barrier.review()
-
-    async def serve_confirmed(self, request):
-        """For a reply that waits for a read index, which takes a heartbeat."""
-        reply = asyncio.create_task(self.requests.serve(request))
-        while not reply.done():
-            await asyncio.sleep(0)
-            self.run(0.1)
-            self.settle()
-        return await reply
-
-    async def accept(self, text, tenant="tenant", keyed=False, **options):
-        record = self.record(text, 1, tenant, **options)
-        return 0, record.key_hash, (await self.requests.serve(Accept(0, record, keyed)))[0]
+from keelhaul.routing.interface import Refusal
 
 
 @pytest.fixture
 async def alone():
-    return Alone()
+    return LoneLeader()
 
 
 async def test_text_that_packs_well_counts_at_its_whole_size(alone, monkeypatch):

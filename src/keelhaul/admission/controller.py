@@ -1,4 +1,4 @@
-"""Decides, at a partition's leader, whether the scheduler itself has room for a new job.
+"""Decides, at a partition's leader, whether the scheduler itself has room for more work.
 
 It guards the disks, memory and CPU. Whether the model servers have room is for the router to
 decide, and it is asked only about the jobs that pass here.
@@ -7,6 +7,9 @@ CPU is guarded by a limit on jobs in flight, since a job costs CPU for as long a
 applies only once timers have run late for some time, so a burst or a single pause does not trigger
 it. It is lowered by admitting fewer jobs than end, because its effect shows only as jobs end. A
 faster cut would refuse everything for a while, and then leave the processes idle.
+
+Work that has begun comes first. An append is never refused for the number of jobs, and has more
+room than a new job, on disk and in memory.
 """
 
 import math
@@ -17,6 +20,7 @@ from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.load import AIM_S, MOST_LATE_S, SPARE_BELOW_S
 from keelhaul.admission.refusal import Refusal
 from keelhaul.clock import PauseAwareClock
+from keelhaul.jobs.growth_order import Standing
 
 # Every node keeps the packed text of every unfinished job in memory.
 _PACKED_BYTES = 1280 << 20
@@ -28,6 +32,13 @@ _BYTES_A_JOB = 2 << 10
 # Jobs grow after they are admitted, so one tenant's can pass those limits. Tenants that hold under
 # the first share of them may then still have the second between them.
 _LITTLE, _KEPT_FOR_LITTLE = 0.02, 0.1
+# The part of a limit on memory within which a new open job must fit, so that it has room to grow.
+_NEW_OPEN_PART = 0.75
+# The same for an append that is likely to free memory soon: one that closes its job, or that would
+# get a tenant's work moving again.
+_FINISHING_PART = 1.1
+# The same for the appends to each tenant's first jobs, which may also pass its share.
+_TENANTS_FIRST_PART = 1.25
 # Unfinished background jobs have a limit of their own, which is 262,144 jobs of up to 4 KiB.
 _BACKGROUND_BYTES = 1 << 30
 _MOST_BACKGROUND_DELAY_S = 0.5
@@ -68,6 +79,30 @@ class Storage(NamedTuple):
     packed_bytes: int
 
 
+class Demand(NamedTuple):
+    """What room is wanted for."""
+
+    # Whether the job may grow further.
+    stays_open: bool = False
+    # Set for an append, and None for a new job.
+    standing: Standing | None = None
+
+    def fits(self, held: float, used: float) -> bool:
+        """`held` and `used` are the parts of a limit that the tenant and all tenants have."""
+        if (standing := self.standing) is None:
+            part = _NEW_OPEN_PART if self.stays_open else 1.0
+        elif standing.is_first_of_all:
+            return True
+        elif standing.is_first_of_tenant:
+            return used < _TENANTS_FIRST_PART
+        else:
+            part = _FINISHING_PART if standing.is_behind_idle or not self.stays_open else 1.0
+        return used < part and is_within_share(held, part - used)
+
+
+_NEW_JOB = Demand()
+
+
 class Controller:
     def __init__(self, account: Account) -> None:
         self._account = account
@@ -89,10 +124,10 @@ class Controller:
         """Whether the jobs in flight are at or near the limit that guards the CPU."""
         return self._most_jobs < 1.1 * self._account.total_jobs + 1
 
-    def refusal(self, tenant: str, storage: Storage) -> Refusal | None:
+    def refusal(self, tenant: str, storage: Storage, demand: Demand = _NEW_JOB) -> Refusal | None:
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
-        return self._memory_refusal(tenant, storage) or self._cpu_refusal(tenant)
+        return self._memory_refusal(tenant, storage, demand) or self._cpu_refusal(tenant, demand)
 
     @property
     def background_delay_s(self) -> float:
@@ -101,14 +136,15 @@ class Controller:
         return _MOST_BACKGROUND_DELAY_S * min(max(shortage, 0.0), 1.0)
 
     def background_refusal(
-        self, storage: Storage, own_bytes: int, all_bytes: int
+        self, storage: Storage, own_bytes: int, all_bytes: int, demand: Demand = _NEW_JOB
     ) -> Refusal | None:
         """The sizes are of the tenant's unfinished background jobs, and of everyone's."""
         if storage.trouble:
             return Refusal(storage.trouble, 10.0)
-        if storage.is_congested or storage.packed_bytes >= _PACKED_BYTES:
+        is_new = demand.standing is None
+        if storage.is_congested or (is_new and storage.packed_bytes >= _PACKED_BYTES):
             return Refusal("Too much text is already in flight.", 2.0)
-        if not is_within_share(own_bytes, _BACKGROUND_BYTES - all_bytes):
+        if not demand.fits(own_bytes / _BACKGROUND_BYTES, all_bytes / _BACKGROUND_BYTES):
             is_shared = own_bytes < all_bytes < _BACKGROUND_BYTES
             return Refusal("Too many background jobs are waiting.", 30.0, over_share=is_shared)
         # Background jobs are refused at the first lateness, so that normal jobs need not be.
@@ -138,7 +174,7 @@ class Controller:
             self._steer(elapsed_s, late_s)
         self._ended_jobs = self._account.ended_jobs
 
-    def _memory_refusal(self, tenant: str, storage: Storage) -> Refusal | None:
+    def _memory_refusal(self, tenant: str, storage: Storage, demand: Demand) -> Refusal | None:
         account = self._account
         total = account.total_text_bytes + _BYTES_A_JOB * account.total_jobs
         used = max(storage.packed_bytes / _PACKED_BYTES, total / _UNPACKED_BYTES)
@@ -149,21 +185,24 @@ class Controller:
 
         held = share_of(tenant)
         if not storage.is_congested:
-            if used < 1 and is_within_share(held, 1 - used):
+            if demand.fits(held, used):
                 return None
             if held < _LITTLE and total:
                 shares = map(share_of, account.jobs)
                 if sum(share for share in shares if share < _LITTLE) < _KEPT_FOR_LITTLE:
                     return None
-        if storage.is_congested or used >= 1:
+        if storage.is_congested or not demand.fits(0.0, used):
             return Refusal("Too much text is already in flight.", 2.0)
         return Refusal("Too much text of this tenant's is in flight.", 2.0, over_share=True)
 
-    def _cpu_refusal(self, tenant: str) -> Refusal | None:
+    def _cpu_refusal(self, tenant: str, demand: Demand) -> Refusal | None:
         account, limit = self._account, self._most_jobs
         if self._takes_others_cpu_with_text(tenant):
             cause = "The scheduler has no CPU for more of this tenant's text."
             return Refusal(cause, 2.0, over_share=True)
+        if demand.standing is not None:
+            # The job has counted toward the limit since it was accepted.
+            return None
         if account.total_jobs < limit or account.jobs[tenant] + 1 <= account.share(tenant) * limit:
             return None
         if account.total_jobs < _FEW_SMALL_JOBS and account.text_bytes[tenant] < _SMALL_TEXT_BYTES:

@@ -6,6 +6,8 @@ from itertools import takewhile
 import msgspec
 
 from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
+from keelhaul.jobs.growth_order import GrowthOrder
+from keelhaul.jobs.lateness import due_from_s
 from keelhaul.jobs.packing import (
     expanded_bytes,
     pack_history,
@@ -50,12 +52,13 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("_workflow", "is_background", "nonce", "size", "steps")
+    __slots__ = ("_workflow", "is_background", "nonce", "size", "steps", "was_open")
 
     def __init__(self, entries: list[Entry]) -> None:
         super().__init__(entries)
         self.nonce = acceptance(entries).nonce
         self.is_background = acceptance(entries).is_background
+        self.was_open = acceptance(entries).open_steps > 0
         self.steps = steps_done(entries)
         self.size = sum([entry.size for entry in entries])
 
@@ -79,6 +82,9 @@ class Ledger:
         for history in self.live.values():
             if history.is_background:
                 self._count_background(history, history, 1)
+        self.growth_order = GrowthOrder()
+        for history in sorted([h for h in self.live.values() if h.was_open], key=due_from_s):
+            self._count_growth(acceptance(history), history)
         # Every row past index `rows_after` is here. Earlier ones are only in the archive.
         self.rows_after = image.rows_after
         self.row_bytes = 0
@@ -105,6 +111,8 @@ class Ledger:
             self.live_bytes += size
             if history.is_background:
                 self._count_background(history, [entry], 1)
+            if history.was_open:
+                self._count_growth(acceptance(history), [entry])
             if ends_job(record):
                 self._end(index, record.key_hash)
         elif isinstance(record, Accepted):
@@ -114,6 +122,8 @@ class Ledger:
                 self.last_created_at = record.created_at
                 if record.is_background:
                     self._count_background(history, history, 1)
+                if history.was_open:
+                    self._count_growth(record, history)
         elif isinstance(record, Deleted):
             self._add_row(Row(index, record.key_hash, entry.time_s))
         elif isinstance(record, Labelled):
@@ -170,6 +180,8 @@ class Ledger:
         job, end = acceptance(history), history[-1]
         if job.is_background:
             self._count_background(history, history, -1)
+        if history.was_open:
+            self.growth_order.remove(key_hash)
         failed = isinstance(end.record, Failed)
         # Another entry may have come between the leader's repacking and this one's commit.
         is_foreseen = end.repacked_entries == len(history) - 1
@@ -187,6 +199,14 @@ class Ledger:
             by_tenant[job.tenant] += sign * max(held_bytes(entry.record), least)
         if not by_tenant[job.tenant]:
             del by_tenant[job.tenant]
+
+    def _count_growth(self, job: Accepted, entries: list[Entry]) -> None:
+        for entry in entries:
+            if entry.record is job:
+                self.growth_order.add(job.key_hash, job.tenant, job.is_background)
+            elif isinstance(entry.record, Appended):
+                self.growth_order.note_append(job.key_hash, entry.time_s)
+            self.growth_order.grow(job.key_hash, held_bytes(entry.record))
 
     def _add_row(self, row: Row) -> None:
         self._rows.append(row)
