@@ -1,0 +1,33 @@
+# J57: growing open jobs all got stuck at a limit
+
+**Found by** an independent review of the release (a model).
+
+**How it showed.** 3,000 sessions that each grew from 200 KB to 800 KB filled a partition's 1.25 GiB. Every append then got `busy`
+beside idle servers, until the jobs timed out.
+
+**Cause.** An append was judged like a new job. An open job frees memory only by ending, and must grow to end, so a plain limit is a deadlock.
+The same held for the limits on packed text and on background jobs, for each tenant's share of those, for a nearly full disk, and
+for the limit on jobs in flight, which counted the waiting job against its own append.
+
+**Fix.**
+
+- New open jobs must fit in 75% of a limit, which keeps room for growth.
+- The jobs that were appended to last (64, or 32 MiB) may pass it. Nobody else grows then, so they stay first until they end, and the next ones move up.
+  There is one such order for each tenant, which passes its share and holds up to 125%, and one for all. The ledger keeps them, so a new leader lets the same jobs through.
+- An append that closes its job may use 110%. So may any, if one of its tenant's first jobs has been idle for 5 s, so abandoned sessions do not block the rest at once.
+- Appends use the disk room that is kept for outputs, and the limit on jobs does not apply to them.
+
+**Options that were only reasoned about.**
+
+| | why not |
+| --- | --- |
+| More room for appends, and no more | It moves the deadlock. |
+| Counting a waiting job only by its packed size | It passes the reported case, whose text is repetitive, and moves the deadlock to the packed limit. |
+| The banker's algorithm | A job may grow to 72 MiB, so reserving that lets a few run at a time, and one abandoned job keeps its reservation. |
+| A ceiling that rises with a job's size | It needs no state, but outputs arrive unasked and can lift the total over every ceiling. A tenant at its share also starves beside another's steady work. |
+| The largest or oldest jobs first | Those are the likeliest to be abandoned. |
+
+**Test.** `tests/leader/test_growing_jobs.py`. Nine of its ten cases fail on 0.5.0 with stuck jobs or a refused append, and the tenth is about the new order.
+They check that memory stays under 135% of the limit. On three real nodes the 3,000 sessions all finished, in 132 s on three busy cores.
+
+**Cost.** A quarter fewer open jobs are admitted. Abandoned jobs that fill the excess too still hold up the others, until they are cancelled or time out: no bounded memory avoids that.
