@@ -33,3 +33,14 @@ Waiting for every node of the file mends the second, and was built, but a lone n
 `test_a_disk_and_a_file_from_before_growth_deny_no_job` is expected to fail for the first, and one case of `test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` for the second.
 
 Members that are running call the old node before it serves, since it listens for 0.5 s and they dial every 0.15 s. The first of those tests passes for that, with one founder and with two.
+
+## After 0.5.0: wait for every node
+
+The second and third rows came from the promise that a lone node goes on once any one node of its file answers. Nobody needs that, so it was dropped.
+A sole voter now waits for every node of its file and, in the learning stage, for every learner on its disk, even one that the file leaves out. Only
+a peer that knows a later membership, or the other of two voters, ends the wait early. A learner's answer does not, since it may have missed the later stages.
+
+`spec/growth.pml` now always includes both cases, and holds in 190,691 states. `ALL_BUT_ONE` and `LEARNER_ANSWERS` each put one old rule back, and each gives a trace.
+The case of `test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth` that was expected to fail on 0.5.0 now passes.
+
+It costs a lone node whose file lists nodes that are not running: start them, or unlist them. The first row remains, and is part of the fault model.

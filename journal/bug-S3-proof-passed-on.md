@@ -27,3 +27,13 @@ it, and a weak secret can be guessed from a recorded proof. `[tls]` covers both.
 
 **What remains.** `test_a_recording_cannot_be_read_once_the_secret_is_known` is expected to fail for that. An X25519 exchange in place of the nonces would mend it, and was
 not built: it changes the peer protocol a second time, and makes each stranger's connection cost a key pair.
+
+## After 0.5.0: forward secrecy
+
+`keelhaul-peer-4` sends a one-time X25519 public key in place of each nonce, so it adds no round trip. HKDF takes the shared value followed by the
+cluster's secret as its input, and both public keys as its salt. The private key is dropped once the two ends agree. The shared value lives as long as
+the link, since a change of secret derives new keys from it. A recorded proof no longer lets anybody test guesses of the secret, though a
+listener that is dialled still gets one that does.
+
+`test_a_recording_cannot_be_read_once_the_secret_is_known`, expected to fail on 0.5.0, now passes. Its new form also opens the recording with the
+shared value, so that it cannot pass merely by deriving keys wrongly. Making a key and agreeing cost each end 61 µs, and the doorway already limits strangers' handshakes.

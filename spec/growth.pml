@@ -26,8 +26,12 @@ byte n, s;
 #define has_heard_enough (s || !others)
 #elif defined(ANY_MAJORITY)
 #define has_heard_enough (stale || 2 * size(s | ME) > size(listed))
+#elif defined(ALL_BUT_ONE)
+#define has_heard_enough (stale & founders || silent == 0 || silent == 1 && size(others) > 1)
+#elif defined(LEARNER_ANSWERS)
+#define has_heard_enough (stale || silent == 0)
 #else
-#define has_heard_enough (stale || silent == 0 || silent == 1 && size(others) > 1)
+#define has_heard_enough (stale & founders || silent == 0)
 #endif
 
 #ifdef TWO_DO_NOT_ASK
@@ -54,12 +58,6 @@ active proctype Cluster() {
     :: (founders < members && members <= listed && within(told | emptied, members)
         && told & 1 && !(emptied & 1) && 2 * size(emptied | 1) <= size(members)
         && 2 * size(told & founders) > size(founders) && 2 * size(told) > size(members)
-#ifndef STALE_LEARNER
-        && within(members & ~founders, told)
-#endif
-#ifndef ONE_SILENT_OF_TWO
-        && (size(members) > 2 || listed == members)
-#endif
     ) -> told = told & ~emptied & ~1
     :: else -> goto done
     fi;

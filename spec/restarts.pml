@@ -3,6 +3,7 @@
  * One entry, any number of crashes, and one planned stop each of nodes 0 and 1. A recovery is
  * atomic, which leaves room for five nodes; replication.pml has the same rules with their races.
  * At most half the disks are lost at once, and at most one of those is old.
+ * A disk that a peer knows to be old is treated as empty, and so may be a second old one.
  * With THAWS, node 0 was vouched for, and may freeze beside enough peers and thaw after its replacement.
  */
 #ifndef N
@@ -23,6 +24,7 @@ byte as_stopped, held_at_stop;      /* its disk is the one of its stop; that dis
 /* By stopper: its witnesses, those that have heard of no start since, and those that attest this one. */
 byte named[N], unspent[N], attests[N];
 byte n, s;
+byte known_old;     /* those of the emptied that were only rolled back */
 #ifdef THAWS
 byte vouched = 1, frozen, frozen_vouch;
 #endif
@@ -36,7 +38,8 @@ inline restart() {
     for (i : 0 .. N - 1) { unspent[i] = unspent[i] & ~ME; attests[i] = attests[i] & ~ME }; skip
 }
 inline heard_by(set) { attests[n] = attests[n] | unspent[n] & set; unspent[n] = unspent[n] & ~set }
-inline lose() { holds = holds & ~ME; as_stopped = as_stopped & ~ME; emptied = emptied & ~ME; old = old & ~ME }
+inline mend() { as_stopped = as_stopped & ~ME; emptied = emptied & ~ME; old = old & ~ME; known_old = known_old & ~ME }
+inline lose() { holds = holds & ~ME; mend() }
 
 #define may_lose (size(emptied | old | ME) <= N / 2)
 #ifdef TWO_OLD
@@ -49,7 +52,7 @@ inline recover() {      /* s is the reporters */
     heard_by(s);
     may = 2 * size(s) >= N;
 #ifndef EMPTY_TRUSTS_RECOVERING
-    if :: emptied & ME -> may = 2 * size(s & up) >= N || may && (s | emptied) == ALL :: else fi;
+    if :: emptied & ME & ~known_old -> may = 2 * size(s & up) >= N || may && (s | emptied) == ALL :: else fi;
 #endif
 #if defined(BARE_MAJORITY)
     may = may || quorum(s | ME) && !(emptied & ME);
@@ -82,7 +85,7 @@ inline recover() {      /* s is the reporters */
         holds = holds | (holds & s -> ME : 0);
         recovered_node_holds_what_it_acked = within(acked & ME, holds);
         assert(recovered_node_holds_what_it_acked);
-        up = up | ME; emptied = emptied & ~ME; old = old & ~ME; as_stopped = as_stopped & ~ME; attests[n] = 0
+        up = up | ME; mend(); attests[n] = 0
     :: else
     fi
 }
@@ -97,6 +100,9 @@ active proctype Cluster() {
         if
         :: d_step { restart() }
         :: d_step { may_lose -> restart(); lose(); emptied = emptied | ME }
+#ifdef KNOWN_OLD_TRUSTS_RECOVERING
+        :: d_step { may_lose -> restart(); lose(); emptied = emptied | ME; known_old = known_old | ME }
+#endif
         :: d_step { may_age -> restart(); lose(); old = old | ME }
         :: d_step {     /* a copy from its stop is put back */
             may_age && named[n] -> restart(); lose();

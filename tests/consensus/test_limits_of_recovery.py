@@ -90,6 +90,55 @@ def test_that_wait_is_all_that_saves_an_entry_if_one_of_the_disks_is_old(size):
     go_on(cluster, 0)
 
 
+def known_old_disk_of_five(*, is_another_old):
+    """Node 0 has a disk that its peers know to be old, 1 and 2 missed an entry, and 4 is off.
+
+    Node 3 has that entry. If its disk is old too, only node 4 has one that came later.
+    """
+    cluster = Script(5, shards=1)
+    first = cluster.nodes[0]
+    cluster.kill(first)
+    backup = copy(first.disk)
+    go_on(cluster, 0)
+    cluster.wait(2)
+    for node in cluster.pick(1, 2):
+        cluster.kill(node)
+    assert cluster.within(15, cluster.is_led)
+    cluster.commit(0)
+    cluster.wait(1)
+    later = copy(cluster.nodes[3].disk)
+    if is_another_old:
+        cluster.commit(0)
+    for node in cluster.pick(0, 3, 4):
+        cluster.kill(node)
+    cluster.restore_disk(first, backup)
+    if is_another_old:
+        cluster.restore_disk(cluster.nodes[3], later)
+    return cluster
+
+
+def test_no_rule_lets_three_intact_disks_and_an_old_one_of_five_go_on():
+    """The four see the same in both histories, so what frees the first loses the second's entry."""
+    unwary = Bug("consensus.recovery", "[] if self._is_intact else", "[] if True else")
+    with planted(unwary):
+        go_on(known_old_disk_of_five(is_another_old=False), 0, 1, 2, 3)
+        with pytest.raises(Violation):
+            go_on(known_old_disk_of_five(is_another_old=True), 0, 1, 2, 3)
+
+    for is_another_old in False, True:
+        cluster = known_old_disk_of_five(is_another_old=is_another_old)
+        with pytest.raises(TimeoutError):
+            go_on(cluster, 0, 1, 2, 3)
+        go_on(cluster, 4)
+
+
+def test_a_vouch_for_the_three_intact_disks_ends_that_wait():
+    cluster = known_old_disk_of_five(is_another_old=False)
+    cluster.start(cluster.nodes[0])
+    go_on(cluster, 1, 2, 3, vouched=True)
+    assert cluster.within(15, lambda: cluster.nodes[0].up)
+
+
 @loses_a_commit
 def test_two_old_disks_of_four_lose_nothing():
     cluster = Script(4, shards=1)

@@ -58,7 +58,7 @@ def test_a_disk_from_before_growth_waits_for_the_nodes_of_its_file(tmp_path):
         m.pause("n2", "n3")
         m.start("n1", file=grown)
         with repeating(lambda: statuses(m, "n1", jobs) | {m.post("n1")[0]}, pause_s=0.1) as asked:
-            assert within(60, lambda: "one of n2, n3 to say who votes" in why_unready(m, "n1"))
+            assert within(60, lambda: "n2, n3 to say who votes" in why_unready(m, "n1"))
             time.sleep(8)
         assert set().union(*(seen for *_, seen in asked)) <= {0, 503}
 
@@ -120,17 +120,9 @@ def test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_gr
         assert statuses(m, "n1", jobs) == statuses(m, "n3", jobs) == {200}
 
 
-@pytest.mark.heavy
 @pytest.mark.parametrize(
     ("members", "waiting"),
-    [
-        (NODES, ["n4", "n5"]),
-        pytest.param(
-            NODES[:2],
-            ["n3"],
-            marks=pytest.mark.xfail(strict=True, reason="It does not wait for a last silent node."),
-        ),
-    ],
+    [pytest.param(NODES, ["n4", "n5"], marks=pytest.mark.heavy), (NODES[:2], ["n3"])],
 )
 def test_nodes_that_wait_to_be_added_do_not_free_a_disk_from_before_growth(
     tmp_path, members, waiting
@@ -176,11 +168,13 @@ def test_a_disk_and_a_file_from_before_growth_deny_no_job(tmp_path, founders, ot
         assert statuses(m, "n1", jobs).union(*(seen for *_, seen in reads)) <= {0, 200, 503}
 
 
-def test_a_sole_voter_takes_the_word_of_a_node_that_waits_to_be_added(tmp_path):
+def test_a_sole_voter_goes_on_once_every_node_of_its_file_has_answered(tmp_path):
     with machines_in(tmp_path, 1) as m:
         jobs = m.completed("n1", 1)
         m.stop("n1")
-        m.start("n1", "n2", file=m.file(NODES, "grown"))
+        m.start("n1", "n2", file=(grown := m.file(NODES, "grown")))
+        assert within(60, lambda: "for n3 to say who votes" in why_unready(m, "n1"))
+        m.start("n3", file=grown)
         m.wait_ready("n1")
         assert statuses(m, "n1", jobs) == {200}
 

@@ -41,8 +41,9 @@ def test_a_sole_voter_takes_no_answer_from_another_history(tmp_path, live_epoch,
         vouched=False,
     )
     inquiry._greeted(restored("n1", live_epoch), Mock())
-    assert inquiry._choose() is None
     inquiry._greeted(restored("n2", given_up_epoch), Mock())
+    assert inquiry._choose() is None
+    inquiry._greeted(restored("n1", given_up_epoch), Mock())
     assert inquiry._choose() is not None
 
 

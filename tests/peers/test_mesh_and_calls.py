@@ -114,18 +114,18 @@ async def test_a_peer_with_another_secret_is_never_joined_and_the_cause_is_named
 
 
 @pytest.mark.parametrize(
-    "sent", [b"GET / HTTP/1.1\r\n\r\n", framed(FORMAT + b"n" * 16) + framed(b"p" * 32 + b"0")]
+    "sent", [b"GET / HTTP/1.1\r\n\r\n", framed(FORMAT + b"n" * 32) + framed(b"p" * 32 + b"0")]
 )
-async def test_a_stranger_gets_only_a_nonce(sent):
+async def test_a_stranger_gets_only_a_public_key(sent):
     async with pair() as (first, _, ports):
         await first.ask("up")
         reader, writer = await asyncio.open_connection("127.0.0.1", ports[0])
-        heard = await reader.readexactly(4 + len(FORMAT) + 16)
+        heard = await reader.readexactly(4 + len(FORMAT) + 32)
         writer.write(sent)
         with contextlib.suppress(ConnectionError):
             heard += await reader.read()
         writer.close()
-        assert len(heard) == 4 + len(FORMAT) + 16
+        assert len(heard) == 4 + len(FORMAT) + 32
 
 
 @pytest.mark.parametrize("has_tls", [False, True])

@@ -50,7 +50,7 @@ async def test_only_a_second_hang_up_on_the_proof_casts_doubt_on_the_secret(capl
     async def hang_up(reader, writer):
         calls.append(writer)
         if len(calls) <= hang_ups:
-            writer.write(nonce := framed(FORMAT + bytes(16)))
+            writer.write(nonce := framed(FORMAT + b"n" * 32))
             await reader.readexactly(len(nonce) + 1)
         else:
             is_over.set()

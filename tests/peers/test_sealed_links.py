@@ -11,7 +11,7 @@ from keelhaul.local.ports import free_ports
 from keelhaul.peers import link as link_module
 from keelhaul.peers.link import FORMAT, framed
 from keelhaul.peers.mesh import Mesh, Security
-from keelhaul.peers.sealing import Seal
+from keelhaul.peers.sealing import Agreement, OneTimeKey, Seal
 
 HOST, SECRET, MIB = "127.0.0.1", b"sixteen-or-more-characters", 1 << 20
 
@@ -104,17 +104,42 @@ async def test_neither_greetings_nor_messages_can_be_read_on_the_way(start):
     assert b"private" not in b"".join(seen)
 
 
-@pytest.mark.xfail(strict=True, reason="the keys come from the secret and the nonces alone")
-async def test_a_recording_cannot_be_read_once_the_secret_is_known(start):
+async def test_a_recording_cannot_be_read_once_the_secret_is_known(start, monkeypatch):
+    agreed, agree = [], OneTimeKey.agree
+
+    def noting(key, theirs, dialled):
+        agreed.append(agree(key, theirs, dialled=dialled))
+        return agreed[-1]
+
+    monkeypatch.setattr(OneTimeKey, "agree", noting)
     receiver, sent, answered = start(1), [], []
     async with between(receiver, recording(sent), recording(answered)) as port:
         sender = start(0, {1: port})
         await until(lambda: sender.mesh.outgoing)
         sender.mesh.send([1], b"private text")
         await until(lambda: receiver.heard)
-    nonces = sent[0].removeprefix(FORMAT) + answered[0].removeprefix(FORMAT)
-    seal = Seal(SECRET, nonces, FORMAT + b"dialler")
-    assert b"private text" not in [seal.open(frame, ()) for frame in sent[1:]]
+    public_keys = sent[0].removeprefix(FORMAT) + answered[0].removeprefix(FORMAT)
+
+    def read(shared):
+        seal = Seal(SECRET, Agreement(public_keys, shared), FORMAT + b"dialler")
+        return [seal.open(frame, ()) for frame in sent[1:]]
+
+    # Only what the two ends derived opens it, and that is new for each connection.
+    shared = agreed[0].shared
+    assert b"private text" in read(shared)
+    assert not any(read(b"") + read(bytes(32)))
+    assert shared not in b"".join(sent + answered)
+    assert OneTimeKey().public not in public_keys
+
+
+@pytest.mark.parametrize("key", [bytes(32), b"short"])
+async def test_a_public_key_that_is_unfit_ends_the_link(start, key):
+    node = start(0)
+    await asyncio.sleep(0.05)
+    reader, writer = await asyncio.open_connection(HOST, node.port)
+    writer.write(framed(FORMAT + key))
+    with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+        assert len(await asyncio.wait_for(reader.read(), 2.5)) <= 4 + len(FORMAT) + 32
 
 
 @pytest.mark.parametrize(
@@ -185,7 +210,7 @@ async def test_a_peer_at_a_spare_address_counts_only_while_none_is_at_the_first(
     assert [link.closed for link in spare.connections + first.connections] == [True, False]
 
 
-@pytest.mark.parametrize("opening", [b"", framed(FORMAT + b"n" * 16)])
+@pytest.mark.parametrize("opening", [b"", framed(FORMAT + b"n" * 32)])
 @pytest.mark.parametrize("rest", [bytes(4), (1000).to_bytes(4)])
 async def test_a_stranger_is_hung_up_on_at_its_first_wrong_frame(start, opening, rest):
     node = start(0)
@@ -194,7 +219,7 @@ async def test_a_stranger_is_hung_up_on_at_its_first_wrong_frame(start, opening,
     writer.write(opening + rest)
     with contextlib.suppress(ConnectionError), contextlib.closing(writer):
         # Sooner than silence would end it.
-        assert len(await asyncio.wait_for(reader.read(), 2.5)) <= 4 + len(FORMAT) + 16
+        assert len(await asyncio.wait_for(reader.read(), 2.5)) <= 4 + len(FORMAT) + 32
 
 
 async def test_a_host_without_the_secret_gets_few_handshakes_and_keeps_no_peer_out(start):

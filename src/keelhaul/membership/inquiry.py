@@ -56,7 +56,8 @@ class Inquiry(Waiting):
             # If this disk's history is one that a restore gave up, a sole voter must not serve it.
             if not own.history.is_apart_from(peer.history):
                 self._heard.add(peer.name)
-                self._has_answer |= not peer.is_provisional
+                # A learner may have missed the rest of a change. Of two voters, neither can have.
+                self._has_answer |= not peer.is_provisional and peer.number in own.current.voters
             # A caller may be a backup that was restored elsewhere, as for a rehearsal.
             is_believed = link.dialled or own.is_sole_voter or peer.age[0] == own.age[0]
             if is_believed and own.would_take(peer):
@@ -71,10 +72,13 @@ class Inquiry(Waiting):
         if not own.is_sole_voter:
             advice = "If no node was added, take the others out of its file"
             return self._once_told(others, advice) if self._may_have_outgrown_two() else own
-        advice = "If it is meant to be the only node, list it alone in its file"
-        if not others and own.current.stage is Stage.LEARNING and not self._vouched:
-            others = self._addresses().keys() - {own.name}
-            advice = "If they are gone for good and this disk is current, start it with --vouch"
+        advice = "Start them, or take them out of its file if they were never added"
+        if own.current.stage is Stage.LEARNING and not self._vouched:
+            others = set(self._addresses())
+            advice = (
+                "If they are gone for good and this disk is current, take them out of its file, "
+                "and start it with --vouch"
+            )
         return self._once_told(others, advice)
 
     def _may_have_outgrown_two(self) -> bool:
@@ -84,12 +88,12 @@ class Inquiry(Waiting):
         return len(current.voters) == 2 and bool(added) and not self._vouched
 
     def _once_told(self, others: set[str], advice: str) -> Identity | None:
-        """An empty disk may never have been a member. Two silent nodes could be a majority."""
+        """Any one silent node may be the only one left that knows of the growth."""
         silent = others - self._heard
-        if self._has_answer or not silent or len(silent) == 1 < len(others):
+        if self._has_answer or not silent:
             return self._identity
         names, causes = ", ".join(sorted(silent)), self.introductions.refusals()
-        self.waiting_for = f"one of {names} to say who votes{causes}. {advice}"
+        self.waiting_for = f"{names} to say who votes{causes}. {advice}"
         return None
 
     def _patience_s(self, chosen: Identity) -> float:
