@@ -155,7 +155,9 @@ def test_a_tag_lists_cancels_and_erases_only_its_tenants_jobs(cluster, connect):
     assert [job.id for p in pages for job in p.jobs] == [job.id for job in ended + waiting][::-1]
     assert len(client.jobs(tag=TAG, status="completed").jobs) == 7
     assert len(operator.jobs(tag=TAG).jobs) == 14
-    assert operator.delete_tag(TAG) == 0
+    with pytest.raises(InvalidRequest, match="must name the `tenant`"):
+        operator.delete_tag(TAG)
+    assert operator.delete_tag(TAG, tenant="default") == 0
     assert (client.cancel_tag(TAG), client.cancel_tag(TAG)) == (6, 0)
     assert {client.get(job.id).error.code for job in waiting} == {"cancelled"}
     waiting.append(stays_open(client, tags=[TAG]))

@@ -262,7 +262,8 @@ async def test_a_crowd_that_erases_one_tag_does_not_multiply_the_work(api, monke
     for _ in range(300):
         await api.submit()
     monkeypatch.setattr(api.service, "delete", slow_delete)
-    replies = await asyncio.gather(*(api.ask("DELETE", "/v1/tags/t") for _ in range(20)))
+    path = f"/v1/tags/t?through={(await api.ask('DELETE', '/v1/tags/t')).data['through']}"
+    replies = await asyncio.gather(*(api.ask("DELETE", path) for _ in range(20)))
     assert all(reply.data["done"] for reply in replies) and not api.service.jobs
     assert sum(reply.data["jobs"] for reply in replies) == 300 and len(tries) < 3 * 300
 

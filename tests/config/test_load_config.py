@@ -2,6 +2,7 @@ import pytest
 
 from keelhaul.config.addresses import api_url
 from keelhaul.config.load import ConfigError, load_config
+from keelhaul.config.rules import check_runner
 
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
 SECOND_NODE = '[[nodes]]\nname = "b"\napi = "127.0.0.1:7401"\npeer = "127.0.0.1:7501"\n'
@@ -179,3 +180,20 @@ def test_a_wildcard_api_is_reached_at_the_peers_host(load):
 def test_a_missing_file_is_a_config_error(tmp_path):
     with pytest.raises(ConfigError, match="cannot be read: No such file"):
         load_config(tmp_path / "absent.toml")
+
+
+@pytest.mark.parametrize("host", ["0.0.0.0", "[::]", "a.example"])
+def test_an_api_beyond_loopback_is_plain_only_on_request(load, monkeypatch, host):
+    monkeypatch.delenv("KEELHAUL_THROWAWAY")
+    keys = '[[keys]]\ntoken = "t"\n'
+    public = MINIMAL.replace("127.0.0.1:7400", f"{host}:7400") + keys + SECRET
+    with pytest.raises(ConfigError, match=r"cluster\.plaintext: .*:7400 of node a is not loopback"):
+        load(public)
+    assert load(public + "plaintext = true").cluster.plaintext
+    assert load(public + '[tls]\ncertificate = "c.pem"\nprivate_key = "k.pem"').tls
+
+    private = load(MINIMAL.replace("127.0.0.1:7500", "a.example:7500") + keys + SECRET)
+    with pytest.raises(ConfigError, match=r"cluster\.plaintext: .* of this runner"):
+        check_runner(private, f"{host}:7400", "r.example:7500")
+    monkeypatch.setenv("KEELHAUL_THROWAWAY", "1")
+    assert not load(public).cluster.plaintext

@@ -12,7 +12,7 @@ from keelhaul.admission import controller
 from keelhaul.gateway import leader_requests
 from keelhaul.gateway.naming import new_job_id
 from keelhaul.jobs.packing import pack_result
-from keelhaul.jobs.problem import Problem, deletion_in
+from keelhaul.jobs.problem import Problem
 from keelhaul.jobs.records import StepDone
 from keelhaul.jobs.result import StepResult
 from keelhaul.peers.requests import Accept, Cancel, Erase, Label, Read, Subscribe, WantedDrafts
@@ -110,7 +110,7 @@ async def test_a_try_that_was_overtaken_finds_its_job_or_creates_nothing(alone):
             with pytest.raises(Problem) as refusal:
                 await alone.serve_confirmed(replace(late, follows=follows))
             assert (refusal.value.code, alone.jobs.live(*job[:2])) == ("key_ended", None)
-        names.append(deletion_in(refusal.value.detail))
+        names.append(int(refusal.value.members["follows"]))
         again = Accept(0, replace(first, job_id=new_job_id(first.key_hash)), True, 0, names[-1])
         job = 0, first.key_hash, (await alone.requests.serve(again))[0]
         assert job[2] == again.record.job_id

@@ -60,10 +60,12 @@ def test_a_request_begins_a_change_only_from_the_version_that_it_names(tmp_path)
             answer = m.call("n1", PATH, body_of(two, version=version), method="PUT")[1]
             assert (answer["state"], answer["version"], answer["nodes"]) == ("waiting", 8, NODES)
 
-        # A caller that names no version, and still waits, is obeyed.
-        assert within(
-            30, lambda: m.call("n1", PATH, body_of(two), method="PUT")[1]["state"] == "done"
-        )
+        # One that names no version may be as late as any of those, so it only asks.
+        assert m.call("n1", PATH, body_of(two), method="PUT")[1] == answer
+        assert not within(3, lambda: voters(m, "n1") != NODES)
+
+        wanted = body_of(two, version=answer["version"])
+        assert within(30, lambda: m.call("n1", PATH, wanted, method="PUT")[1]["state"] == "done")
         assert m.children["n3"].wait(35) == 0
 
 
@@ -72,7 +74,7 @@ def test_a_request_that_was_given_up_at_a_paused_runner_removes_no_node(tmp_path
         m.start_runner("runner")
         m.wait_ready("runner")
         two = change_to(m, ["n1", "n2"], "n1", title="two")
-        body = msgspec.json.encode(body_of(two))
+        body = msgspec.json.encode(body_of(two, version=4))
         m.pause("runner")
         with socket.create_connection(split_address(m.api("runner"))) as caller:
             head = f"PUT {PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
@@ -84,7 +86,8 @@ def test_a_request_that_was_given_up_at_a_paused_runner_removes_no_node(tmp_path
 
 
 @pytest.mark.heavy
-def test_a_try_on_a_slow_link_removes_no_node(tmp_path):
+@pytest.mark.parametrize("named", [{"version": 0}, {}], ids=["its version", "no version"])
+def test_a_try_on_a_slow_link_removes_no_node(tmp_path, named):
     four, five, lag_s = [*NODES, "n4"], [*NODES, "n4", "n5"], 30
     with machines_in(tmp_path, 3, relays=True) as m, ThreadPoolExecutor() as pool:
         leader, file = m.leader(), m.file(four, "four")
@@ -95,7 +98,7 @@ def test_a_try_on_a_slow_link_removes_no_node(tmp_path):
         m.way(follower, leader).lag(lag_s, growth=2)
         tries = []
         for _ in range(30):
-            body = body_of(file, version=0)
+            body = body_of(file, **named)
             tries.append(pool.submit(m.call, follower, PATH, body, method="PUT"))
             time.sleep(0.5)
         change_to(m, four, leader, title="four")

@@ -236,6 +236,12 @@ class Machines:
             return response.status, json.loads(text or "{}")
         return response.status, text
 
+    def bounded(self, machine, path):
+        """A tag call's path, with the bound that spares the jobs which come after this."""
+        status, reply = self.call(machine, path, method="POST" if "/cancel" in path else "DELETE")
+        assert (status, reply["code"]) == (428, "bound_required")
+        return f"{path}{'&' if '?' in path else '?'}through={reply['through']}"
+
     def post(self, machine, text="A question.", key=None, **fields):
         return self.call(machine, "/v1/jobs", job(text, **fields), key=key)
 

@@ -176,7 +176,7 @@ async def _submit(call: Call, request: JobRequest, key: str, *, is_drawn: bool) 
             try:
                 if is_drawn:
                     return (await call.service.submit(request, key))[0]
-                return (await submit_keyed(call, request, key, is_in_doubt=earlier_tries > 0))[0]
+                return (await submit_keyed(call, request, key))[0]
             except Problem as problem:
                 if problem.code != "outcome_unknown":
                     raise in_doubt(problem) if earlier_tries else problem from None

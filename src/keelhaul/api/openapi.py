@@ -22,9 +22,11 @@ _MEANINGS = {
     404: "No such thing exists for this key.",
     408: "The body arrived too slowly.",
     409: "The job is not in a state that allows this.",
+    412: "`key_ended`: this key's job was deleted. To start another, send `follows` back.",
     413: "The body passes a limit.",
     415: "The body is compressed.",
     422: "A field is wrong (`invalid_request`), or the key came with another body (`key_reused`).",
+    428: "`bound_required`: nothing was changed. Repeat the request with `through`.",
     429: "`busy`: this tenant is over its share. Nothing was created.",
     502: "The job failed. `code` is the job's.",
     503: "`busy` or `unavailable`. This request did nothing.",
@@ -32,6 +34,7 @@ _MEANINGS = {
 }
 _HEADERS = {
     "Idempotency-Key": {"type": "string", "minLength": 1, "maxLength": limits.KEY_CHARS},
+    "Keelhaul-Follows": {"type": "string", "pattern": "^[0-9]{1,15}$"},
     "Last-Event-ID": {"type": "string", "pattern": "^[0-9]{0,18}$"},
 }
 

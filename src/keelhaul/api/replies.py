@@ -30,7 +30,14 @@ def refusal(problem: Problem) -> web.Response:
     status, detail = problem.status, problem.detail
     error = JobError(problem.code, detail)
     details = ProblemDetails(
-        "about:blank", _TITLES[status], status, problem.code, detail, detail, error
+        "about:blank",
+        _TITLES[status],
+        status,
+        problem.code,
+        detail,
+        detail,
+        error,
+        **problem.members,
     )
     response = web.Response(body=msgspec.json.encode(details), status=status, headers=_PROBLEM)
     if status in (429, 503):

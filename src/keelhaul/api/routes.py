@@ -57,11 +57,13 @@ def _encoded_schema() -> bytes:
     return msgspec.json.encode(describe(ROUTES))
 
 
+_KEYED = ("Idempotency-Key", "Keelhaul-Follows")
+
 # fmt: off
 ROUTES = (
     Route("POST", "/v1/jobs", jobs.submit, "tenant", "Submit a job",
-          headers=("Idempotency-Key",), body=JobBody, reply=Job, successes=(202, 200),
-          refusals=(429, 504)),
+          headers=_KEYED, body=JobBody, reply=Job, successes=(202, 200),
+          refusals=(412, 429, 504)),
     Route("GET", "/v1/jobs", jobs.list_recent, "tenant", "List jobs, newest first",
           query=ListQuery, reply=JobPage),
     Route("GET", "/v1/jobs/{id}", jobs.read, "tenant", "Read a job, or wait for its end",
@@ -77,24 +79,24 @@ ROUTES = (
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",
           body=Feedback, successes=(204,), refusals=(409, 504)),
     Route("POST", "/v1/tags/{id}/cancel", tags.cancel, "tenant", "Cancel the jobs with a tag",
-          query=TagQuery, reply=TagOutcome, refusals=(504,)),
+          query=TagQuery, reply=TagOutcome, refusals=(428, 504)),
     Route("DELETE", "/v1/tags/{id}", tags.delete, "tenant", "Cancel and erase the jobs with a tag",
-          query=TagQuery, reply=TagOutcome, refusals=(504,)),
+          query=TagQuery, reply=TagOutcome, refusals=(428, 504)),
     Route("POST", "/v1/tagged/cancel", tags.cancel, "tenant", "Cancel the jobs with `?tag=`",
-          query=NamedTagQuery, reply=TagOutcome, refusals=(504,)),
+          query=NamedTagQuery, reply=TagOutcome, refusals=(428, 504)),
     Route("DELETE", "/v1/tagged", tags.delete, "tenant", "Cancel and erase the jobs with `?tag=`",
-          query=NamedTagQuery, reply=TagOutcome, refusals=(504,)),
+          query=NamedTagQuery, reply=TagOutcome, refusals=(428, 504)),
     Route("GET", "/v1/ended", results.ended, "tenant", "Get every ended job once",
           query=EndedQuery, reply=EndedPage),
     Route("GET", "/v1/report", results.report, "tenant", "Sum up the jobs that ended lately",
           query=ReportQuery, reply=Report),
 
     Route("POST", "/v1/chat/completions", chat.complete, "tenant", "Run a workflow as a chat",
-          headers=("Idempotency-Key",), body=ChatRequest, reply=ChatCompletion,
-          media="text/event-stream", refusals=(404, 429, 502, 504)),
+          headers=_KEYED, body=ChatRequest, reply=ChatCompletion,
+          media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("POST", "/v1/responses", chat.respond, "tenant", "Run a workflow as a response",
-          headers=("Idempotency-Key",), body=ResponsesRequest, reply=Response,
-          media="text/event-stream", refusals=(404, 429, 502, 504)),
+          headers=_KEYED, body=ResponsesRequest, reply=Response,
+          media="text/event-stream", refusals=(404, 412, 429, 502, 504)),
     Route("GET", "/v1/models", chat.models, "tenant", "List the workflows", reply=ModelList),
     Route("GET", "/v1/models/{id}", chat.model, "tenant", "Name one workflow", reply=ModelCard),
 

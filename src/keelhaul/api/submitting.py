@@ -1,7 +1,7 @@
 """Submitting a job so that a try which was given up, however late it arrives, creates nothing.
 
-Each try names its key's last deletion. A caller that sends that name also renews it. For any
-other, the process that holds its connection does, and only while the caller still waits.
+Each try names its key's last deletion. Only the caller may move on to a newer name, since only it
+knows that the request is new.
 """
 
 import asyncio
@@ -9,8 +9,8 @@ import re
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-from keelhaul.api.call import Call, is_proxy_in_doubt
-from keelhaul.jobs.problem import Problem, deletion_in, outcome_unknown
+from keelhaul.api.call import Call
+from keelhaul.jobs.problem import Problem, outcome_unknown
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.view import Rendered
 
@@ -31,25 +31,13 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
         raise outcome_unknown() from None
 
 
-async def submit_keyed(
-    call: Call, request: JobRequest, key: str, *, is_in_doubt: bool = False
-) -> tuple[Rendered, bool]:
+async def submit_keyed(call: Call, request: JobRequest, key: str) -> tuple[Rendered, bool]:
     """The job of the caller's own key, and whether this call created it."""
-    named = call.http.headers.get("Keelhaul-Follows")
-    if named is not None and not _DELETION_NAME.fullmatch(named):
-        detail = "Keelhaul-Follows must be 0, or the number that a `key_ended` reply gave."
+    follows = call.http.headers.get("Keelhaul-Follows", "0")
+    if not _DELETION_NAME.fullmatch(follows):
+        detail = "Keelhaul-Follows must be 0, or the `follows` of a `key_ended` reply."
         raise Problem(400, "invalid_request", detail)
-    # After a try in doubt, the job that was deleted may be this request's own.
-    may_renew = named is None and not is_in_doubt and not is_proxy_in_doubt(call.http)
-    follows = int(named or 0)
-    while True:
-        try:
-            return await call.service.submit(request, key, follows)
-        except Problem as problem:
-            if not may_renew or problem.code != "key_ended":
-                raise
-            follows = deletion_in(problem.detail)
-        call.need_caller()
+    return await call.service.submit(request, key, int(follows))
 
 
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:

@@ -82,8 +82,7 @@ def _contents(config: Config) -> str:
 
 def _warnings(config: Config) -> list[str]:
     warnings = []
-    addresses = [address for node in config.nodes for address in (node.api, node.peer)]
-    if config.tls is None and not all(is_loopback(split_address(a)[0]) for a in addresses):
+    if config.tls is None and not all(is_loopback(split_address(n.api)[0]) for n in config.nodes):
         warnings.append("without [tls], keys and job text cross the network unencrypted")
     if config.keys and all(key.tenant is not None for key in config.keys):
         warnings.append("every key has a tenant, so nobody can see the cluster or its metrics")

@@ -12,6 +12,7 @@ KeelhaulError
 └── WaitTimeout          the job goes on; has `job`
 """
 
+from keelhaul.api.shapes import ProblemDetails
 from keelhaul.jobs.view import Job
 
 
@@ -21,12 +22,21 @@ class KeelhaulError(Exception):
 
 
 class ApiError(KeelhaulError):
-    def __init__(self, status: int, code: str, detail: str, retry_after_s: float = 0.0) -> None:
-        super().__init__(status, code, detail, retry_after_s)
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        detail: str,
+        retry_after_s: float = 0.0,
+        members: dict[str, str] | None = None,
+    ) -> None:
+        super().__init__(status, code, detail, retry_after_s, members)
         self.status = status
         self.code = code
         self.detail = detail
         self.retry_after_s = retry_after_s
+        # The values that the refusal asks its caller to send back.
+        self.members = members or {}
 
     def __str__(self) -> str:
         return f"{self.detail} ({self.status} {self.code})"
@@ -80,8 +90,10 @@ class WaitTimeout(_AboutJob):
         return f"Job {self.job.id} is still {self.job.status}."
 
 
-def error_for(status: int, code: str, detail: str, retry_after_s: float) -> ApiError:
+def error_for(status: int, problem: ProblemDetails, retry_after_s: float) -> ApiError:
     by_status: dict[int, type[ApiError]] = {401: Denied, 403: Denied, 404: NotFound}
     by_status |= dict.fromkeys((400, 409, 413, 415, 422), InvalidRequest)
-    kind = Busy if code == "busy" else by_status.get(status, ApiError)
-    return kind(status, code, detail, retry_after_s)
+    kind = Busy if problem.code == "busy" else by_status.get(status, ApiError)
+    members = {"follows": problem.follows, "through": problem.through}
+    given = {name: value for name, value in members.items() if value}
+    return kind(status, problem.code, problem.detail, retry_after_s, given)

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 from keelhaul.config.error import ConfigError
 from keelhaul.config.permitted import step_objection
 from keelhaul.config.schema import Config, Model, Workflow, split_address
+from keelhaul.config.throwaway import is_throwaway
 from keelhaul.jobs.request import MAX_LABEL_CHARS, MAX_STEPS, MAX_TIMEOUT_S
 from keelhaul.jobs.sampling import RESERVED_OPTIONS
 from keelhaul.jobs.steps import first_objection
@@ -158,12 +159,19 @@ def _check_access(config: Config) -> None:
     _require(config.cluster.secret is not None or not config.keys, "cluster.secret", cause)
 
 
-def _check_exposure(config: Config, whose: str, *addresses: str) -> None:
-    for address in addresses:
+def _check_exposure(config: Config, whose: str, api: str, peer: str) -> None:
+    for address in api, peer:
         if not is_loopback(split_address(address)[0]):
             cause = f"is required, because {address} of {whose} is not loopback"
             _require(config.cluster.secret is not None, "cluster.secret", cause)
             _require(bool(config.keys), "keys", f"at least one {cause}")
+    # Peers encrypt their messages with the secret, so only the API needs TLS.
+    if config.tls is None and not is_loopback(split_address(api)[0]):
+        cause = (
+            f"{api} of {whose} is not loopback, so keys and jobs' text would cross the network "
+            "unencrypted. Add [tls], or set this to true if something else encrypts them"
+        )
+        _require(config.cluster.plaintext or is_throwaway(), "cluster.plaintext", cause)
 
 
 def _check_model(model: Model, key: str) -> None:

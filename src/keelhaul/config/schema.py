@@ -23,6 +23,10 @@ class Cluster(Section, frozen=True):
     # disk missing waits instead of serving an empty cluster. It is off because the id does not
     # exist until the cluster has formed: set it then. See journal/bug-L11-every-mount-missing.md.
     id: str | None = None
+    # Allows an API beyond loopback with no [tls]. It is off because keys and text can then be read
+    # on the way. Turn it on where the network, a sidecar or a proxy beside each node encrypts
+    # them. See journal/bug-S70-plain-api-by-default.md.
+    plaintext: bool = False
 
     @property
     def secrets(self) -> tuple[str, ...]:

@@ -3,10 +3,10 @@
 import math
 import time
 
+from keelhaul.jobs.ledger import MOST_CLOCK_ERROR_S
+
 # Ahead of the wall clock, this one runs at this rate until the two meet.
 _SLOW_RATE = 0.5
-# A time that is further ahead came from a clock that was wrong, and must not hold for good.
-_MOST_AHEAD_S = 2 * 86_400
 
 
 class CreationClock:
@@ -19,6 +19,6 @@ class CreationClock:
         """Also call this often when idle, so that a machine's partitions stay in step."""
         wall, now = time.time(), time.monotonic()
         floors = self._last + _SLOW_RATE * (now - self._read_at), after
-        later = [math.nextafter(at, math.inf) for at in floors if at < wall + _MOST_AHEAD_S]
+        later = [math.nextafter(at, math.inf) for at in floors if at < wall + MOST_CLOCK_ERROR_S]
         self._last, self._read_at = max([wall, *later]), now
         return self._last

@@ -3,16 +3,22 @@
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from keelhaul.consensus.replica import Replica
 from keelhaul.jobs.problem import unavailable
 
+_T = TypeVar("_T")
 
-async def all_of(calls: list[Awaitable[None]]) -> None:
+
+async def all_of(calls: list[Awaitable[_T]]) -> list[_T]:
     """Raises the first error only when all have ended, so that none is left running."""
+    results = []
     for outcome in await asyncio.gather(*calls, return_exceptions=True):
-        if outcome is not None:
+        if isinstance(outcome, BaseException):
             raise outcome
+        results.append(outcome)
+    return results
 
 
 class ReadBarrier:

@@ -33,6 +33,8 @@ from keelhaul.jobs.row import Row
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
+# A time that is further ahead came from a clock that was wrong, and must not hold for good.
+MOST_CLOCK_ERROR_S = 2 * 86_400
 
 
 class LedgerImage(msgspec.Struct, array_like=True):
@@ -95,7 +97,7 @@ class Ledger:
         self.expired_through_s = image.expired_through_s
         self.last_ended_s = image.last_ended_s
         self.last_expiry = image.last_expiry
-        # That of the job which was accepted last.
+        # The latest of any job. Jobs may be committed in another order than they were created.
         self.last_created_at = image.last_created_at
 
     def apply(self, index: int, entry: Entry) -> None:
@@ -119,7 +121,8 @@ class Ledger:
             if record.key_hash not in self.live:
                 history = self.live[record.key_hash] = History([entry])
                 self.live_bytes += history.size
-                self.last_created_at = record.created_at
+                if not 0 < self.last_created_at - record.created_at < MOST_CLOCK_ERROR_S:
+                    self.last_created_at = record.created_at
                 if record.is_background:
                     self._count_background(history, history, 1)
                 if history.was_open:

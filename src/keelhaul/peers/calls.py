@@ -30,6 +30,7 @@ class Refused(msgspec.Struct, array_like=True, gc=False, tag=22):
     detail: str
     retry_after_s: float
     offers_wanted: float
+    members: dict[str, str]
 
 
 class Abandon(msgspec.Struct, array_like=True, gc=False, tag=23):
@@ -92,7 +93,7 @@ class Calls:
             answer = Reply(call.number, msgspec.Raw(_encode(await self._serve(call.request))))
         except Problem as p:
             answer = Refused(
-                call.number, p.status, p.code, p.detail, p.retry_after_s, p.offers_wanted
+                call.number, p.status, p.code, p.detail, p.retry_after_s, p.offers_wanted, p.members
             )
         finally:
             serving.pop(call.number, None)

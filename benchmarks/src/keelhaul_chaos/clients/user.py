@@ -238,6 +238,8 @@ class User:
 
     def _of_tag(self, operation: Operation, method: str, suffix: str = "") -> Request:
         path = f"/v1/tags/{self._job.tags[0]}{suffix}?tenant={self._offer.tenant}"
+        # No later job has this tag, so any bound past the run's end will do.
+        path += "&created_before=1e10"
         return self._request(operation, method)._replace(path=path)
 
     def _request(
