@@ -63,6 +63,9 @@ async def test_a_job_is_the_same_at_every_node_until_it_is_deleted(nodes):
     assert (await nodes[1].ask("POST", f"{path}/feedback", json={"correct": True})).status == 204
     assert (await nodes[2].ask("DELETE", path)).status == 204
     assert_problem(await nodes[2].ask("GET", path), 404, "not_found")
+    ended = await nodes[0].ask("POST", "/v1/jobs", json=JOB, headers=key)
+    assert_problem(ended, 412, "key_ended")
+    key["Keelhaul-Follows"] = ended.data["follows"]
     assert (await nodes[0].ask("POST", "/v1/jobs", json=JOB, headers=key)).status == 202
 
 

@@ -239,13 +239,13 @@ async def test_a_tag_call_that_makes_no_progress_gives_up(api, monkeypatch, meth
 async def test_any_tag_can_be_named(api, client, monkeypatch, tag):
     list_jobs, named = api.service.list_jobs, []
 
-    def listing(*arguments):
+    def listing(*arguments, through):
         named.append(arguments[4])
-        return list_jobs(*arguments)
+        return list_jobs(*arguments, through=through)
 
     await api.submit()
     monkeypatch.setattr(api.service, "list_jobs", listing)
-    assert (await client.delete_tag(tag), named) == (1, [tag, tag])
+    assert (await client.delete_tag(tag), named) == (1, [tag])
 
 
 @pytest.mark.parametrize("name", ["ac\udcffme", b"acme"])
