@@ -6,10 +6,11 @@ from support.scripted_api import report, scripted_api
 from keelhaul.config.schema import Key
 
 # A schema cannot say which model and workflow names are configured, so a valid request may be
-# refused with 422. The other checks are Schemathesis's own.
+# refused with 422. Nor can it give a bound or a deletion's name (428, 412).
+# The other checks are Schemathesis's own.
 SETTINGS = """
 [checks.positive_data_acceptance]
-expected-statuses = ["2xx", "404", "409", "422"]
+expected-statuses = ["2xx", "404", "409", "412", "422", "428"]
 """
 
 

@@ -5,7 +5,6 @@ knows that the request is new.
 """
 
 import asyncio
-import re
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -16,7 +15,6 @@ from keelhaul.jobs.view import Rendered
 
 # For all the rounds of one request. The rest of 10 s is slack for a busy process.
 _ROUNDS_S = 9.0
-_DELETION_NAME = re.compile("[0-9]{1,15}")
 # No deletion has this name, so a try that gives it can only find a job.
 _FIND_ONLY = -1
 
@@ -33,11 +31,7 @@ async def all_rounds(taken_s: float = 0.0) -> AsyncIterator[None]:
 
 async def submit_keyed(call: Call, request: JobRequest, key: str) -> tuple[Rendered, bool]:
     """The job of the caller's own key, and whether this call created it."""
-    follows = call.http.headers.get("Keelhaul-Follows", "0")
-    if not _DELETION_NAME.fullmatch(follows):
-        detail = "Keelhaul-Follows must be 0, or the `follows` of a `key_ended` reply."
-        raise Problem(400, "invalid_request", detail)
-    return await call.service.submit(request, key, int(follows))
+    return await call.service.submit(request, key, call.follows())
 
 
 async def find(call: Call, request: JobRequest, key: str) -> Rendered | None:
