@@ -1,6 +1,6 @@
 """Prints a router's CPU time for each committed step, and its longest calls.
 
-    python benchmarks/routing/cost.py --case steady-95 --cells 12
+    python benchmarks/routing/cost.py --load 0.95 --cells 12
 
 With 12 cells, the one that is timed shares a pool of 600 servers and hears what the others learn.
 They also run between its calls, as a real worker's other work does, and leave its caches colder.
@@ -10,11 +10,11 @@ import argparse
 import gc
 import time
 from collections import Counter
-from dataclasses import replace
 
-from keelhaul_bench.routing import stored
-from keelhaul_bench.routing.cases import CASES
-from keelhaul_bench.routing.trial import OURS, Trial, set_up
+from keelhaul.sim.world import WORLDS
+from keelhaul_bench.routing.cases import Case
+from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.trial import OURS, Pool, Trial
 
 
 class Timed:
@@ -44,13 +44,12 @@ class Timed:
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--world", default="quillmark")
-    parser.add_argument("--case", default="steady-70")
+    parser.add_argument("--load", type=float, default=0.7)
     parser.add_argument("--cells", type=int, default=1)
     options = parser.parse_args()
-    kept = stored.load(stored.PACKAGED, options.world)
-    trial = Trial.tuned(kept, options.world, options.case, OURS, 1, cells=options.cells)
-    case = replace(CASES[options.case], lead_in_s=70, measured_s=50, lead_out_s=0)
-    engine, end_s = set_up(replace(trial, case=case), None), case.lead_in_s + case.measured_s
+    pool = Pool(Ground(WORLDS[options.world]), options.cells / 12, options.cells)
+    case = Case(lead_in_s=70, measured_s=50, load=options.load)
+    engine, end_s = Trial(pool, case).set_up(OURS), case.lead_in_s + case.measured_s
     router = Timed(engine)
     engine.routers = [router, *engine.routers[1:]]
     # As a node does for its gossip.

@@ -6,19 +6,20 @@ uv run python benchmarks/routing/failures.py FOLDER [herding] [leaks] [tails]
 import random
 import sys
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from matplotlib.figure import Figure
 from naive import Board, Design, Replica
 
 from keelhaul.routing.interface import Fault
-from keelhaul_bench.routing import stored
-from keelhaul_bench.routing.cases import CASES, Case
-from keelhaul_bench.routing.summary import run_and_summarise
-from keelhaul_bench.routing.trial import OURS, Trial, learn, set_up
+from keelhaul.sim.world import QUILLMARK
+from keelhaul_bench.routing.cases import Case
+from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.summary import miss_rate, run_and_summarise
+from keelhaul_bench.routing.trial import OURS, Pool, Trial
 
-WORLD, SEED = "quillmark", 1
+SEED = 1
 CRASHED_SHARE = 0.02
 
 
@@ -61,7 +62,7 @@ BUSIEST, RESERVED, BACKLOG = GAUGES
 
 EXPERIMENTS = {
     "herding": Experiment(
-        replace(CASES["steady-70"], measured_s=60, lead_out_s=20),
+        Case(lead_in_s=40, measured_s=60, lead_out_s=20),
         12,
         {
             "shared views, 200 ms old": Design(view_age_s=0.2),
@@ -72,14 +73,14 @@ EXPERIMENTS = {
         BUSIEST,
     ),
     "leaks": Experiment(
-        replace(CASES["steady-70"], lead_in_s=0, measured_s=600),
+        Case(measured_s=600, lead_out_s=30),
         1,
         {"counted, leaking": Design(leaks=True), "counted, no leak": Design(), "keelhaul": None},
         RESERVED,
         crashes=True,
     ),
     "tails": Experiment(
-        CASES["drift"],
+        Case(lead_in_s=40, lead_out_s=30, load=0.45, stretch=2),
         1,
         {"medians": Design(predicts_median=True), "means": Design(), "keelhaul": None},
         BACKLOG,
@@ -90,9 +91,7 @@ EXPERIMENTS = {
 def measure(name, label):
     experiment = EXPERIMENTS[name]
     design, case, cells = experiment.designs[label], experiment.case, experiment.cells
-    capacity = stored.load(stored.PACKAGED, WORLD).capacity
-    trial = Trial(WORLD, case, OURS, SEED, capacity, cells, cells / 12)
-    engine = set_up(trial, None if design else learn(trial.warm_up()))
+    engine = Trial(Pool(Ground(QUILLMARK), cells / 12, cells), case, SEED).set_up(OURS)
     board = design and Board(design, engine.ground.world)
     if board:
         engine.assign([Replica(board, index) for index in range(cells)], shared=True)
@@ -110,23 +109,27 @@ def measure(name, label):
                 engine.fail(rng.choice(running), Fault.BROKEN)
 
     engine.watch = watch
-    return run_and_summarise(engine), samples
+    summary, period = run_and_summarise(engine), case.measured_s / 12
+    misses = {
+        (n + 0.5) * period: 100
+        * miss_rate([a for a in engine.arrivals.values() if a.at_s // period == n])
+        for n in range(12)
+    }
+    return summary, samples, misses
 
 
 def draw(name, results, folder):
     experiment = EXPERIMENTS[name]
     figure = Figure(figsize=(10, 3.8), layout="constrained")
     left, right = figure.subplots(1, 2)
-    period = int(experiment.case.measured_s // 12)
-    starts = range(0, int(experiment.case.measured_s), period)
-    for label, (summary, samples) in results.items():
+    for label, (summary, samples, misses) in results.items():
         style = {"color": "black"} if label == "keelhaul" else {}
         left.plot([*samples], [*samples.values()], label=label, linewidth=1.2, **style)
-        misses = [100 * summary.miss_between(start, start + period) for start in starts]
-        right.plot([start + period / 2 for start in starts], misses, marker=".", **style)
+        right.plot([*misses], [*misses.values()], marker=".", **style)
         print(
             f"| {name} | {label} | {summary.miss:.1%} | {summary.wrong:.1%} | {summary.late:.1%} "
-            f"| {summary.refused + summary.failed:.1%} | {summary.mean_s} | {summary.p99_s} "
+            f"| {summary.refused + summary.failed:.1%} | {summary.mean_s:.1f} "
+            f"| {summary.p99_s:.1f} "
             f"| {max(samples.values()):.1f} | {summary.most_past_slots} |"
         )
     left.set(title=experiment.gauge, xlabel="s", yscale="linear" if name == "tails" else "log")

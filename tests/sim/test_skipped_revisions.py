@@ -1,6 +1,5 @@
 """Jobs that skip `revise`, on a real cluster and on the virtual clock."""
 
-from dataclasses import replace
 from statistics import fmean
 
 import pytest
@@ -11,8 +10,9 @@ from keelhaul.sim.load.plan import LoadPlan
 from keelhaul.sim.load.run import run_load
 from keelhaul.sim.world import QUILLMARK, answer, grade, steps_of
 from keelhaul.sim.world.skipping import PASS, verdict, with_skips
-from keelhaul_bench.routing.cases import CASES
-from keelhaul_bench.routing.trial import OURS, Trial, set_up
+from keelhaul_bench.routing.cases import Case
+from keelhaul_bench.routing.ground import Ground
+from keelhaul_bench.routing.trial import OURS, Pool, Trial
 
 STEPS = steps_of(("solve", "check", "revise"))
 
@@ -57,8 +57,7 @@ def test_a_cluster_skips_as_the_load_generator_expects(tmp_path):
 
 
 def test_most_revisions_are_skipped_on_the_virtual_clock():
-    case = replace(CASES["skipping"], lead_in_s=0, measured_s=20, lead_out_s=0)
-    engine = set_up(Trial("quillmark", case, OURS, 1, 30_000, scale=1 / 60), None)
+    engine = Trial(Pool(Ground(QUILLMARK), 1 / 60), Case(measured_s=20, skips=True)).set_up(OURS)
     engine.run()
     tasks = [arrival.task for arrival in engine.arrivals.values()]
     pairs = [pair for task in tasks for pair in zip(task.request.steps, task.results, strict=True)]

@@ -3,7 +3,7 @@
 import click
 
 from keelhaul_bench.cluster.command import command as cluster
-from keelhaul_bench.routing.command import routing, tune
+from keelhaul_bench.routing.command import routing
 
 
 @click.group()
@@ -12,5 +12,4 @@ def command() -> None:
 
 
 command.add_command(routing)
-command.add_command(tune)
 command.add_command(cluster)

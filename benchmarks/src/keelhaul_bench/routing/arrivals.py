@@ -64,13 +64,13 @@ def schedule(ground: Ground, case: Case, capacity_per_s: float, seed: int) -> li
     arrivals: list[Arrival] = []
     for index, (start_s, end_s, load, tenant) in enumerate(parts):
         stream = seed * _STREAMS_PER_SEED + index
-        jobs = ground.jobs(stream, training=case.training)
+        jobs = ground.jobs(stream)
         rate = load * capacity_per_s
         for due in takewhile(
-            float((end_s - start_s) * rate).__gt__, accumulate(ground.gaps(stream))
+            float((end_s - start_s) * rate).__gt__, accumulate(ground.gaps(stream, case.burstiness))
         ):
             at_s = start_s + due / rate
-            stretch = case.stretch if at_s >= case.stretch_from_s else 1.0
+            stretch = case.stretch if at_s >= case.trouble_at_s else 1.0
             job = jobs.next_job(tenant=tenant, stretch=stretch)
             if case.prefer != job.request.prefer:
                 job.request = msgspec.structs.replace(job.request, prefer=case.prefer)

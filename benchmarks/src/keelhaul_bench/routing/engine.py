@@ -66,7 +66,10 @@ class Engine:
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._order = count()
         self._open: dict[Attempt, Request] = {}
-        self._unsettled = len(arrivals)
+        self._unsettled = sum(map(self.is_measured, arrivals))
+
+    def is_measured(self, arrival: Arrival) -> bool:
+        return 0 <= arrival.at_s < self.case.measured_s
 
     def assign(self, routers: Sequence[Router], *, shared: bool = False) -> None:
         """Give each router an equal run of each model's slots, or with `shared` all of them."""
@@ -92,12 +95,12 @@ class Engine:
             router.hold(self.now, models, held)
 
     def run(self, until: float = math.inf) -> None:
-        """Until every job has ended, been refused or timed out."""
+        """Until every measured job has ended, been refused or timed out."""
         for arrival in self.arrivals.values():
             arrival.cell = self._rng.randrange(len(self.routers))
             self.at(arrival.task.accepted_at, self._arrive, arrival)
         self.at(TICK_S, self._tick, 1)
-        self.at(self.case.lead_in_s + cases.TROUBLE_AT_S, self._make_trouble)
+        self.at(self.case.lead_in_s + self.case.trouble_at_s, self._make_trouble)
         while self._unsettled and self.now < until:
             self.now, _, handle, arguments = heapq.heappop(self._events)
             handle(*arguments)
@@ -177,7 +180,7 @@ class Engine:
 
     def _end(self, arrival: Arrival, fate: Fate) -> None:
         arrival.fate = fate
-        self._unsettled -= 1
+        self._unsettled -= self.is_measured(arrival)
 
     # Requests
 
@@ -253,7 +256,7 @@ class Engine:
             outcome.finish_reason,
             outcome.tokens,
             request.prompt_tokens,
-            outcome.score,
+            outcome.score if self.case.has_scores else None,
             cached_tokens=request.cached_tokens,
         )
         router = self.routers[arrival.cell]

@@ -5,7 +5,6 @@ import random
 from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
-from zlib import crc32
 
 from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import QUILLMARK, Job, Tenant, World, steps_of
@@ -36,15 +35,11 @@ class OutcomeReplay(Ground):
         world = replace(BASE, name=_name(path), kinds=kinds, score_sees_chain=0.0)
         super().__init__(world, read_gaps(arrivals) if arrivals else None)
         self._questions = read_questions(path)
-        # Routers warm up on one half of the prompts and are measured on the other.
-        self._halves: tuple[list[tuple[int, str]], ...] = [], []
-        for row, question in enumerate(self._questions):
-            self._halves[crc32(question.prompt.encode()) % 2].append((row, question.prompt))
-        if not all(self._halves):
-            raise ValueError(f"{path}: too few prompts to warm up on half and test on the rest")
+        if not self._questions:
+            raise ValueError(f"{path}: has no prompts")
 
-    def jobs(self, seed: int, *, training: bool) -> JobSource:
-        return _Asker(self.world, self._halves[training], seed)
+    def jobs(self, seed: int) -> JobSource:
+        return _Asker(self.world, [*enumerate(each.prompt for each in self._questions)], seed)
 
     def pairing(self, job: Job, step: int, model: int, skill_drop: float = 0.0) -> Pairing:
         pairing = super().pairing(job, step, model)

@@ -1,73 +1,74 @@
-"""A report as tables."""
+"""Results as Markdown tables."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Sequence
 
-import numpy as np
-from rich import box
-from rich.table import Table
+from keelhaul_bench.routing.results import Results, geometric_mean
+from keelhaul_bench.routing.rows import ROWS
+from keelhaul_bench.routing.targets import verdicts
 
-from keelhaul_bench.routing.report import Report
-from keelhaul_bench.routing.summary import Summary
-from keelhaul_bench.routing.trial import BOUND, TUNABLE
-
-# Each column's field, factor and decimals.
-_DETAILS = {
-    **{fate: (fate, 100, 1) for fate in ("miss", "wrong", "late", "refused", "failed")},
-    "miss by size": ("miss_by_size", 100, 0),
-    "right by size": ("right_by_size", 100, 0),
-    "mean s": ("mean_s", 1, 1),
-    "p99 s": ("p99_s", 1, 0),
-    "tries": ("attempts_per_step", 1, 2),
-    "cached": ("cached_share", 100, 0),
-    "slots used": ("slots_used", 100, 0),
+_SHARES = {
+    "missed": "miss",
+    "wrong": "wrong",
+    "late": "late",
+    "refused": "refused",
+    "failed": "failed",
+    "longest tenth": "miss_of_longest",
 }
+_TIMES = {"mean time": "mean_s", "p99": "p99_s", "on-time mean": "on_time_mean_s"}
 
 
-def table(title: str, *headers: str) -> Table:
-    made = Table(title=title, box=box.MARKDOWN, title_justify="left", padding=(0, 1))
-    for header in headers:
-        named = header in ("world", "case", "router", "best rival", "measure")
-        made.add_column(header, justify="left" if named else "right", no_wrap=True)
-    return made
-
-
-def percent(share: float | None) -> str:
-    return "-" if share is None else f"{100 * share:.1f}"
-
-
-def details(report: Report) -> Iterator[Table]:
-    for world in report.worlds():
-        made = table(
-            f"{world}: % of jobs; sizes are the shortest half / next 40% / longest tenth",
-            *("case", "router", *_DETAILS),
+def standings(results: Results, base: str) -> str:
+    """Shares are means over worlds, in percent. Ratios are geometric means."""
+    lines = []
+    for router in results.runs:
+        ratios = results.ratios(router, base)
+        times = [geometric_mean(results.ratios(router, base, each)) for each in _TIMES.values()]
+        lines.append(
+            [
+                router,
+                f"{geometric_mean(ratios):.3f}",
+                f"{ratios.min():.2f} to {ratios.max():.2f}",
+                *[f"{100 * results.of(router, each).mean():.1f}" for each in _SHARES.values()],
+                *[f"{each.value:.2f}" for each in times],
+                f"{results.of(router, 'attempts_per_step').mean():.2f}",
+            ]
         )
-        for case in report.cases(world):
-            for router, summaries in report.routers(world, case).items():
-                made.add_row(case, router, *(_cell(summaries, *how) for how in _DETAILS.values()))
-        yield made
+    title = f"{results.row}, {len(results.worlds)} worlds"
+    return _table([title, f"misses / {base}'s", "range", *_SHARES, *_TIMES, "requests"], lines)
 
 
-def _cell(summaries: list[Summary], field: str, factor: int, decimals: int) -> str:
-    means = np.mean([getattr(summary, field) for summary in summaries], axis=0)
-    return "/".join(f"{factor * mean:.{decimals}f}" for mean in np.atleast_1d(means))
+def by_world(results: Results) -> str:
+    lines = [
+        [
+            f"{number}",
+            router,
+            *[f"{100 * getattr(run, each):.1f}" for each in _SHARES.values()],
+            f"{run.mean_s:.1f}",
+            f"{run.attempts_per_step:.2f}",
+            *map(_percents, (run.miss_by_third, run.step_shares, run.slots_used)),
+        ]
+        for place, number in enumerate(results.worlds)
+        for router, run in [(router, runs[place]) for router, runs in results.runs.items()]
+    ]
+    more = "mean s", "requests", "missed by third", "steps by model", "slots used"
+    return _table([results.row, "router", *_SHARES, *more], lines)
 
 
-def standings(report: Report) -> Table:
-    made = table(
-        "Miss rate, %; rivals and bound that were not run are as last stored",
-        *("world", "case", "router", "miss", "best rival", "its miss", "bound", "ratio"),
-        "way to bound",
-    )
-    for world, case in dict.fromkeys((run.world, run.case) for run in report.runs):
-        name, rival = report.best_rival(world, case) or ("-", None)
-        bound = report.miss(world, case, BOUND)
-        for router in [r for r in report.routers(world, case) if r not in TUNABLE] or ["-"]:
-            miss = report.miss(world, case, router)
-            ratio = way = "-"
-            if miss is not None and rival:
-                ratio = f"{miss / rival:.2f}"
-                if bound is not None and bound < rival:
-                    way = f"{(rival - miss) / (rival - bound):.0%}"
-            figures = percent(miss), name, percent(rival), percent(bound), ratio, way
-            made.add_row(world, case, router, *figures)
-    return made
+def targets(all_results: Iterable[Results], router: str) -> str:
+    lines = [
+        [results.row, target, measured, "met" if is_met else "MISSED"]
+        for results in all_results
+        if {*ROWS[results.row].rivals} <= results.runs.keys()
+        for target, measured, is_met in verdicts(results, router)
+    ]
+    return _table(["row", "target", router, ""], lines) if lines else ""
+
+
+def _percents(shares: Sequence[float]) -> str:
+    return " ".join(f"{100 * share:.0f}" for share in shares)
+
+
+def _table(header: list[str], lines: list[list[str]]) -> str:
+    widths = [max(3, *map(len, column)) for column in zip(header, *lines, strict=True)]
+    rows = header, ["-" * width for width in widths], *lines
+    return "".join(f"| {' | '.join(map(str.ljust, row, widths))} |\n" for row in rows)

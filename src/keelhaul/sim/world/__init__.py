@@ -1,16 +1,29 @@
 """Simulated worlds: the one source of truth for the virtual clock and for simulated servers."""
 
+import re
+
 from keelhaul.sim.world.exchange import Answer, Grade, answer, count_tokens, grade
 from keelhaul.sim.world.held_out import HELD_OUT
 from keelhaul.sim.world.irregular import IRREGULAR
 from keelhaul.sim.world.long_prompts import LONG_PROMPTS
 from keelhaul.sim.world.quillmark import QUILLMARK
+from keelhaul.sim.world.random_worlds import random_world
 from keelhaul.sim.world.spec import CHARS_PER_TOKEN, Kind, ModelSpec, Tenant, Workflow, World
 from keelhaul.sim.world.traffic import Job, Traffic, steps_of
 from keelhaul.sim.world.tuning import REGULAR
 
 TUNING = (*REGULAR, *IRREGULAR, *LONG_PROMPTS)
-WORLDS = {world.name: world for world in (*TUNING, *HELD_OUT)}
+
+
+class _Worlds(dict[str, World]):
+    def __missing__(self, name: str) -> World:
+        """`random-7` is drawn when it is asked for."""
+        if not re.fullmatch(r"random-\d+", name):
+            raise KeyError(name)
+        return random_world(int(name.removeprefix("random-")))
+
+
+WORLDS = _Worlds({world.name: world for world in (*TUNING, *HELD_OUT)})
 
 __all__ = [
     "CHARS_PER_TOKEN",

@@ -1,22 +1,17 @@
-"""The routers that ours is held against."""
+"""The rules that ours is held against."""
 
+from keelhaul_bench.routing.rivals import simple
 from keelhaul_bench.routing.rivals.base import Rival
-from keelhaul_bench.routing.rivals.chimera import ChimeraJob, ChimeraStep, FirstVersion
-from keelhaul_bench.routing.rivals.simple import (
-    Cascade,
-    FixedSplit,
-    KvRouter,
-    ShortestQueue,
-    Threshold,
-)
+from keelhaul_bench.routing.rivals.chimera import Chimera
 
-RIVALS: dict[str, type[Rival]] = {
-    "shortest-queue": ShortestQueue,
-    "fixed-split": FixedSplit,
-    "threshold": Threshold,
-    "cascade": Cascade,
-    "chimera-job": ChimeraJob,
-    "chimera-step": ChimeraStep,
-    "first-version": FirstVersion,
-    "kv-router": KvRouter,
+RULES: dict[str, type[Rival]] = {
+    "shortest-queue": simple.ShortestQueue,
+    "shortest-first": simple.ShortestFirst,
+    "strongest-free": simple.StrongestFree,
+    "slack-40": simple.StrongestInSlack,
+    "split-70": simple.LooseSplit,
+    "split-90": simple.FixedSplit,
+    "cascade": simple.Cascade,
+    "chimera": Chimera,
+    "kv-router": simple.KvRouter,
 }

@@ -1,0 +1,123 @@
+"""The router of another commit, taken from git and made to run in today's engine."""
+
+import importlib
+import io
+import re
+import subprocess
+import sys
+import tarfile
+import tempfile
+from collections.abc import Mapping, Sequence
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+from keelhaul.config.schema import Model
+from keelhaul.routing import interface
+from keelhaul.routing.interface import Task
+
+RELEASES = {"0.3.0": "42d7c25", "0.4.0": "ecd6cc0", "0.5.0": "bb4a049"}
+
+
+def _git(*arguments: str) -> bytes:
+    done = subprocess.run(["git", *arguments], cwd=Path(__file__).parents[4], capture_output=True)
+    if done.returncode:
+        raise ValueError(f"git {' '.join(arguments)}: {done.stderr.decode().strip()}")
+    return done.stdout
+
+
+@cache
+def commit_of(name: str) -> str:
+    """`name` is a release, or @ and anything that git takes for a commit."""
+    revision = RELEASES.get(name) or name.removeprefix("@")
+    return _git("rev-parse", "--verify", "--end-of-options", revision).decode().strip()
+
+
+@cache
+def load(commit: str) -> Any:
+    """Imports the commit's package under another name, beside today's."""
+    package, archive = f"keelhaul_{commit}", _git("archive", f"{commit}:src/keelhaul")
+    with tempfile.TemporaryDirectory() as folder:
+        with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
+            tar.extractall(Path(folder, package), filter="data")
+        for path in Path(folder).rglob("*.py"):
+            path.write_text(
+                re.sub(r"\b(from|import) keelhaul\b", rf"\1 {package}", path.read_text())
+            )
+        Path(folder, package, "__init__.py").write_text("")
+        sys.path.append(folder)
+        importlib.import_module(f"{package}.routing").create_router(0)
+        sys.path.remove(folder)
+    return sys.modules[package]
+
+
+class Released:
+    """Today's `Router`. The old one gets a twin of each task, made of its own types."""
+
+    def __init__(self, commit: str, seed: int) -> None:
+        self._old = load(commit)
+        self._router = self._old.routing.create_router(seed)
+        self._twins: dict[Task, Any] = {}
+        self._tasks: dict[str, Task] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._router, name)
+
+    def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
+        fields = "name", "servers", "slots", "context_tokens"
+        make = self._old.config.schema.Model
+        self._router.hold(now, [make(**_fields(model, fields)) for model in models], slots)
+
+    def admit(self, now: float, task: Task) -> Any:
+        types, asked = self._old.jobs.request, task.request
+        steps = tuple(types.StepRequest(step.instruction, step.kind) for step in asked.steps)
+        fields = _fields(asked, ("input", "workflow", "tenant", "deadline_s", "prefer"))
+        if asked.prefer == "balanced":
+            del fields["prefer"]  # 0.3.0 has no other.
+        request = types.JobRequest(steps=steps, **fields)
+        self._twins[task] = self._old.routing.interface.Task(task.id, request, task.accepted_at)
+        self._tasks[task.id] = task
+        return self._router.admit(now, self._twins[task])
+
+    def advance(self, now: float, task: Task) -> None:
+        self._twins[task].results[:] = task.results
+        self._router.advance(now, self._twins[task])
+
+    def drop(self, now: float, task: Task) -> None:
+        self._router.drop(now, self._twins[task])
+
+    def feedback(self, now: float, task: Task, correct: bool) -> None:
+        self._router.feedback(now, self._twins[task], correct)
+
+    def finished(self, now: float, attempt: Any, completion: interface.Completion) -> None:
+        make = self._old.routing.interface.Completion
+        self._router.finished(now, attempt, make(**_fields(completion, make.__struct_fields__)))
+
+    def failed(self, now: float, attempt: Any, failure: interface.Failure) -> None:
+        old = self._old.routing.interface
+        fault = old.Fault[failure.fault.name]
+        if hasattr(old, "Failure"):
+            self._router.failed(now, attempt, old.Failure(fault, failure.message))
+        else:
+            self._router.failed(now, attempt, fault, failure.message)
+
+    def take_actions(self) -> list[interface.Action]:
+        actions: list[interface.Action] = []
+        for action in self._router.take_actions():
+            match type(action).__name__:
+                case "Send":
+                    actions.append(interface.Send(action.attempt))
+                case "Close":
+                    actions.append(interface.Close(action.attempt))
+                case "Commit":
+                    actions.append(interface.Commit(self._tasks[action.task.id], action.result))
+                case "Fail":
+                    task = self._tasks[action.task.id]
+                    actions.append(interface.Fail(task, action.code, action.message))
+                case "Probe":
+                    actions.append(interface.Probe(action.model, action.server))
+        return actions
+
+
+def _fields(source: object, names: Sequence[str]) -> dict[str, Any]:
+    return {name: getattr(source, name) for name in names}
