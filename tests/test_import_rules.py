@@ -99,7 +99,8 @@ def test_imports_run_one_way():
             "routing",
             ["statistics", "pool", "prediction", "quality_signals", "state", "attempts", "router"],
         ),
-        ("runtime", ["job_path", "partition", "worker", "service", "process"]),
+        ("runtime", ["partition", "worker", "process"]),
+        ("gateway", ["leader_requests", "leader_calls", "front", "host", "service"]),
     ],
 )
 def test_imports_run_one_way_inside_the_large_packages(package, layers):

@@ -16,6 +16,7 @@ from keelhaul.consensus.messages import Means
 from keelhaul.executor.drafting import Follow
 from keelhaul.executor.executor import Executor
 from keelhaul.gateway.condition import Condition
+from keelhaul.gateway.job_path import JobPath
 from keelhaul.leader import sizing
 from keelhaul.leader.executors import LOCAL
 from keelhaul.leader.leader import Leader
@@ -24,7 +25,6 @@ from keelhaul.peers.calls import Call, CallMessage, Calls
 from keelhaul.peers.requests import JobsRequest, ReadArchive
 from keelhaul.routing import create_router
 from keelhaul.routing.interface import Close, Completion, Failure, Fault, Refusal, Send
-from keelhaul.runtime.job_path import JobPath
 from keelhaul.telemetry.counters import Counters
 from simulation.event_loop import EventLoop
 
@@ -73,7 +73,8 @@ class Worker:
                 replica,
                 self.leader,
                 _Archiver(process),
-                SimpleNamespace(mesh=SimpleNamespace(outgoing=self._outgoing), calls=self.calls),
+                SimpleNamespace(outgoing=self._outgoing),
+                self.calls,
                 Condition(replica, {}),
                 _Controller(self.leader.account, self._random),
                 disk_trouble=self._disk_trouble,

@@ -26,7 +26,9 @@ class LoneLeader(ScriptedPartition):
         whole = SimpleNamespace(stranded_through=lambda shard: 0)
         self.jobs, self.trouble = LocalJobs(self.replica, whole), None
         self.listeners.append(SimpleNamespace(handle=lambda now, event: self.jobs.handle(event)))
-        self.read_barrier = ReadBarrier(self.replica, lambda: self.trouble, self.settle)
+        self.read_barrier = ReadBarrier(
+            self.replica, lambda: self.trouble and (self.trouble, None), self.settle
+        )
         self.admission, self.disk_trouble = controller.Controller(self.leader.account), ""
         self.requests = leader_requests.LeaderRequests(
             self.replica,

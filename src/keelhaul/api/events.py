@@ -12,9 +12,9 @@ from aiohttp import web
 from keelhaul.api import limits, replies
 from keelhaul.api.call import Call
 from keelhaul.api.parsing import decode_query
-from keelhaul.api.service import TOO_FAR_BEHIND, DraftWatcher
+from keelhaul.api.service import DraftWatcher
 from keelhaul.api.shapes import EventsQuery
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Lag, Problem
 from keelhaul.jobs.view import Rendered
 
 HEARTBEAT = b": waiting\n\n"
@@ -45,7 +45,7 @@ async def read_patiently(
             return await call.read(job_id, wait_s, after_version, with_request=with_request)
         except Problem as problem:
             failing_since = failing_since or time.monotonic()
-            is_final = problem.status < 500 or TOO_FAR_BEHIND in problem.detail
+            is_final = problem.status < 500 or problem.lag is Lag.HOPELESS
             if is_final or time.monotonic() - failing_since > _PATIENCE_S:
                 raise
             # A cut-off node answers at once, which must not become a busy loop.

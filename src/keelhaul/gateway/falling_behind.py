@@ -3,11 +3,10 @@
 The first hears too late that a job has ended, or never, so its callers must not be kept waiting.
 """
 
-from keelhaul.api.service import TOO_FAR_BEHIND
 from keelhaul.clock import PauseAwareClock
 from keelhaul.consensus.replica import Replica
+from keelhaul.jobs.problem import Lag
 
-NO_ROOM = "This node has no room on its disk for what its leader sends."
 # No read can succeed at a replica that is this far behind.
 _HOPELESS_S = 6.0
 # Callers give up this much later, which is within 10 s of the first news that it may have missed.
@@ -27,7 +26,7 @@ class FallingBehind:
         self._terms = [0] * len(replica.shards)
         self._excused_until = self._give_up_at = 0.0
 
-    def cause(self, fail_over_s: float, *, is_dropping: bool) -> str | None:
+    def cause(self, fail_over_s: float, *, is_dropping: bool) -> Lag | None:
         """Why no read should wait for this replica, if so. Call on each tick."""
         replica, now = self._replica, self._replica.detector.stamp
         self._clock.tick(now)
@@ -44,8 +43,8 @@ class FallingBehind:
             self._give_up_at = now + _GRACE_S
         self.is_hopeless = behind_s >= _HOPELESS_S and now > self._excused_until
         if is_dropping and behind_s > _DROPPING_S:
-            return NO_ROOM
-        return TOO_FAR_BEHIND if self.is_hopeless and now > self._give_up_at else None
+            return Lag.NO_ROOM
+        return Lag.HOPELESS if self.is_hopeless and now > self._give_up_at else None
 
     def _is_level_with_a_quorum(self) -> bool:
         """Then it has heard of every job's end, and a wait can go on until it hears of its own."""

@@ -6,9 +6,10 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from keelhaul.consensus.replica import Replica
-from keelhaul.jobs.problem import unavailable
+from keelhaul.jobs.problem import Lag, unavailable
 
 _T = TypeVar("_T")
+_Cause = tuple[str, Lag | None]
 
 
 async def all_of(calls: list[Awaitable[_T]]) -> list[_T]:
@@ -23,13 +24,13 @@ async def all_of(calls: list[Awaitable[_T]]) -> list[_T]:
 
 class ReadBarrier:
     def __init__(
-        self, replica: Replica, unusable: Callable[[], str | None], pump: Callable[[], None]
+        self, replica: Replica, unusable: Callable[[], _Cause | None], pump: Callable[[], None]
     ) -> None:
         self._replica = replica
         self._unusable = unusable
         self._pump = pump
         # By shard, oldest first: the stamp that each request waits to see confirmed.
-        self._waiting = defaultdict[int, deque[tuple[float, asyncio.Future[str | None]]]](deque)
+        self._waiting = defaultdict[int, deque[tuple[float, asyncio.Future[_Cause | None]]]](deque)
 
     async def catch_up(self, shard: int, since: float | None = None) -> None:
         """Return once this replica has all that was committed before the call.
@@ -38,7 +39,7 @@ class ReadBarrier:
         """
         if since is not None and self._replica.is_current(shard, since) and not self._unusable():
             return
-        outcome: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
+        outcome: asyncio.Future[_Cause | None] = asyncio.get_running_loop().create_future()
         stamp = self._replica.begin_read(shard)
         waiting = self._waiting[shard]
         # Requests that come between two heartbeats share a stamp, and the first has asked for all.
@@ -47,7 +48,7 @@ class ReadBarrier:
         if not is_asked_for:
             self._pump()
         if (cause := self._unusable() or await outcome) is not None:
-            raise unavailable(cause)
+            raise unavailable(*cause)
 
     async def catch_up_all(self) -> None:
         await all_of([self.catch_up(shard) for shard in range(len(self._replica.shards))])

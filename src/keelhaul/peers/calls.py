@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.problem import Lag, Problem
 from keelhaul.peers.link import Link
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -31,6 +31,7 @@ class Refused(msgspec.Struct, array_like=True, gc=False, tag=22):
     retry_after_s: float
     offers_wanted: float
     members: dict[str, str]
+    lag: Lag | None
 
 
 class Abandon(msgspec.Struct, array_like=True, gc=False, tag=23):
@@ -93,7 +94,14 @@ class Calls:
             answer = Reply(call.number, msgspec.Raw(_encode(await self._serve(call.request))))
         except Problem as p:
             answer = Refused(
-                call.number, p.status, p.code, p.detail, p.retry_after_s, p.offers_wanted, p.members
+                call.number,
+                p.status,
+                p.code,
+                p.detail,
+                p.retry_after_s,
+                p.offers_wanted,
+                p.members,
+                p.lag,
             )
         finally:
             serving.pop(call.number, None)

@@ -17,13 +17,6 @@ def log_job_bug(error: Exception) -> None:
     _log.error("handling a job raised an error", exc_info=error)
 
 
-def request_failed(error: Exception) -> Problem:
-    """Fails only the request. If it stopped the process, its retry would stop the next one too."""
-    _log.error("a request raised an error", exc_info=error)
-    detail = "The node met an error, which its log describes. The outcome is unknown."
-    return Problem(500, "internal", detail)
-
-
 def stop_process(error: BaseException | None) -> NoReturn:
     """Exits after an error that may have left replicated state half updated.
 

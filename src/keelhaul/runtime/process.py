@@ -24,12 +24,12 @@ from keelhaul.config.tls import api_context
 from keelhaul.eventloop.garbage import collect_garbage
 from keelhaul.eventloop.sockets import bind
 from keelhaul.eventloop.threads import on_own_thread
+from keelhaul.gateway.service import NodeService
 from keelhaul.leader.protocol import Profile
 from keelhaul.membership.identity import CannotStart, ClusterLayout
 from keelhaul.runtime import signals, tracing
 from keelhaul.runtime.bugs import handle_loop_error
 from keelhaul.runtime.reloading import take_reloadable
-from keelhaul.runtime.service import NodeService
 from keelhaul.runtime.siblings import Siblings, follow_parent, stop_parent
 from keelhaul.runtime.worker import Worker
 from keelhaul.telemetry.alerts import Alert
@@ -59,7 +59,7 @@ class Process(ABC):
         self._discovery = Discovery()
         self._discovery.refresh(config, _DISCOVER_S)
         config = self._discovery.apply(config)
-        self.service = NodeService(own.name, config, is_runner=profile.is_runner)
+        self.service = NodeService[Worker](own.name, config, is_runner=profile.is_runner)
         self._file = anchored(file)
         self._own = own
         self._profile = profile

@@ -26,7 +26,9 @@ from keelhaul.eventloop.event_batching import EventBatching
 from keelhaul.eventloop.pacing import Pacer
 from keelhaul.eventloop.ticks import next_tick, until_tick_s
 from keelhaul.executor.shared_slots import SharedSlots
+from keelhaul.gateway.front import Front
 from keelhaul.gateway.leader_calls import RELAY_S, in_time
+from keelhaul.gateway.paced_calls import serve_own
 from keelhaul.gateway.relay import Relay
 from keelhaul.jobs.problem import Problem, unavailable
 from keelhaul.leader.protocol import Profile
@@ -38,7 +40,6 @@ from keelhaul.routing.model_ids import ModelIds
 from keelhaul.runtime.executor_host import ExecutorHost
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.learning import exchange_ids
-from keelhaul.runtime.paced_calls import serve_own
 from keelhaul.runtime.partition import Partition
 from keelhaul.runtime.uplink import Uplink
 from keelhaul.telemetry.alerts import Alert
@@ -75,7 +76,7 @@ class Worker:
         self._now = asyncio.get_running_loop().time
         self._vitals = VitalsRecorder(counters)
         self._batching = EventBatching()
-        self._load = load = LoadSignal()
+        self.load = load = LoadSignal()
         self.pacer = Pacer(lambda: load.late_s)
         self.model_ids = ModelIds()
         shared_slots = SharedSlots(layout.partitions)
@@ -84,7 +85,7 @@ class Worker:
             own = range(layout.partitions)
         self.executors = {
             number: ExecutorHost(
-                profile, config(), counters, self._load, self.stir, self.model_ids, shared_slots
+                profile, config(), counters, self.load, self.stir, self.model_ids, shared_slots
             )
             for number in own or [profile.worker % layout.partitions]
         }
@@ -153,6 +154,10 @@ class Worker:
                 _log.info("opening a partition afresh", extra={"partition": number})
             del self.partitions[number]
             vouched = abandons_gaps = False
+
+    def front(self, number: int) -> Front | None:
+        partition = self.partitions.get(number)
+        return None if partition is None else partition.path.front
 
     async def ask(self, number: int, request: Request, result: type[_T], wait_s: float = 0.0) -> _T:
         """Have a partition serve a request, in whichever process keeps it."""
@@ -243,7 +248,7 @@ class Worker:
             await asyncio.sleep(wait_s)
             now = self._now()
             lag = max([executor.core.ready.lag(now) for executor in self.executors.values()])
-            self._load.observe(now - due_at, lag)
+            self.load.observe(now - due_at, lag)
 
     def _uplink(self, number: int) -> Uplink:
         profile, executor = self._profile, self.executors.get(number)

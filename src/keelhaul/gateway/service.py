@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Sequence
 from functools import cached_property, partial
 from itertools import chain
-from typing import TypeVar, cast
+from typing import Generic, TypeVar, cast
 
 import msgspec
 
@@ -26,6 +26,7 @@ from keelhaul.eventloop.pacing import Pacer
 from keelhaul.gateway.condition import BACKFILLING
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.gateway.draft_feed import DraftFeed, Watcher
+from keelhaul.gateway.host import Host
 from keelhaul.gateway.intake import Intake
 from keelhaul.gateway.listing import newest
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, partition_of, random_key_hash
@@ -39,10 +40,10 @@ from keelhaul.jobs.trials import draw_trial
 from keelhaul.jobs.view import JobSummary, ListedStatus, Rendered
 from keelhaul.membership.waiting import Waiting
 from keelhaul.peers import requests
-from keelhaul.runtime.worker import Worker
 from keelhaul.telemetry.counters import Counters
 
 _T = TypeVar("_T")
+_Worker = TypeVar("_Worker", bound=Host)
 # No further partition is asked for a page after this long.
 _FEED_S = 1.0
 _FEED_MOST_S = 7.5
@@ -52,7 +53,7 @@ _MOST_TRIES = 5
 _STATES_WORST_FIRST = ("down", "recovering", "up")
 
 
-class NodeService:
+class NodeService(Generic[_Worker]):
     def __init__(self, name: str, config: Config, *, is_runner: bool) -> None:
         self.name = name
         self.config = config
@@ -60,7 +61,7 @@ class NodeService:
         self._is_runner = is_runner
         # These are set one after the other as the node starts.
         self.waiting: Waiting | None = None
-        self.worker: Worker | None = None
+        self.worker: _Worker | None = None
         self._feeds: dict[int, DraftFeed] = {}
         self._intake = Intake()
         self._pacer_at_start = Pacer()
@@ -83,8 +84,8 @@ class NodeService:
         keyed = key is not None
 
         def send_once(follows: int) -> Awaitable[tuple[Rendered, bool]]:
-            if (kept := worker.partitions.get(partition)) is not None:
-                return kept.path.front.submit(key_hash, request, keyed=keyed, follows=follows)
+            if (front := worker.front(partition)) is not None:
+                return front.submit(key_hash, request, keyed=keyed, follows=follows)
             submit = requests.Submit(key_hash, keyed, msgspec.json.encode(request), follows)
             return self._ask(partition, submit, tuple[Rendered, bool])
 
@@ -290,7 +291,7 @@ class NodeService:
 
     @cached_property
     def _draft_turns(self) -> Turns:
-        return Turns(next(iter(self._started().executors.values())).load)
+        return Turns(self._started().load)
 
     def _starting(self) -> str:
         if self._is_runner:
@@ -298,7 +299,7 @@ class NodeService:
         waiting_for = self.waiting.waiting_for if self.waiting else "its disk"
         return f"This node is starting, and waits for {waiting_for}."
 
-    def _started(self) -> Worker:
+    def _started(self) -> Host:
         if self.worker is None:
             raise unavailable(self._starting())
         # Every request passes here, and a flood of them makes for long turns of the loop.

@@ -4,6 +4,7 @@ It opens no socket or file itself, so the fault simulator runs this very assembl
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -16,7 +17,6 @@ from keelhaul.consensus.replica import Replica
 from keelhaul.disk.archiver import Archiver
 from keelhaul.gateway.condition import Condition
 from keelhaul.gateway.ended_jobs import EndedJobs
-from keelhaul.gateway.falling_behind import NO_ROOM
 from keelhaul.gateway.front import Front
 from keelhaul.gateway.leader_calls import LeaderCalls
 from keelhaul.gateway.leader_requests import LeaderRequests
@@ -24,14 +24,15 @@ from keelhaul.gateway.listing import list_jobs, room_for_lists
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.read_barrier import ReadBarrier
 from keelhaul.gateway.results import Results
-from keelhaul.jobs.problem import TURNED_AWAY, Problem
+from keelhaul.jobs.problem import TURNED_AWAY, Lag, Problem
 from keelhaul.jobs.request import AllowedAppend, JobRequest
 from keelhaul.jobs.view import Rendered
 from keelhaul.leader.leader import Leader
 from keelhaul.peers import requests
-from keelhaul.runtime.bugs import request_failed
-from keelhaul.runtime.partition_peers import PartitionPeers
+from keelhaul.peers.calls import Calls
+from keelhaul.peers.mesh import Mesh
 
+_log = logging.getLogger(__name__)
 _AGAIN_S, _CANCEL_TRIES = 1.0, 30
 
 
@@ -41,7 +42,8 @@ class JobPath:
         replica: Replica,
         leader: Leader,
         archiver: Archiver,
-        peers: PartitionPeers,
+        mesh: Mesh,
+        calls: Calls,
         condition: Condition,
         admission: Controller,
         *,
@@ -53,15 +55,13 @@ class JobPath:
         self._replica = replica
         self._late_cancels: set[asyncio.Task[None]] = set()
         self._condition = condition
-        self._archived = EndedJobs(replica, archiver, peers.mesh, peers.calls)
+        self._archived = EndedJobs(replica, archiver, mesh, calls)
         self._jobs = jobs = LocalJobs(replica, self._archived)
         self.read_barrier = read_barrier = ReadBarrier(replica, condition.unreadable, pump)
         self._leading = LeaderRequests(
             replica, leader, jobs, read_barrier, admission, disk_trouble, pump
         )
-        self._leaders = LeaderCalls(
-            replica, self._leading, peers.mesh, peers.calls, condition.unusable
-        )
+        self._leaders = LeaderCalls(replica, self._leading, mesh, calls, condition.unusable)
         self._results = Results(replica, jobs, self._archived, read_barrier)
         self._lists = room_for_lists()
         self.front = Front(replica, jobs, self._leaders, condition, read_barrier)
@@ -71,11 +71,14 @@ class JobPath:
         try:
             return await self._serve(request)
         except Problem as problem:
-            onward = _onward(request, began_at) if problem.detail.startswith(NO_ROOM) else None
+            onward = _onward(request, began_at) if problem.lag is Lag.NO_ROOM else None
             if onward is None or self.pass_on is None:
                 raise
         except Exception as error:
-            raise request_failed(error) from None
+            # If this stopped the process, the request's retry would stop the next one too.
+            _log.error("a request raised an error", exc_info=error)
+            detail = "The node met an error, which its log describes. The outcome is unknown."
+            raise Problem(500, "internal", detail) from None
         return await self.pass_on(onward, Rendered, getattr(onward, "wait_s", 0.0))
 
     async def _serve(self, request: requests.JobsRequest) -> Any:

@@ -1,0 +1,29 @@
+"""What the gateway needs from the process that it runs in."""
+
+from collections.abc import Awaitable
+from typing import Protocol, TypeVar
+
+from keelhaul.admission.load import LoadSignal
+from keelhaul.eventloop.pacing import Pacer
+from keelhaul.gateway.front import Front
+from keelhaul.membership.identity import ClusterLayout
+from keelhaul.peers.requests import Request
+
+_T = TypeVar("_T")
+
+
+class Host(Protocol):
+    layout: ClusterLayout
+    load: LoadSignal
+    pacer: Pacer
+
+    def front(self, number: int) -> Front | None:
+        """That partition's, if this process has it open."""
+
+    def ask(
+        self, number: int, request: Request, result: type[_T], wait_s: float = 0.0
+    ) -> Awaitable[_T]:
+        """Have a partition serve a request, in whichever process keeps it."""
+
+    def stir(self, now: float) -> None:
+        """Call whenever there was work to do."""
