@@ -231,7 +231,7 @@ async def test_a_bad_escape_neither_hides_a_cut_nor_splits_a_call(harness):
     half = await harness.play(streamed(*calls[:2], finish(), DONE), task=task(tools=TOOLS))
     whole = await harness.play(streamed(*calls, finish(), DONE), task=task(tools=TOOLS))
     assert half[0] is Fault.UNUSABLE
-    assert [each.function.arguments for each in whole.tool_calls] == ["".join(pieces)]
+    assert "broke off" in half[1] and "not a JSON object" in whole[1]
 
 
 @pytest.mark.parametrize("calls", [[], [call("ad", index=0)]])
@@ -273,8 +273,7 @@ async def test_arguments_that_break_off_anywhere_are_no_answer(harness):
 
     for end in range(len(whole)):
         assert (await outcome(whole[:end]))[0] is Fault.UNUSABLE, whole[:end]
-    for models_own in (whole, "{'a': 1}", '{"a": 1,}', "a = 1", '{"a": "two\nlines"}'):
-        assert (await outcome(models_own)).tool_calls[0].function.arguments == models_own
+    assert (await outcome(whole)).tool_calls[0].function.arguments == whole
 
 
 @pytest.mark.parametrize("watches_from_start", [True, False])

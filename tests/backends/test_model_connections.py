@@ -21,7 +21,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import client, exchange, pool, stream
+from keelhaul.backends import listings, client, exchange, pool, stream
 from keelhaul.config.schema import Model
 from keelhaul.eventloop.lookups import look_up
 from keelhaul.routing.interface import Fault
@@ -174,7 +174,7 @@ async def test_the_cause_of_failed_probes_is_logged_once(harness, caplog, refusi
 
 
 async def test_a_silent_probe_gives_up_and_closes(harness, monkeypatch):
-    monkeypatch.setattr(client, "PROBE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(listings, "TIMEOUT_S", 0.1)
     async with ScriptedServer([HANG]) as server:
         assert not await harness.client.probe(server.url, MODEL)
         await until(lambda: server.accepted and not server.handlers)

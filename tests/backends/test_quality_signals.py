@@ -84,7 +84,9 @@ async def test_closing_an_attempt_stops_its_scoring(harness):
 @pytest.mark.parametrize(
     ("pieces", "tag", "text"),
     [
-        (["<think>Hm</think>\n\nHi"], None, "<think>Hm</think>\n\nHi"),
+        (["<think>Hm</think>\n\nHi"], "", "<think>Hm</think>\n\nHi"),
+        (["\n<thi", "nk>Hm</think>\n\nHi"], None, "Hi"),
+        (["Hm</think>Hi"], None, "Hm</think>Hi"),
         (["<thi", "nk>Hm</th", "ink>\n\n", "  Hi"], "think", "  Hi"),
         (["Hm</think>Hi"], "think", "Hi"),
         (["<think></think>Write </think>."], "think", "Write </think>."),
@@ -92,7 +94,7 @@ async def test_closing_an_attempt_stops_its_scoring(harness):
         (["\nHi"], "think", "\nHi"),
     ],
 )
-async def test_reasoning_tags_are_cut_only_when_asked(harness, pieces, tag, text):
+async def test_a_leading_block_of_reasoning_is_cut(harness, pieces, tag, text):
     script = streamed(*map(delta, pieces), finish(), DONE)
     assert (await harness.play(script, reasoning_tag=tag)).text == text
 

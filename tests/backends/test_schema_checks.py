@@ -65,8 +65,8 @@ def checker_processes():
         ({"const": 1e23}, "100000000000000000000000", "1e22"),
         (
             {"properties": {"enum": {"$schema": DRAFT_7, "type": "string", "pattern": "a"}}},
+            '{"enum": "a"}',
             '{"enum": "b"}',
-            '{"enum": 1}',
         ),
         ({"multipleOf": 0.1}, "0.3", "0.35"),
         ({"multipleOf": 1e-8}, "1e30", "1e-9"),
@@ -77,6 +77,12 @@ def checker_processes():
         ({"items": [{"type": "integer"}]}, '[1, "a"]', '["a"]'),
         ({"properties": {"a": {"type": "strng"}}, "required": ["b"]}, '{"b": 1}', '{"a": 1}'),
         ({"properties": {"patternProperties": False}}, "{}", '{"patternProperties": 1}'),
+        ({"pattern": "^[A-F]$"}, '"A"', '"A\\n"'),
+        ({"pattern": "^[A-F$]\\$$"}, '"$$"', '"é$"'),
+        ({"pattern": "^(?<word>\\w+)$"}, '"été"', '"été !"'),
+        ({"pattern": "^\\p{L}$", "maxLength": 1}, '"é"', '"éé"'),
+        ({"patternProperties": {"^n": {"type": "integer"}}}, '{"n": 1, "a": ""}', '{"n": ""}'),
+        ({"patternProperties": {"^n": {}}, "additionalProperties": False}, '{"n": 1}', '{"a": 1}'),
         ({"const": {"$schema": "x"}}, '{"$schema": "x"}', "{}"),
         (
             {"properties": {"day": DATE}, "if": FAILED, "then": {"required": ["mistakes"]}},
@@ -112,8 +118,8 @@ def checker_processes():
         (
             {"$schema": "http://json-schema.org/draft-07/schema#", "items": {"$ref": "#"}}
             | {"pattern": "^a", "maxLength": 1},
-            '[["b"]]',
-            '[["bb"]]',
+            '[["a"]]',
+            '[["aa"]]',
         ),
     ],
     ids=lambda value: str(value)[:40],
@@ -148,11 +154,10 @@ def random_schema(rng, depth, leaves):
     return rng.choice(makers)() | rng.choice(makers)()
 
 
-@pytest.mark.parametrize("has_patterns", [False, True])
-def test_verdicts_agree_with_the_library_except_where_a_pattern_decides(has_patterns):
+def test_verdicts_agree_with_the_library():
     rng = random.Random(1)
     leaves = [True, False, {"type": "string"}, {"minimum": 2}, {"enum": ["a", 1]}, {"maxItems": 1}]
-    leaves += [{"required": ["a"]}, *[{"pattern": "^a"}] * 3 * has_patterns]
+    leaves += [{"required": ["a"]}, {"pattern": "^a"}, {"patternProperties": {"^b": False}}]
     values = [1, 3, "a", "b", [], ["a", "b"], [1, 3, "b"], {"a": "b"}, {"a": 1, "b": "a"}]
     refusals = 0
     for _ in range(400):
@@ -161,7 +166,7 @@ def test_verdicts_agree_with_the_library_except_where_a_pattern_decides(has_patt
             is_valid = jsonschema.Draft202012Validator(schema).is_valid(value)
             is_refused = schemas.first_breach(value, schemas.parse(json.dumps(schema))) is not None
             refusals += is_refused
-            assert is_refused != is_valid or (has_patterns and not is_valid), (schema, value)
+            assert is_refused != is_valid, (schema, value)
     assert refusals > 500
 
 
@@ -210,7 +215,7 @@ async def test_a_breach_is_placed_without_the_outputs_own_words(checker):
         ("{}", forking(), "took too long"),
         ("{}", forking() | {"description": "Some words. " * 100_000}, "took too long"),
         (OUTPUT, {"anyOf": [{"maxItems": n} for n in range(3000)]}, "took too long"),
-        (json.dumps({"a" * 60 + "!": 1}), forking(0) | {"patternProperties": {"^(a+)+$": {}}}, ""),
+        (json.dumps({"a" * 60 + "!": 1}), {"patternProperties": {"^(a+)+$": {}}}, "took too long"),
         ("[" * 5000 + "]" * 5000, {"items": {"$ref": "#"}}, "too deeply"),
     ],
     ids=["forks", "padded", "long union", "regular expression", "deep value"],
@@ -230,12 +235,12 @@ async def test_a_check_keeps_to_its_budget_off_the_event_loop(checker, text, sch
 
 
 @pytest.mark.parametrize(
-    ("schema", "is_unchecked"), [(forking(), True), ({"type": "array"}, False)]
+    ("schema", "is_blameless"), [(forking(), True), ({"type": "array"}, False)]
 )
-async def test_the_router_is_told_if_a_check_reached_no_verdict(checker, schema, is_unchecked):
+async def test_the_router_is_told_if_a_check_reached_no_verdict(checker, schema, is_blameless):
     with pytest.raises(AttemptError) as raised:
         await checker.require("{}", wanted(schema), "acme")
-    assert raised.value.failure(Model("only", ()), 100).is_unchecked == is_unchecked
+    assert raised.value.failure(Model("only", ()), 100).is_blameless == is_blameless
 
 
 async def test_one_tenants_slow_checks_do_not_hold_up_anothers(checker):

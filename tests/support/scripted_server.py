@@ -130,10 +130,10 @@ class ScriptedServer:
 class Harness:
     """An outcome is a Completion, or a fault and its message."""
 
-    def __init__(self):
+    def __init__(self, *, reads_listings=False):
         self.outcomes = {}
         self.failures = []
-        self.client = ModelClient(self._record, self._record_failure)
+        self.client = ModelClient(self._record, self._record_failure, reads_listings=reads_listings)
 
     def _record_failure(self, attempt, failure):
         self.failures.append(failure)

@@ -19,6 +19,7 @@ from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError, stream_error
 from keelhaul.backends.loops import RUNAWAY_CHARS, ends_in_loop
 from keelhaul.backends.prompt import Prompt
+from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
@@ -45,6 +46,8 @@ _LOOP_CHECK_GROWTH = 1.5
 class Answer:
     def __init__(self, prompt: Prompt, model: Model, dialect: Dialect = USUAL) -> None:
         self.chars = 0  # reasoning included
+        # The chunks with no text: those that show a token all the same, and the others.
+        self.held_chunks = self.empty_chunks = 0
         self.chunk_count = 0
         # Whether `[DONE]` has come.
         self.done = False
@@ -76,12 +79,17 @@ class Answer:
         self._score: object = None
         self._chance_sum = 0.0
         self._chance_count = 0
+        self._has_logprobs = False
 
     @property
     def has_ended(self) -> bool:
         """A finish_reason alone does not show it, since some servers put one on every chunk."""
         is_closed = self._has_closing_usage and self.chars == self._chars_at_first_finish
         return self.done or (is_closed and not self._marks_every_chunk)
+
+    @property
+    def is_finished(self) -> bool:
+        return self._ending is not None
 
     @property
     def has_text(self) -> bool:
@@ -147,7 +155,7 @@ class Answer:
         pieces, chars = self._pieces, self.chars
         for chunk in chunks:
             for choice in chunk.choices or ():
-                delta = choice.delta
+                delta, before = choice.delta, chars
                 if delta is not None:
                     if delta.content:
                         pieces.append(delta.content)
@@ -162,6 +170,12 @@ class Answer:
                         self._reasoning.append(reasoning)
                         self._reasoning_chars += len(reasoning)
                         chars += len(reasoning)
+                if choice.logprobs is not None and choice.logprobs.content:
+                    self._has_logprobs = True
+                    self.held_chunks += chars == before
+                elif chars == before:
+                    self.held_chunks += bool(choice.token_ids)
+                    self.empty_chunks += not choice.token_ids
                 if choice.finish_reason:
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
@@ -214,7 +228,7 @@ class Answer:
             raise AttemptError(Fault.BROKEN, "the stream ended without a finish_reason")
         if self._refused:
             raise AttemptError(Fault.UNUSABLE, "the model sent a refusal in place of an output")
-        if self._stop_string is not None:
+        if self._stop_string is not None and self._ending == "stop":
             checks.require_sound_stop(self._stop_string, stops_in(self._prompt.step.sampling))
         usage = self._usage if isinstance(self._usage, dict) else {}
         prompt_tokens = _count(usage.get("prompt_tokens"))
@@ -248,6 +262,7 @@ class Answer:
             came_by_token=is_cut and counted is None and self._came_by_token(pieces),
             reasoning_tokens=_reasoning_tokens(usage) or self._share_of_reasoning(tokens, text),
             reasoning=self._reasoning_before(text) if calls else None,
+            has_logprobs=self._has_logprobs,
         )
 
     def _share_of_reasoning(self, tokens: int, text: str) -> int:
@@ -257,7 +272,7 @@ class Answer:
 
     def _reasoning_before(self, text: str) -> str | None:
         """It is stored with the output, so only as much of its end as that has room for."""
-        tag = self._model.reasoning_tag or "think"
+        tag = self._model.reasoning_tag or USUAL_TAG
         block = self._cut_from_content(text).strip().removeprefix(f"<{tag}>")
         thoughts = "".join(self._reasoning) or block.removesuffix(f"</{tag}>").strip()
         encoded = storable(thoughts).encode()

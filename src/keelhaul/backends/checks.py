@@ -8,9 +8,9 @@ import functools
 import re
 from collections.abc import Sequence
 
-from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.backends.loops import looped_to_limit
-from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.backends.reasoning import after_reasoning, tag_of
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.tool_choice import ToolChoice
@@ -21,13 +21,21 @@ from keelhaul.routing.interface import Fault
 _BROKEN_OFF = re.compile(
     r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
     r"|insufficient|incomplete|unfinished|overload|unload|malformed"
+    r"|evict|recomput|retract|reject|drop|expire|crash|exhaust|memory|\boom\b|\bnan\b|invalid"
 )
 _WITHHELD = re.compile(
     r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
 )
 _LIMITED = re.compile(r"length|max|limit|truncat|context")
 _MAX_FAULT_CHARS = 256
-_SENTENCE = re.compile(r"[A-Za-z]+( [\w.,-]+)+")
+# A chat template's own stop strings: a special token, a speaker's label, or only punctuation.
+_MARKER = re.compile(r"\s*[<\[].*[>\]]\s*\w*\s*|\s*#* ?\w+ ?:\s*|\s*#+ ?\w+\s*|\n+\w+\s*|\W*")
+# Gateways put their provider's word for an ending in the same field.
+_PLAIN_ENDING = re.compile(
+    r"stop(_sequence|_token|_word)?|eos(_token)?|end_turn|tool_(use|calls?)|function_call|complete"
+    r"|none|null",
+    re.IGNORECASE,
+)
 _VISIBLE = re.compile(r"[^\s\x00-\x1f\x7f\xad\u200b-\u200f\u2060\ufeff\ufffd]")
 
 
@@ -45,12 +53,13 @@ def standard_ending(finish_reason: str) -> str:
 
 
 def require_sound_stop(matched: str, stops: Sequence[object]) -> None:
-    """SGLang ends a request that a fault broke with "stop", and names the fault as its stop string.
+    """vLLM and SGLang end some requests that they gave up with "stop", and put the cause here.
 
-    A chat template's own stop strings are markers, not sentences.
+    So a stop string must be one that the step or a chat template could have asked for.
     """
     words = matched[:_MAX_FAULT_CHARS]
-    if matched not in stops and (_SENTENCE.fullmatch(words) or _BROKEN_OFF.search(words.lower())):
+    is_usual = _MARKER.fullmatch(words) or _PLAIN_ENDING.fullmatch(words)
+    if matched not in stops and (not is_usual or _BROKEN_OFF.search(words.lower())):
         raise AttemptError(Fault.BROKEN, "the server broke the stream off", words)
 
 
@@ -71,7 +80,7 @@ def require_chosen_tools(step: StepRequest, calls: Sequence[ToolCall], *, is_cut
         cause = "made several tool calls, which `parallel_tool_calls` forbids"
     else:
         return
-    raise AttemptError(Fault.UNUSABLE, f"the output {cause}")
+    raise DemandError(f"the output {cause}")
 
 
 def is_blank(text: str) -> bool:
@@ -97,7 +106,7 @@ def answer_in(
     `reasoned` says that reasoning came in a field of its own. `cut_by` says which of the step's
     options ended the text, if one did or may have.
     """
-    if reasoning_tag is not None:
+    if reasoning_tag := tag_of(content, reasoning_tag):
         answer = after_reasoning(content, reasoning_tag)
         if answer is not None:
             content, reasoned = answer, True
@@ -105,13 +114,15 @@ def answer_in(
             # With the opening tag in the prompt, only the closing tag shows that an answer began.
             if not (calls_tools or is_blank(content)):
                 cause = f"the step's {cut_by} it before any </{reasoning_tag}>"
-                raise AttemptError(
-                    Fault.UNUSABLE, f"the output counts as all reasoning, as {cause}"
-                )
+                message = f"the output counts as all reasoning, as {cause}"
+                raise AttemptError(Fault.UNUSABLE, message, is_blameless=True)
             content, reasoned = "", True
     if calls_tools or not is_blank(content):
         return content
     if reasoned:
         advice = f", which the step's {cut_by}" if cut_by else ""
-        raise AttemptError(Fault.UNUSABLE, f"the output was all reasoning{advice}")
-    raise AttemptError(Fault.UNUSABLE, "the output was blank")
+        message = f"the output was all reasoning{advice}"
+    else:
+        message = "the output was blank"
+    # A step whose own limit or stop leaves no answer may have none on any server.
+    raise AttemptError(Fault.UNUSABLE, message, is_blameless=cut_by is not None)

@@ -52,6 +52,7 @@ class Choice(msgspec.Struct, gc=False):
     delta: Delta | None = None
     finish_reason: str | None = None
     logprobs: Logprobs | None = None
+    token_ids: Any = None
     # The stop string or token that ended the text, from vLLM and from SGLang. Others send neither.
     stop_reason: Any = msgspec.UNSET
     matched_stop: Any = msgspec.UNSET

@@ -13,10 +13,11 @@ from keelhaul.backends.batching import Batching
 from keelhaul.backends.dialect import OLLAMA_FINGERPRINT, USUAL, Dialect
 from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.echoes import before_echo
-from keelhaul.backends.exchange import FetchError, fetch
+from keelhaul.backends.exchange import FetchError
 from keelhaul.backends.faults import AttemptError
-from keelhaul.backends.formats import FormatChecker
-from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
+from keelhaul.backends.formats import FormatChecker, strict_schemas
+from keelhaul.backends.listings import Listings
+from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
 from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
@@ -24,7 +25,6 @@ from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
 
-PROBE_TIMEOUT_S = 2.0
 SCORING_WARNING_GAP_S = 60.0
 
 logger = logging.getLogger(__name__)
@@ -41,13 +41,18 @@ class ModelClient:
         self,
         on_finished: Callable[[Attempt, Completion], None],
         on_failed: Callable[[Attempt, Failure], None],
+        *,
+        reads_listings: bool = True,
     ) -> None:
+        """Without `reads_listings`, only `probe` asks a server which model it runs."""
         self._on_finished = on_finished
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
         self._sweeps = Sweeps()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
-        self._probe_failures: dict[str, str] = {}
+        self._reads_listings = reads_listings
+        # Those that wait for their server's list of models, each with any watcher.
+        self._unsent: dict[Attempt, tuple[Watcher, Turns] | None] = {}
         # Only unusual ones. Each holds while its model's settings do.
         self._dialects: dict[_DialectKey, tuple[Model, Dialect]] = {}
         self._formats = FormatChecker()
@@ -58,10 +63,26 @@ class ModelClient:
     def _pool(self) -> ConnectionPool:
         return ConnectionPool()
 
+    @functools.cached_property
+    def _listings(self) -> Listings:
+        return Listings(self._pool)
+
     def send(self, attempt: Attempt, model: Model) -> None:
-        prompt = Prompt.of(attempt)
+        self._unsent[attempt] = None
+        begin = functools.partial(self._begin, attempt, Prompt.of(attempt), model)
+        if self._reads_listings:
+            self._listings.when_known(attempt.server, model, begin)
+        else:
+            begin()
+
+    def _begin(self, attempt: Attempt, prompt: Prompt, model: Model) -> None:
+        if attempt not in self._unsent:
+            return
+        watching = self._unsent.pop(attempt)
         learned_for, dialect = self._dialects.get(_dialect_key(attempt, prompt), (None, USUAL))
         self._open(attempt, prompt, model, dialect if learned_for is model else USUAL)
+        if watching is not None:
+            self.watch(attempt, *watching)
 
     def watch(self, attempt: Attempt, watcher: Watcher, turns: Turns) -> None:
         """Give the watcher the answer's text so far, at once, and the rest as it comes.
@@ -70,10 +91,13 @@ class ModelClient:
         """
         if (stream := self._streams.get(attempt)) is not None:
             stream.watch(DraftStream(watcher, stream.model.reasoning_tag), turns)
+        elif attempt in self._unsent:
+            self._unsent[attempt] = watcher, turns
 
     def _open(self, attempt: Attempt, prompt: Prompt, model: Model, dialect: Dialect) -> None:
+        listed_id = self._listings.other_model(attempt.server, model)
         stream = Stream(
-            self._pool, self._batching, attempt, prompt, model, dialect, self._on_outcome
+            self._pool, self._batching, attempt, prompt, model, dialect, self._on_outcome, listed_id
         )
         self._streams[attempt] = stream
         self._sweeps.add(stream)
@@ -84,30 +108,19 @@ class ModelClient:
             stream.close()
         elif (judging := self._judging.pop(attempt, None)) is not None:
             judging.cancel()
+        else:
+            self._unsent.pop(attempt, None)
 
     def close_all(self) -> None:
-        for attempt in [*self._streams, *self._judging]:
+        for attempt in [*self._unsent, *self._streams, *self._judging]:
             self.close(attempt)
 
     async def probe(self, server: str, model: Model) -> bool:
-        listing = route("GET", server, "/models", model.api_key)
-        try:
-            status, _ = await fetch(self._pool, listing, None, PROBE_TIMEOUT_S)
-            # Any refusal is a sign of life: a key may be good for chats and not for this list.
-            cause = None if status == 200 or 400 <= status < 500 else f"HTTP {status}"
-        except FetchError as error:
-            cause = str(error)
-        if cause is None:
-            self._probe_failures.pop(server, None)
-        elif cause != self._probe_failures.get(server):
-            if len(self._probe_failures) >= MAX_ROUTES:
-                self._probe_failures.clear()
-            self._probe_failures[server] = cause
-            logger.warning("a probe failed", extra={"server": server, "cause": cause})
-        return cause is None
+        return await self._listings.probe(server, model)
 
     async def aclose(self) -> None:
         self.close_all()
+        self._listings.close()
         self._pool.close()
         await self._formats.aclose()
         await asyncio.sleep(0.01)  # Transports close on later turns of the loop.
@@ -117,6 +130,8 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         if isinstance(outcome, AttemptError):
+            if outcome.fault in (Fault.UNREACHABLE, Fault.DISCONNECTED):
+                self._listings.doubt(attempt.server)
             if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
                 sent = chat_body(stream.prompt, model, stream.dialect)
                 outcome.own_wording = before_echo(outcome.wording, sent)
@@ -125,7 +140,9 @@ class ModelClient:
             return
         if stream.dialect is not USUAL:
             self._remember_dialect(stream)
-        has_format = stream.prompt.step.response_format is not None
+        step = stream.prompt.step
+        has_format = step.response_format is not None
+        has_format |= bool(outcome.tool_calls and strict_schemas(step.tools or ()))
         is_ollama = stream.fingerprint == OLLAMA_FINGERPRINT
         may_be_cut = is_ollama or llama_cpp.may_be_cut(stream, outcome)
         if has_format or may_be_cut or model.quality == "url":
@@ -178,16 +195,22 @@ class ModelClient:
                 await llama_cpp.require_whole_prompt(self._pool, stream, completion)
             attempt.is_being_judged = True
             if completion.finish_reason != "length" or prompt.has_own_limit:
-                if completion.tool_calls is None:
-                    wanted = prompt.step.response_format
-                    attempt.is_being_checked = True
-                    await self._formats.require(completion.text, wanted, prompt.request.tenant)
-                    attempt.is_being_checked = False
+                attempt.is_being_checked = True
+                await self._require_format(prompt, completion)
+                attempt.is_being_checked = False
                 outcome = await self._scored(prompt, stream.model, completion)
         except AttemptError as error:
             outcome = error.with_traceback(None)
         del self._judging[attempt]
         self._report(stream, outcome)
+
+    async def _require_format(self, prompt: Prompt, completion: Completion) -> None:
+        step, tenant, calls = prompt.step, prompt.request.tenant, completion.tool_calls
+        if calls is None:
+            await self._formats.require(completion.text, step.response_format, tenant)
+        else:
+            whole = calls[:-1] if completion.finish_reason == "length" else calls
+            await self._formats.require_strict_calls(whole, step.tools or (), tenant)
 
     async def _scored(self, prompt: Prompt, model: Model, completion: Completion) -> Completion:
         """A scorer that fails costs the score, never the answer."""

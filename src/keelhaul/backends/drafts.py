@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import storable
-from keelhaul.backends.reasoning import after_reasoning
+from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning
 
 # Called with an offset in code points, and the text that starts there.
 Watcher = Callable[[int, str], None]
@@ -20,6 +20,7 @@ class DraftStream:
     def __init__(self, watcher: Watcher, reasoning_tag: str | None) -> None:
         self._watcher = watcher
         self._tag = reasoning_tag
+        self._is_opened = False
         self._offset = 0
         self._pieces_seen = 0
         self._held = ""
@@ -47,7 +48,14 @@ class DraftStream:
             self._watcher(self._offset - len(text), text)
 
     def _first_text(self, fresh: str, *, reasoned: bool) -> str | None:
-        if self._tag is None or reasoned:
+        if self._tag != "" and (self._tag is None or reasoned) and not self._is_opened:
+            # There is a block only if the text begins by opening it.
+            tag = self._tag or USUAL_TAG
+            if fresh.isspace() or f"<{tag}"[: len(start := self._held.lstrip())] == start:
+                return None
+            self._is_opened = start.startswith(f"<{tag}>")
+            self._tag, fresh = tag if self._is_opened else "", self._held
+        if not self._tag:
             return None if is_blank(fresh) else self._held
         # Only the end is searched, so that long reasoning is not read again for each token.
         closing = f"</{self._tag}>"

@@ -6,7 +6,7 @@ import reprlib
 import time
 from email.utils import mktime_tz, parsedate_tz
 
-from keelhaul.backends.overflow import is_full_cache, read_overflow
+from keelhaul.backends.overflow import is_full_cache, read_overflow, says_too_long
 from keelhaul.backends.redaction import MAX_MESSAGE_CHARS, brief, redacted
 from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Failure, Fault
@@ -20,8 +20,11 @@ _SHALLOW.maxstring = MAX_MESSAGE_CHARS
 _TGI_STATUSES = {"Model is overloaded": 429, "Input validation error": 422}
 # llama.cpp answers 500 to a request that it cannot read, and begins its message like this.
 _UNREADABLE_REQUEST = re.compile(
-    r"Failed to parse (tools|messages|grammar)|JSON schema conversion failed"
+    r"Failed to parse (tool|message|grammar)|JSON schema conversion failed"
     r"|Failed to initialize samplers|Unable to generate parser"
+    r"|(Invalid|Unsupported|Missing|Expected) '?(tool|message|content|role|function)"
+    r"|Cannot (use|specify|have) |Assistant response prefill|\w+ (param requires|input is not supp)"
+    r"|\[json\.exception\.(type_error\.302|out_of_range\.403)\]"
 )
 
 
@@ -38,6 +41,7 @@ class AttemptError(Exception):
         retry_after_s: float | None = None,
         prompt_tokens: int | None = None,
         cut_tokens: int | None = None,
+        is_blameless: bool = False,
     ) -> None:
         super().__init__(message)
         self.fault = fault
@@ -49,6 +53,7 @@ class AttemptError(Exception):
         self.cut_text = False
         self.prompt_tokens = prompt_tokens
         self.cut_tokens = cut_tokens
+        self.is_blameless = is_blameless
 
     def failure(self, model: Model, max_tokens: int) -> Failure:
         """What the router is told of a request for `max_tokens` that ended in this error."""
@@ -58,7 +63,9 @@ class AttemptError(Exception):
         message, said = brief(message), self.own_wording
         if self.fault is Fault.BROKEN and is_full_cache(said):
             return Failure(Fault.CONTEXT, message, self.status, cache_was_full=True)
-        may_be_overflow = self.fault in (Fault.REJECTED, Fault.BROKEN)
+        may_be_overflow = self.fault is Fault.REJECTED or (
+            self.fault is Fault.BROKEN and says_too_long(said)
+        )
         if may_be_overflow and (limits := read_overflow(said, self.status, max_tokens)):
             return Failure(Fault.CONTEXT, message, self.status, None, *limits)
         return Failure(
@@ -69,7 +76,16 @@ class AttemptError(Exception):
             prompt_tokens=self.prompt_tokens,
             cut_tokens=self.cut_tokens,
             cut_text=self.cut_text,
+            is_blameless=self.is_blameless,
+            misses_demand=isinstance(self, DemandError),
         )
+
+
+class DemandError(AttemptError):
+    """The output is not in its step's format, or does not use the step's tools as asked."""
+
+    def __init__(self, message: str, *, is_blameless: bool = False) -> None:
+        super().__init__(Fault.UNUSABLE, message, is_blameless=is_blameless)
 
 
 def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptError:
@@ -80,8 +96,7 @@ def status_error(status: int, body: bytes, retry_after: str = "") -> AttemptErro
     if 300 <= status < 400:
         return AttemptError(fault, f"HTTP {status}: redirects are not followed", status=status)
     wording, wait_s = _wording(_parsed(body.decode(errors="replace"))), _wait_s(retry_after)
-    if status == 500 and _UNREADABLE_REQUEST.match(wording):
-        fault = Fault.REJECTED
+    fault = _fault_of(status, wording)
     return AttemptError(fault, f"HTTP {status}", wording, status=status, retry_after_s=wait_s)
 
 
@@ -91,11 +106,13 @@ def stream_error(error: object, *, after_tokens: bool) -> AttemptError:
     wording = _wording(error)
     status = _code(error) or _TGI_STATUSES.get(wording.partition(":")[0])
     # Once tokens have come the request was accepted, whatever the code says.
-    fault = Fault.BROKEN if after_tokens or status is None else _fault_of(status)
+    fault = Fault.BROKEN if after_tokens or status is None else _fault_of(status, wording)
     return AttemptError(fault, "error in the stream", wording, status=status)
 
 
-def _fault_of(status: int) -> Fault:
+def _fault_of(status: int, wording: str = "") -> Fault:
+    if status == 500 and _UNREADABLE_REQUEST.match(wording):
+        return Fault.REJECTED
     if status in (429, 503, 529):
         return Fault.OVERLOADED
     if 300 <= status < 400 or 401 <= status <= 405:

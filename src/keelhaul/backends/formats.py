@@ -10,14 +10,14 @@ import json
 import signal
 import sys
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from subprocess import PIPE
 from typing import Any
 
 import msgspec
 
-from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.faults import DemandError
 from keelhaul.backends.schema_limits import (
     BATCH_CHARS,
     CHECKER_FAILED,
@@ -29,18 +29,12 @@ from keelhaul.backends.schema_limits import (
     UNCHECKED,
     allowed_s,
 )
-from keelhaul.config.schema import Model
-from keelhaul.routing.interface import Failure, Fault
+from keelhaul.jobs.messages import ToolCall
 
 _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
 _MOST_MISHAPS = 5
 _MISHAP_PAUSE_S = 0.2
-
-
-class _NoVerdictError(AttemptError):
-    def failure(self, model: Model, max_tokens: int) -> Failure:
-        return msgspec.structs.replace(super().failure(model, max_tokens), is_unchecked=True)
 
 
 @dataclass(slots=True)
@@ -57,6 +51,15 @@ class _Check:
     def settle(self, cause: str | None) -> None:
         if not self.cause.done():
             self.cause.set_result(cause)
+
+
+def strict_schemas(tools: Sequence[dict[str, Any]]) -> dict[str, object]:
+    functions = [each for tool in tools if isinstance(each := tool.get("function"), dict)]
+    return {
+        str(function.get("name")): function["parameters"]
+        for function in functions
+        if function.get("strict") is True and isinstance(function.get("parameters"), dict)
+    }
 
 
 class FormatChecker:
@@ -82,7 +85,18 @@ class FormatChecker:
             cause = _check_plain(text, is_object=response_format["type"] == "json_object")
         if cause is not None:
             message = f"the output is invalid for response_format, as it {cause}"
-            raise (_NoVerdictError if cause in UNCHECKED else AttemptError)(Fault.UNUSABLE, message)
+            raise DemandError(message, is_blameless=cause in UNCHECKED)
+
+    async def require_strict_calls(
+        self, calls: Sequence[ToolCall], tools: Sequence[dict[str, Any]], tenant: str | None
+    ) -> None:
+        """Raises AttemptError unless each call of a `strict` tool is valid for its parameters."""
+        schemas = strict_schemas(tools)
+        for call in calls:
+            schema = schemas.get(call.function.name)
+            if schema and (cause := await self._check(call.function.arguments, schema, tenant)):
+                message = f"a tool call is invalid for its strict tool, as it {cause}"
+                raise DemandError(message, is_blameless=cause in UNCHECKED)
 
     async def aclose(self) -> None:
         for task in self._tasks:

@@ -8,11 +8,17 @@ from typing import Any
 import msgspec
 
 from keelhaul.backends.client import ModelClient
+from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.exchange import FetchError, fetch
-from keelhaul.backends.faults import status_error
+from keelhaul.backends.faults import AttemptError, status_error
+from keelhaul.backends.listings import other_model
+from keelhaul.backends.llama_cpp import OwnApi
 from keelhaul.backends.ollama import loaded_context
 from keelhaul.backends.pool import ConnectionPool, route
+from keelhaul.backends.prompt import Prompt, chat_body
+from keelhaul.backends.reasoning import tag_of
 from keelhaul.backends.redaction import brief
+from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault, Task
@@ -59,8 +65,9 @@ class _Inspector:
         self._timeout_s = timeout_s
         self._turns = asyncio.Semaphore(AT_ONCE)
         self._pool = ConnectionPool()
+        self._listed: dict[tuple[str, str], str | None] = {}
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
-        self._client = ModelClient(self._settle, self._settle)
+        self._client = ModelClient(self._settle, self._settle, reads_listings=False)
 
     async def aclose(self) -> None:
         self._pool.close()
@@ -85,6 +92,8 @@ class _Inspector:
         except FetchError as error:
             finding.errors.append(str(error))
             return None
+        if status == 200:
+            self._listed[finding.url, model.name] = other_model(body, model)
         if 400 <= status < 500:
             return {}  # a node needs only a sign of life, so the trial decides
         if status != 200:
@@ -97,6 +106,8 @@ class _Inspector:
             # Only a warning: llama.cpp and SGLang run their one model whatever is asked for.
             listed = brief(", ".join(cards))
             finding.warnings.append(f'does not list the model "{wanted}", only: {listed}')
+            if len(cards) == 1:
+                (card,) = cards.values()
         return card
 
     async def _check_context(self, model: Model, card: Card, finding: Finding) -> None:
@@ -105,10 +116,22 @@ class _Inspector:
             # An id with a tag suggests Ollama, which reports a model's context only once a request
             # has loaded it.
             window = await loaded_context(self._pool, finding.url, model)
+        if card.get("owned_by") == "llamacpp":
+            window = await self._check_llama_cpp(model, finding) or window
         if window is not None and window < model.context_tokens:
             finding.warnings.append(
                 f"has room for {window} tokens, but context_tokens is {model.context_tokens}"
             )
+
+    async def _check_llama_cpp(self, model: Model, finding: Finding) -> int | None:
+        """The sample is too short to need its own API, but longer steps do. Returns its context."""
+        api = OwnApi(self._pool, finding.url, model, LISTING_TIMEOUT_S)
+        try:
+            await api.count(chat_body(_sample_prompt(model, finding.url), model, USUAL))
+            return await api.context_tokens()
+        except AttemptError as error:
+            finding.errors.append(error.failure(model, SAMPLE_TOKENS).message)
+            return None
 
     async def _check_sample(self, model: Model, finding: Finding) -> None:
         """Sends a real request, because a wrong key can pass every health check."""
@@ -121,7 +144,10 @@ class _Inspector:
             finding.errors.append(f"did not finish a short request within {self._timeout_s:g} s")
         elif isinstance(outcome, Completion):
             _check_completion(model, outcome, finding)
-            name = outcome.model_id
+            if model.quality == "url" and not await self._gets_score(model, finding.url, outcome):
+                finding.warnings.append("got no score from quality_url")
+            if (name := outcome.model_id) in (None, model.model or model.name):
+                name = self._listed.get((finding.url, model.name)) or name
             if name is not None and not ModelIds().accepts(model, finding.url, name, self._models):
                 finding.errors.append(f'answers as "{name}", which is another of the models')
         else:
@@ -129,6 +155,17 @@ class _Inspector:
             finding.errors.append(
                 f"POST /chat/completions: {outcome.message}{'; most URLs end in /v1' * hint}"
             )
+
+    async def _gets_score(self, model: Model, url: str, sample: Completion) -> bool:
+        """A sample that was cut has not been sent to the scorer."""
+        if sample.finish_reason != "length":
+            return sample.quality_score is not None
+        body = scoring_body(_sample_prompt(model, url), model.name, sample)
+        try:
+            await fetch_score(self._pool, model.quality_url or "", body, model.quality_timeout_s)
+        except FetchError:
+            return False
+        return True
 
     async def _try(self, model: Model, url: str) -> Completion | Failure | None:
         """None if the request did not end in time."""
@@ -143,12 +180,17 @@ class _Inspector:
         self._samples.pop(attempt).set_result(outcome)
 
 
+def _sample_prompt(model: Model, url: str) -> Prompt:
+    return Prompt.of(Attempt(_SAMPLE, model.name, url, SAMPLE_TOKENS))
+
+
 def _check_completion(model: Model, completion: Completion, finding: Finding) -> None:
-    if completion.quality_score is None and model.quality == "url":
-        finding.warnings.append("got no score from quality_url")
-    elif completion.quality_score is None and model.quality in _NO_SIGNAL:
+    # A model that reasons first may spend the whole sample on tokens that make no score.
+    has_signal = model.quality == "logprobs" and completion.has_logprobs
+    if completion.quality_score is None and model.quality in _NO_SIGNAL and not has_signal:
         finding.warnings.append(_NO_SIGNAL[model.quality])
-    if (tag := _OPENING_TAG.match(completion.text)) and tag[1] != model.reasoning_tag:
+    tag, setting = _OPENING_TAG.match(completion.text), model.reasoning_tag
+    if tag and setting != "" and tag[1] != tag_of(completion.text, setting):
         finding.warnings.append(f'puts reasoning in its answers; set reasoning_tag = "{tag[1]}"')
 
 

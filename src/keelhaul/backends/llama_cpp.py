@@ -1,19 +1,23 @@
-"""Find out whether llama.cpp read the whole prompt.
+"""Find out whether llama.cpp had the whole prompt in view until the end of its answer.
 
-With context shift, its older releases cut a prompt that does not fit, and report the count of what
-is left. A reply does not tell the release, since a packager may number its builds anew.
+With context shift it drops the prompt's start when the context is full. Its older releases also cut
+a prompt that does not fit, and report the count of what is left. A reply does not tell the release,
+since a packager may number its builds anew.
 """
 
+import contextlib
 import re
 from typing import TypeVar
+from urllib.parse import urlencode, urlsplit
 
 import msgspec
 
 from keelhaul.backends.exchange import FetchError, fetch
-from keelhaul.backends.faults import AttemptError, status_error
-from keelhaul.backends.pool import ConnectionPool, own_route, route
+from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.pool import ConnectionPool, own_route
 from keelhaul.backends.prompt import chat_body
 from keelhaul.backends.stream import Stream
+from keelhaul.config.schema import Model
 from keelhaul.routing.interface import Completion, Fault
 
 _FINGERPRINT = re.compile(r"b\d+-\w+")
@@ -21,9 +25,8 @@ _FINGERPRINT = re.compile(r"b\d+-\w+")
 _LEAST_CUT_TOKENS = 128
 # A cut takes out whole blocks of half the context, while two sound counts differ by a few.
 _SLACK_TOKENS = 16
-# The router decides when to give up.
-_TIMEOUT_S = 600.0
 _PASSING_STATUSES = (408, 429, 500, *range(502, 600))
+_DEFAULT_CONTEXT_TOKENS = Model("").context_tokens
 
 
 class _Rendered(msgspec.Struct):
@@ -34,7 +37,15 @@ class _Tokenized(msgspec.Struct):
     tokens: list[int]
 
 
-_Reply = TypeVar("_Reply", _Rendered, _Tokenized)
+class _Slot(msgspec.Struct):
+    n_ctx: int
+
+
+class _Props(msgspec.Struct):
+    default_generation_settings: _Slot
+
+
+_Reply = TypeVar("_Reply", _Rendered, _Tokenized, _Props)
 
 
 def may_be_cut(stream: Stream, completion: Completion) -> bool:
@@ -42,53 +53,79 @@ def may_be_cut(stream: Stream, completion: Completion) -> bool:
     return (
         isinstance(fingerprint, str)
         and _FINGERPRINT.fullmatch(fingerprint) is not None
-        and (completion.prompt_tokens or 0) >= _LEAST_CUT_TOKENS
+        and (completion.prompt_tokens or 0) + completion.output_tokens >= _LEAST_CUT_TOKENS
     )
 
 
 async def require_whole_prompt(
     pool: ConnectionPool, stream: Stream, completion: Completion
 ) -> None:
-    """Raises AttemptError if the server counts more tokens in the prompt than it has read."""
-    request = chat_body(stream.prompt, stream.model, stream.dialect)
-    rendered = await _ask(pool, stream, "/apply-template", request, _Rendered)
-    if rendered is None:
-        return
-    name = stream.model.model or stream.model.name
-    request = msgspec.json.encode({"model": name, "content": rendered.prompt})
-    tokenized = await _ask(pool, stream, "/tokenize", request, _Tokenized)
-    if tokenized is None:
-        return
-    sent, read = len(tokenized.tokens), completion.prompt_tokens or 0
-    if sent > read + _SLACK_TOKENS:
-        raise AttemptError(Fault.CONTEXT, f"llama.cpp read {read} of the prompt's {sent} tokens")
+    """Raises AttemptError if some of the prompt was dropped, or if that cannot be ruled out."""
+    api, read = OwnApi(pool, stream.attempt.server, stream.model), completion.prompt_tokens or 0
+    if read >= _LEAST_CUT_TOKENS:
+        sent = await api.count(chat_body(stream.prompt, stream.model, stream.dialect))
+        if sent > read + _SLACK_TOKENS:
+            message = f"llama.cpp read {read} of the prompt's {sent} tokens"
+            raise AttemptError(Fault.CONTEXT, message)
+    if read + completion.output_tokens > (context := await api.context_tokens()):
+        message = f"the output passed llama.cpp's context of {context} tokens"
+        room = max(context - read, 1)
+        raise AttemptError(Fault.CONTEXT, message, prompt_tokens=read or None, cut_tokens=room)
 
 
-async def _ask(
-    pool: ConnectionPool, stream: Stream, path: str, request: bytes, shape: type[_Reply]
-) -> _Reply | None:
-    """None if the server has no such endpoint, as behind a proxy that passes on only `/v1`."""
-    server, key = stream.attempt.server, stream.model.api_key
-    target = own_route("POST", server, path, key)
-    try:
-        status, body = await fetch(pool, target, request, _TIMEOUT_S)
-        if _is_proxys_503(status, body):
-            # HAProxy says this of a path that it has no rule for, and of a server that is down.
-            listed, _ = await fetch(pool, route("GET", server, "/models", key), None, _TIMEOUT_S)
-            if listed not in _PASSING_STATUSES:
-                status, body = await fetch(pool, target, request, _TIMEOUT_S)
-                if _is_proxys_503(status, body):
-                    return None
-    except FetchError as error:
-        raise AttemptError(Fault.BROKEN, "llama.cpp did not count the prompt", str(error)) from None
-    if status in _PASSING_STATUSES:
-        raise status_error(status, body)
-    try:
-        return msgspec.json.decode(body, type=shape) if status == 200 else None
-    except (msgspec.DecodeError, ValueError, RecursionError):
-        return None
+class OwnApi:
+    """Each method raises AttemptError if the server does not tell."""
+
+    # By default it is the router that decides when to give up.
+    def __init__(self, pool: ConnectionPool, url: str, model: Model, timeout_s: float = 600.0):
+        self._pool, self._url, self._model, self._timeout_s = pool, url, model, timeout_s
+        self._name = model.model or model.name
+
+    async def count(self, chat: bytes) -> int:
+        """The tokens in a chat request's prompt."""
+        rendered = await self._ask(self._url, "/apply-template", chat, _Rendered)
+        request = msgspec.json.encode({"model": self._name, "content": rendered.prompt})
+        return len((await self._ask(self._url, "/tokenize", request, _Tokenized)).tokens)
+
+    async def context_tokens(self) -> int:
+        """Those of one slot. An operator who has set `context_tokens` can answer for the server."""
+        try:
+            return await self._slot_tokens(self._url) or await self._routed_slot_tokens()
+        except AttemptError as error:
+            if (
+                error.fault is Fault.DENIED
+                and self._model.context_tokens != _DEFAULT_CONTEXT_TOKENS
+            ):
+                return self._model.context_tokens
+            raise
+
+    async def _routed_slot_tokens(self) -> int:
+        """A server of several models says 0 unless one is named."""
+        parts = urlsplit(self._url)
+        query = "&".join(filter(None, [parts.query, urlencode({"model": self._name})]))
+        if not (tokens := await self._slot_tokens(parts._replace(query=query).geturl())):
+            raise _not_offered("/props")
+        return tokens
+
+    async def _slot_tokens(self, url: str) -> int:
+        return (await self._ask(url, "/props", None, _Props)).default_generation_settings.n_ctx
+
+    async def _ask(self, url: str, path: str, request: bytes | None, shape: type[_Reply]) -> _Reply:
+        target = own_route("GET" if request is None else "POST", url, path, self._model.api_key)
+        try:
+            status, body = await fetch(self._pool, target, request, self._timeout_s)
+        except FetchError as error:
+            raise AttemptError(
+                Fault.BROKEN, f"llama.cpp did not answer {path}", str(error)
+            ) from None
+        if status in _PASSING_STATUSES:
+            raise AttemptError(Fault.BROKEN, f"llama.cpp's {path} gave HTTP {status}")
+        if status == 200:
+            with contextlib.suppress(msgspec.DecodeError, ValueError, RecursionError):
+                return msgspec.json.decode(body, type=shape)
+        raise _not_offered(path)
 
 
-def _is_proxys_503(status: int, body: bytes) -> bool:
-    """llama.cpp's own errors are JSON."""
-    return status == 503 and body.lstrip().startswith(b"<")
+def _not_offered(path: str) -> AttemptError:
+    message = f"a cut prompt would go unseen, so the proxy must pass {path} on to llama.cpp"
+    return AttemptError(Fault.DENIED, message)

@@ -14,7 +14,19 @@ _CONTEXT_OVERFLOW = re.compile(
     re.IGNORECASE,
 )
 # llama.cpp's slots may share one cache. When it is full, every running request gets this error.
-_FULL_CACHE = re.compile(r"context size has been exceeded|\bKV (cache|size|slot)", re.IGNORECASE)
+_FULL_CACHE = re.compile(
+    r"context size has been exceeded|too big compared to KV size|increas\w+ (the )?KV size"
+    r"|(find|no) (a |free |available )*(space in the KV cache|KV (cache )?slot)|KV cache is full",
+    re.IGNORECASE,
+)
+_TOO_LONG = re.compile(
+    r"\b(exceed(s|ed|ing)?|(long|larg|great)er than)[ _]"
+    r"((the|this|model'?s?|available|max\w*)[ _])*"
+    r"(context|model[ _]len|allowed|prompt)|context[ _-]\w+[ _](is |was |has been )?exceeded"
+    r"|maximum (context|prompt) length is|(prompt|input) is too long|`inputs` (tokens|must)"
+    r"|max_(completion_|new_|output_)?tokens\W* (is too|must be)",
+    re.IGNORECASE,
+)
 _OUTPUT_LIMIT = re.compile(r"\bmax_(completion_|new_|output_)?tokens\b")
 # These are compared with `max_tokens`, and it is they that are too large.
 _OTHER_OPTION = re.compile(r"\b(min|min_new|budget)_tokens\b")
@@ -44,6 +56,11 @@ class Overflow(NamedTuple):
 
 def is_full_cache(wording: str) -> bool:
     return bool(_FULL_CACHE.search(wording)) and not _CONTEXT_TOKENS.search(wording)
+
+
+def says_too_long(wording: str) -> bool:
+    """A server's own fault may well mention a context, so a 5xx must say this to be an overflow."""
+    return bool(_TOO_LONG.search(wording))
 
 
 def read_overflow(wording: str, status: int | None, max_tokens: int) -> Overflow | None:

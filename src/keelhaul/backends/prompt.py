@@ -6,10 +6,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from keelhaul.backends import arguments
 from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs import template
-from keelhaul.jobs.messages import Message, TextPart
+from keelhaul.jobs.messages import Message, TextPart, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
@@ -131,7 +132,12 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
             calls = tuple(call for call in result.tool_calls or () if call.id in answers[index])
             text, thoughts = result.output or None, result.reasoning
             messages.append(
-                Message("assistant", text, tool_calls=calls, reasoning_content=thoughts)
+                Message(
+                    "assistant",
+                    text,
+                    tool_calls=tuple(map(_readable, calls)),
+                    reasoning_content=thoughts,
+                )
             )
             for call in calls:
                 answer = earlier[answers[index][call.id]]
@@ -141,6 +147,14 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
             texts.append(result.output)
     _add_user_text(messages, [*texts, prompt.step.instruction])
     return messages
+
+
+def _readable(call: ToolCall) -> ToolCall:
+    """Servers parse a history's calls. One that was cut, or that 0.5.0 stored, may not parse."""
+    if arguments.parse(text := call.function.arguments) is not None:
+        return call
+    quoted = _encode({"unfinished_arguments": text}).decode()
+    return replace(call, function=replace(call.function, arguments=quoted))
 
 
 def _tool_answers(

@@ -4,6 +4,8 @@ import itertools
 import re
 from collections import Counter
 
+USUAL_TAG = "think"
+
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
 _MARK = re.compile(r'"|`+')
@@ -13,6 +15,13 @@ _LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
 _INCHES_OR_QUOTATION = re.compile(
     r'(?<=\w)(?<![A-Za-z])"(?=[ .,;:?!)])|(?<!\S)\d[\d./]*"\Z|("[^"]*")'
 )
+
+
+def tag_of(text: str, setting: str | None) -> str:
+    """The tag whose block is cut from this text, or "". By default its opening must be there."""
+    if setting is not None:
+        return setting
+    return USUAL_TAG if text.lstrip().startswith(f"<{USUAL_TAG}>") else ""
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:

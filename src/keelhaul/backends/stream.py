@@ -1,6 +1,9 @@
 """One attempt's request, from its first byte to an answer or a fault."""
 
+import math
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from keelhaul.admission.turns import Turns
 from keelhaul.backends.answer import Answer
@@ -19,6 +22,7 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_ERROR_BYTES = 16 << 10
 # Once the outcome is known, how long to wait for the rest: `[DONE]`, or an error's body.
 TAIL_S = 1.0
+TOKEN_GAP_S = 0.8
 
 Outcome = Completion | AttemptError
 
@@ -28,7 +32,10 @@ class Stream(Exchange):
         "_answer",
         "_asks_to_close",
         "_batching",
+        "_blanks",
+        "_chars",
         "_has_turn_coming",
+        "_listed_id",
         "_on_outcome",
         "_sent_at",
         "attempt",
@@ -48,7 +55,13 @@ class Stream(Exchange):
         model: Model,
         dialect: Dialect,
         on_outcome: Callable[["Stream", Outcome], None],
+        listed_id: str | None,
     ) -> None:
+        """`listed_id` is the model that the server lists, if that is not the one asked for."""
+        self._listed_id = listed_id
+        self._chars = 0
+        # The answer's counts of chunks with no text, and when they last rose.
+        self._blanks = 0, 0, -math.inf
         self.attempt = attempt
         self.prompt = prompt
         self.model = model
@@ -139,6 +152,8 @@ class Stream(Exchange):
             raise AttemptError(Fault.DISCONNECTED, f"{cause} before the stream ended")
         completion = self._answer.completion()
         self._observe_pace(connection)
+        if self._listed_id:
+            return replace(completion, model_id=self._true_id(self._answer.model_id))
         return completion
 
     def on_left_open(self, connection: Connection) -> None:
@@ -155,8 +170,9 @@ class Stream(Exchange):
 
     def _note_progress(self, connection: Connection) -> None:
         attempt, chars = self.attempt, self._answer.chars
-        if chars > attempt.streamed_chars:
-            attempt.streamed_chars, attempt.model_id = chars, self._answer.model_id
+        if chars > self._chars or self._has_held_tokens(connection):
+            self._chars, attempt.streamed_chars = chars, max(chars, attempt.streamed_chars + 1)
+            attempt.model_id = self._true_id(self._answer.model_id)
             attempt.last_heard_at = connection.heard_at
             if attempt.first_heard_at is None:
                 attempt.first_heard_at = connection.heard_at
@@ -169,6 +185,25 @@ class Stream(Exchange):
                 self._answer.show(self.draft)
                 if self.draft.has_begun and self.turns is not None and self.connection is not None:
                     self._await_turn(connection, self.turns)
+
+    def _has_held_tokens(self, connection: Connection) -> bool:
+        """A parser may hold a call back until it is whole, and send an empty chunk for each token.
+
+        Proxies send such chunks to keep a connection open, but seconds apart.
+        """
+        answer, (held, empty, empty_at) = self._answer, self._blanks
+        if (answer.held_chunks, answer.empty_chunks) == (held, empty):
+            return False
+        self._blanks = answer.held_chunks, answer.empty_chunks, connection.heard_at
+        is_token_pace = connection.heard_at - empty_at < TOKEN_GAP_S * (answer.empty_chunks - empty)
+        may_be_call = bool(self.prompt.step.tools) and is_token_pace and not answer.is_finished
+        is_within_limit = answer.held_chunks + answer.empty_chunks <= self.prompt.max_tokens
+        return is_within_limit and (answer.held_chunks > held or may_be_call)
+
+    def _true_id(self, model_id: str) -> str:
+        """An id that only repeats the request's proves nothing."""
+        is_echo = model_id in ("", self.model.model or self.model.name)
+        return self._listed_id if is_echo and self._listed_id else model_id
 
     def _await_turn(self, connection: Connection, turns: Turns) -> None:
         """While many streams are watched, each gathers its text until it has a turn."""

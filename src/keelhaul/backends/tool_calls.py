@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from keelhaul.backends.arguments import lacks_required, parse
 from keelhaul.backends.chunks import CallFragment, storable
-from keelhaul.backends.faults import AttemptError
+from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
 from keelhaul.jobs.request import MAX_LABEL_CHARS
 from keelhaul.routing.interface import Fault
@@ -141,7 +142,12 @@ class ToolCalls:
         """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
         if _breaks_off(arguments) if arguments.strip() else self._lacks_more(name):
             raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
-        return arguments or "{}"
+        arguments = "{}" if arguments.strip() in ("", "null") else arguments
+        if (members := parse(arguments)) is None:
+            raise DemandError("a tool call's arguments were not a JSON object")
+        if lacks_required(members, self._declared.get(name, {}).get("parameters")):
+            raise DemandError("a tool call lacked an argument that its tool requires")
+        return arguments
 
     def _lacks_more(self, name: str) -> bool:
         """Whether a call of this name alone lacks its arguments, or the rest of its name."""
@@ -159,7 +165,7 @@ def _plain(arguments: str) -> str:
 
 
 def _breaks_off(arguments: str) -> bool:
-    """Whether it is the start of a JSON object or array. Other faults are the model's own."""
+    """Whether it is the start of a JSON object or array."""
     if not arguments.lstrip().startswith(("{", "[")):
         return False
     # The parser would stop at a bad escape, and so never see where the text ends.

@@ -114,6 +114,8 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     # The part of `output_tokens` that was reasoning, and its text if it led to calls.
     reasoning_tokens: int = 0
     reasoning: str | None = None
+    # Whether any token came with them, though only those of the text make a score.
+    has_logprobs: bool = False
 
 
 class Fault(enum.Enum):
@@ -148,8 +150,10 @@ class Failure(msgspec.Struct, frozen=True, gc=False):
     cache_was_full: bool = False
     # Some of the output had come by then.
     cut_text: bool = False
-    # The output could not be checked against the tenant's schema, which says nothing of the server.
-    is_unchecked: bool = False
+    # It says nothing of the server: the step's own limit left no answer, or its schema no verdict.
+    is_blameless: bool = False
+    # The output would be an answer but for the step's format or tools, which may ask too much.
+    misses_demand: bool = False
 
 
 @dataclass(slots=True)

@@ -61,7 +61,7 @@ def test_a_check_that_runs_out_of_time_is_no_strike_against_the_server():
         pool.run(2)
         for attempt in list(pool.checking):
             del pool.checking[attempt]
-            pool.router.failed(pool.now, attempt, Failure(Fault.UNUSABLE, "no", is_unchecked=True))
+            pool.router.failed(pool.now, attempt, Failure(Fault.UNUSABLE, "no", is_blameless=True))
             pool.perform()
             assert (pool.load("only-0").state, pool.load("only-0").cause) == ("up", "")
     assert [pool.failures[task] for task in slow] == ["unusable_output"] * 4

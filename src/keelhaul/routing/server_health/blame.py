@@ -26,7 +26,7 @@ def probe(state: RouterState, now: float, server: Server) -> None:
 
 def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> None:
     """Weigh a failure against its server."""
-    if failure.is_unchecked:
+    if failure.is_blameless:
         return
     step, server, fault = run.step, run.host, failure.fault
     if fault in _LOSSES and server.down_at is None:
@@ -53,7 +53,7 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         step.history.fails_everywhere = True
         for other in step.history.avoided:
             other.forgive(step.job)
-    elif fault is Fault.REJECTED:
+    elif fault is Fault.REJECTED or failure.misses_demand:
         step.history.rejections[server] = (now, failure)
     elif not step.history.fails_everywhere:
         is_serving = fault in _LOSSES and now - server.heard_at < SILENCE_S
@@ -66,7 +66,9 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
     step = run.step
     run.host.succeed(run.answered_at(now), run)
     for server, (rejected_at, failure) in step.history.rejections.items():
-        if server.breaker.worked_at < rejected_at:
+        # Another model's answer shows only that this one is too weak for the demand.
+        is_comparable = server.model is run.host.model or not failure.misses_demand
+        if server.breaker.worked_at < rejected_at and is_comparable:
             server.strike(now, run, failure, state.rng)
     step.history.rejections.clear()
     for other in step.runs:
