@@ -16,6 +16,7 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Completion, Fault, Task
 
 CONTEXT = 512
+SETTINGS = "default_generation_settings"
 BLOCK = CONTEXT // 2
 ANSWER = event(
     {
@@ -25,20 +26,24 @@ ANSWER = event(
 )
 
 
-def llama_cpp(own_api=None):
+def llama_cpp(own_api=None, written=5, props=None):
     """A word is a token, and the first token of a prompt is one that `/tokenize` leaves out."""
 
     def play(request):
         path = request.path.partition("?")[0]
         if own_api is not None and not path.startswith("/v1/"):
             return own_api
+        if path == "/props":
+            context = CONTEXT if props != "named" or "model=small" in request.path else 0
+            return reply(404 if props == "hidden" else 200, {SETTINGS: {"n_ctx": context}})
         if path == "/tokenize":
             return reply(200, {"tokens": [7] * len(request.body["content"].split())})
         text = request.body["messages"][0]["content"]
         if path == "/apply-template":
             return reply(200, {"prompt": text})
         sent = len(text.split()) + 1
-        return streamed(ANSWER, usage(5, sent if sent < CONTEXT else BLOCK + sent % BLOCK), DONE)
+        read = sent if sent < CONTEXT else BLOCK + sent % BLOCK
+        return streamed(ANSWER, usage(written, read), DONE)
 
     return play
 
@@ -70,14 +75,25 @@ async def test_an_answer_whose_count_fails_is_not_used(harness, own_api):
 
 
 @pytest.mark.parametrize("own_api", [reply(404, b"Not Found"), reply(200, b"<html>")])
-async def test_a_server_that_offers_only_openais_api_still_answers(harness, own_api):
-    assert (await harness.play(llama_cpp(own_api), task=task(400))).text == "Hi"
+async def test_a_cut_is_noticed_at_a_server_that_offers_only_openais_api(harness, own_api):
+    fault, message = await harness.play(llama_cpp(own_api), task=task(900))
+    assert fault is Fault.DENIED and "/apply-template" in message
 
 
-@pytest.mark.xfail(strict=True, reason="its reply is just that to a whole prompt")
-async def test_a_cut_is_noticed_at_a_server_that_offers_only_openais_api(harness):
-    outcome = await harness.play(llama_cpp(reply(404, b"Not Found")), task=task(900))
-    assert not isinstance(outcome, Completion)
+@pytest.mark.parametrize("props", [None, "named"])
+@pytest.mark.parametrize(("words", "written"), [(50, 90), (450, 61), (450, 62), (50, 900)])
+async def test_an_answer_that_outran_the_servers_own_context_is_an_overflow(
+    harness, words, written, props
+):
+    outcome = await harness.play(llama_cpp(None, written, props), task=task(words))
+    is_in_view = words + 1 + written <= CONTEXT
+    assert outcome.text == "Hi" if is_in_view else outcome[0] is Fault.CONTEXT
+
+
+async def test_the_context_must_come_from_the_server_or_the_operator(harness):
+    server = llama_cpp(props="hidden")
+    assert "/props" in (await harness.play(server, task=task(400)))[1]
+    assert (await harness.play(server, task=task(400), context_tokens=CONTEXT)).text == "Hi"
 
 
 @pytest.mark.parametrize(
@@ -97,15 +113,14 @@ def behind_haproxy(is_refused):
         asked.append(request.path)
         if is_refused(asked):
             return reply(503, b"<html><body><h1>503 Service Unavailable</h1></body></html>")
-        return reply(200, {"data": []}) if request.method == "GET" else server(request)
+        return server(request)
 
     return play
 
 
-async def test_a_proxy_that_refuses_other_paths_than_openais_with_503_costs_no_answer(harness):
+async def test_a_path_that_a_proxy_refuses_with_503_is_named(harness):
     proxy = behind_haproxy(lambda asked: not asked[-1].startswith("/v1/"))
-    outcome = await harness.play(proxy, task=task(400))
-    assert outcome == Completion("Hi", "stop", 5, 401)
+    assert "/apply-template" in (await harness.play(proxy, task=task(400)))[1]
 
 
 @pytest.mark.parametrize("refused", [{2}, {3}, {2, 3}, {2, 3, 4}, {2, 5}])

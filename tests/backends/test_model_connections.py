@@ -21,7 +21,7 @@ from support.scripted_server import (
     until,
 )
 
-from keelhaul.backends import listings, client, exchange, pool, stream
+from keelhaul.backends import exchange, listings, pool, stream
 from keelhaul.config.schema import Model
 from keelhaul.eventloop.lookups import look_up
 from keelhaul.routing.interface import Fault

@@ -1,4 +1,4 @@
-"""A reply is not taken at its word where the request, or the server's list, shows it to be wrong."""
+"""A reply is not taken at its word where the request or the server's list belies it."""
 
 import asyncio
 import json
@@ -22,8 +22,8 @@ from support.scripted_server import (
     streamed,
     until,
 )
-
 from support.waiting import within
+
 from keelhaul.backends import checks
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError
@@ -88,13 +88,20 @@ async def test_a_stored_call_that_does_not_parse_is_sent_back_in_a_form_that_doe
 
 @pytest.mark.parametrize(
     ("mode", "called", "is_answer"),
-    [("auto", "pack", True), ("auto", "ship", False), ("auto", None, True), ("required", None, False)],
+    [
+        ("auto", "pack", True),
+        ("auto", "ship", False),
+        ("auto", None, True),
+        ("required", None, False),
+    ],
 )
 async def test_only_allowed_tools_may_be_called(harness, mode, called, is_answer):
     allowed = {"mode": mode, "tools": [{"type": "function", "function": {"name": "pack"}}]}
     choice = {"type": "allowed_tools", "allowed_tools": allowed}
     script = calling('{"to": 1}', called) if called else answering("No.")
-    outcome = await harness.play(script, task=task(tools=(tool(), tool("pack")), tool_choice=choice))
+    outcome = await harness.play(
+        script, task=task(tools=(tool(), tool("pack")), tool_choice=choice)
+    )
     assert isinstance(outcome, Completion) == is_answer
 
 
@@ -164,7 +171,9 @@ async def test_empty_chunks_are_progress_if_they_stand_for_tokens(
 
 @settings(derandomize=True, deadline=None, max_examples=1500)
 @given(
-    st.lists(st.sampled_from(["<think>", "<", "think", ">", "</think>", '"', "\n", "a"]), max_size=9),
+    st.lists(
+        st.sampled_from(["<think>", "<", "think", ">", "</think>", '"', "\n", "a"]), max_size=9
+    ),
     st.sampled_from([None, ""]),
     st.booleans(),
 )
@@ -174,7 +183,9 @@ def test_by_default_a_draft_is_the_start_of_what_is_committed(tokens, tag, reaso
     for count in range(1, len(tokens) + 1):
         draft.update(tokens[:count], reasoned=reasoned)
     try:
-        text = checks.answer_in("".join(tokens), tag, reasoned=reasoned, cut_by=None, calls_tools=False)
+        text = checks.answer_in(
+            "".join(tokens), tag, reasoned=reasoned, cut_by=None, calls_tools=False
+        )
     except AttemptError:
         text = ""
     assert text.startswith("".join(seen))

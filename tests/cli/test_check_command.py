@@ -22,6 +22,7 @@ from keelhaul.local.layout import lay_out, write_config
 
 NODE = '[[nodes]]\nname = "a"\napi = "127.0.0.1:7400"\npeer = "127.0.0.1:7500"\n'
 LISTING = reply(200, {"data": [{"id": "small", "max_model_len": 32768}]})
+LLAMA_CPP = reply(200, {"data": [{"id": "small", "owned_by": "llamacpp"}]})
 LLAMA_LISTING = reply(200, {"data": [{"id": "small", "meta": {"n_ctx": 2048}}]})
 # One reply serves as Ollama's list of models and as its list of those that are loaded.
 OLLAMA_LISTING = reply(
@@ -58,12 +59,24 @@ async def test_a_good_pool_passes_without_remarks(check):
 
 
 async def test_a_tag_that_is_set_is_not_asked_for(check):
-    thinking = streamed(delta("<think>Hm"), finish("length"), DONE)
+    thinking = streamed(delta("<thinking>Hm"), finish("length"), DONE)
     assert "set reasoning_tag" in (await check(LISTING, thinking)).output
     assert (
         "set reasoning_tag"
-        not in (await check(LISTING, thinking, 'reasoning_tag = "think"')).output
+        not in (await check(LISTING, thinking, 'reasoning_tag = "thinking"')).output
     )
+
+
+async def test_a_sample_that_is_all_reasoning_shows_that_logprobs_come(check):
+    choice = {"delta": {"reasoning": "Hm"}, "logprobs": {"content": [{"logprob": -0.2}]}}
+    sample = streamed(event({"choices": [choice]}), finish("length"), DONE)
+    assert "warning" not in (await check(LISTING, sample, 'quality = "logprobs"')).output
+
+
+async def test_a_server_that_lists_only_another_of_the_models_fails(check):
+    listing = reply(200, {"data": [{"id": "large"}]})
+    result = await check(listing, SCORED, '[[models]]\nname = "large"\nservers = ["URL/2"]')
+    assert result.exit_code == 1 and 'answers as "large"' in result.output
 
 
 @pytest.mark.parametrize(("other", "exit_code"), [("large", 1), ("medium", 0)])
@@ -91,7 +104,8 @@ async def test_a_server_that_answers_as_another_of_the_models_fails(check, other
         (LISTING, answering("Hi"), "", 0, "sends no quality_score"),
         (LISTING, SCORED, 'quality = "logprobs"', 0, "sends no logprobs"),
         (LISTING, SCORED, 'quality = "url"\nquality_url = "URL"', 0, "no score from quality_url"),
-        (LISTING, answering("<think>Hm"), "", 0, 'set reasoning_tag = "think"'),
+        (LISTING, answering("<reasoning>Hm"), "", 0, 'set reasoning_tag = "reasoning"'),
+        (LLAMA_CPP, SCORED, "", 1, "must pass /apply-template on to llama.cpp"),
         (LISTING, streamed(delta(reasoning="Hm"), finish("length")), "", 0, "1 of 1"),
         (reply(200, b"OK"), SCORED, "", 0, "1 of 1"),
         (reply(500), SCORED, 'draining = ["URL"]', 0, "is draining, and GET /models: HTTP 500"),

@@ -15,7 +15,7 @@ from keelhaul.backends.drafts import DraftStream, Watcher
 from keelhaul.backends.echoes import before_echo
 from keelhaul.backends.exchange import FetchError
 from keelhaul.backends.faults import AttemptError
-from keelhaul.backends.formats import FormatChecker, strict_schemas
+from keelhaul.backends.formats import FormatChecker
 from keelhaul.backends.listings import Listings
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool
 from keelhaul.backends.prompt import Prompt, chat_body, has_usual_system, step_messages
@@ -23,6 +23,7 @@ from keelhaul.backends.scoring import fetch_score, scoring_body
 from keelhaul.backends.stream import Outcome, Stream
 from keelhaul.backends.sweeps import Sweeps
 from keelhaul.config.schema import Model
+from keelhaul.jobs.tool_choice import strict_schemas
 from keelhaul.routing.interface import Attempt, Completion, Failure, Fault
 
 SCORING_WARNING_GAP_S = 60.0

@@ -30,6 +30,7 @@ from keelhaul.backends.schema_limits import (
     allowed_s,
 )
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.tool_choice import strict_schemas
 
 _COMMAND = (sys.executable, "-P", "-m", "keelhaul.backends.schema_process")
 # A process may be killed from outside, or fail to start, which says nothing of the output.
@@ -51,15 +52,6 @@ class _Check:
     def settle(self, cause: str | None) -> None:
         if not self.cause.done():
             self.cause.set_result(cause)
-
-
-def strict_schemas(tools: Sequence[dict[str, Any]]) -> dict[str, object]:
-    functions = [each for tool in tools if isinstance(each := tool.get("function"), dict)]
-    return {
-        str(function.get("name")): function["parameters"]
-        for function in functions
-        if function.get("strict") is True and isinstance(function.get("parameters"), dict)
-    }
 
 
 class FormatChecker:

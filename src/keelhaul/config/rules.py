@@ -194,7 +194,7 @@ def _check_model(model: Model, key: str) -> None:
         _require(url in servers, f"{key}.draining[{index}]", cause)
     if model.api_key is not None:
         _require(bool(_TOKEN.fullmatch(model.api_key)), f"{key}.api_key", _TOKEN_RULE)
-    if model.reasoning_tag is not None:
+    if model.reasoning_tag:
         holds = bool(_TAG.fullmatch(model.reasoning_tag))
         _require(holds, f"{key}.reasoning_tag", 'must be the name alone, such as "think"')
     for index, option in enumerate(model.extra_sampling):

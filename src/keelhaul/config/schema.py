@@ -62,9 +62,8 @@ class Model(Section, frozen=True):
     quality_timeout_s: float = 2.0
     # Whether its spare slots may run audits, exploration and agreement drafts.
     side_requests: bool = True
-    # Such as "think". It keeps reasoning out of outputs, which has no figure. It is off because
-    # committed text is otherwise unchanged. Set it for a server that leaves <think>...</think> in
-    # the content, as `keelhaul check` points out. See journal/stream-reading.md.
+    # By default an output loses a block that it begins by opening with <think>. A name also cuts a
+    # block whose opening tag is in the prompt, and "" cuts nothing.
     reasoning_tag: str | None = None
     # Options that a step's `sampling` may send to this model, beside the standard ones.
     extra_sampling: tuple[str, ...] = ()

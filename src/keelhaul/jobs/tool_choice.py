@@ -1,5 +1,6 @@
-"""What a step's `tool_choice` asks for, in each of the forms that clients write it in."""
+"""What a step asks of its tool calls, in each of the forms that clients write that in."""
 
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 
@@ -22,6 +23,15 @@ class ToolChoice(NamedTuple):
         names = map(name_of, tools if isinstance(tools, list) else ())
         mode = "required" if members.get("mode") == "required" else "auto"
         return cls(mode, frozenset(filter(None, names)))
+
+
+def strict_schemas(tools: Sequence[dict[str, Any]]) -> dict[str, object]:
+    functions = [each for tool in tools if isinstance(each := tool.get("function"), dict)]
+    return {
+        str(function.get("name")): function["parameters"]
+        for function in functions
+        if function.get("strict") is True and isinstance(function.get("parameters"), dict)
+    }
 
 
 def name_of(tool: object) -> str | None:

@@ -8,12 +8,18 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import islice
 
+from keelhaul.jobs.request import StepRequest
+from keelhaul.jobs.tool_choice import strict_schemas
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.work import Step
 
 # A tenant may have one such output for each slot, and at least this many.
 LEAST_OUTPUTS = 16
 SLOW_CHECKS = "The checks of this tenant's outputs against their schemas have fallen behind."
+
+
+def may_be_checked(step: StepRequest) -> bool:
+    return step.response_format is not None or bool(strict_schemas(step.tools or ()))
 
 
 class SlowChecks:
@@ -32,7 +38,7 @@ class SlowChecks:
             del self._outputs[tenant]
 
     def holds_back(self, step: Step) -> bool:
-        if not self._outputs or step.request.response_format is None:
+        if not self._outputs or not may_be_checked(step.request):
             return False
         return self._outputs[step.job.tenant] >= self._limit
 

@@ -6,7 +6,7 @@ from keelhaul.jobs import template
 from keelhaul.jobs.request import JobRequest
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
-from keelhaul.routing.pool.slow_checks import SLOW_CHECKS
+from keelhaul.routing.pool.slow_checks import SLOW_CHECKS, may_be_checked
 from keelhaul.routing.pool.step_history import DEFAULT_MAX_TOKENS
 from keelhaul.routing.pool.work import RoutedJob, Step
 from keelhaul.routing.server_choice import eligible, fitting
@@ -56,7 +56,7 @@ def _is_refused_in_outage(now: float, tenant: str, state: RouterState) -> bool:
 
 
 def _has_format(job: RoutedJob) -> bool:
-    return any(step.response_format is not None for step in job.task.request.steps)
+    return any(map(may_be_checked, job.task.request.steps))
 
 
 def _needs_absent_model(job: RoutedJob, state: RouterState) -> bool:
