@@ -27,3 +27,6 @@ A proxy that drops such requests, or gives another 5xx, still fails those jobs. 
 Its answers are used, since refusing them would fail every such job on sound servers too. That case is an expected failure.
 Any other 4xx but 408 and 429, and a whole reply of another shape, count the same. And with `--keep -1`, b6191 cuts only the excess, so the tester saw cuts of up to 16 tokens
 pass with `max_tokens` at 1. A longer answer then ends past `context_tokens`, and is an overflow.
+
+**Closed after 0.5.0.** A prompt that cannot be counted now gets no answer, and the error names the path. That costs sound servers behind such a proxy their long
+prompts until the path is passed on, which `keelhaul check` now reports. The guess at HAProxy's 503 is gone.
