@@ -56,7 +56,7 @@ def record(path):
             while (page := archive.page(0, after, 1 << 30))[0]:
                 rows, after = rows + page[0], page[1]
     jobs = [history.JobState.from_history(history.history_of(row)) for row in rows]
-    path.write_bytes(msgspec.json.encode([(job.request, job.results) for job in jobs]))
+    path.write_bytes(msgspec.json.encode([(job.request, job.progress.results) for job in jobs]))
 
 
 def with_real_text(jobs, answers):
@@ -113,7 +113,7 @@ def measure(path, answers=None):
         disk_bytes = sum(path.stat().st_size for path in paths)
     with timed("a read"):
         states = [history.JobState.from_history(history.history_of(row)) for row in rows]
-    if [(state.request, state.results) for state in states] != jobs:
+    if [(state.request, list(state.progress.results)) for state in states] != jobs:
         sys.exit("a job came back changed")
     text = sum(len(request.input) + sum(len(r.output) for r in rs) for request, rs in jobs)
     print(

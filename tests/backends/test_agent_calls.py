@@ -337,7 +337,7 @@ async def test_an_attempt_that_outlasts_its_job_is_judged_as_its_own_step(harnes
         ScriptedServer(reply(200, {"quality_score": 1})) as scorer,
     ):
         attempt = harness.send(server.url, asked, quality="url", quality_url=scorer.url)
-        asked.results.append(StepResult("{}", "small", None, 1, "stop", 1))
+        asked.commit(StepResult("{}", "small", None, 1, "stop", 1))
         go.set()
         assert (await harness.outcome(attempt)).quality_score == 1
     assert scorer.requests[0].body["earlier_outputs"] == []

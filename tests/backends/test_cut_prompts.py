@@ -7,6 +7,7 @@ import pytest
 from support.scripted_server import DONE, ScriptedServer, event, reply, streamed, usage
 
 from keelhaul.jobs.messages import Message, ToolCall
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Completion, Fault, Task
@@ -149,7 +150,8 @@ async def test_a_document_is_seen_or_the_attempt_overflows(harness, shape, words
         results = [StepResult("", "small", None, 1, "tool_calls", 1, tool_calls=calls)]
         results.append(StepResult(ANSWERED["content"], "small", None, 1, "stop", 1))
     fields = SHAPES[shape]("PELICAN " + "word " * words) | {"steps": steps}
-    asked = Task("job_1", msgspec.convert(fields, JobRequest), 0.0, results)
+    request = msgspec.convert(fields, JobRequest)
+    asked = Task("job_1", request, 0.0, JobProgress(request, results))
     outcome = await harness.play(
         keeping_the_newest(1024, listed=listed, thoughts=thoughts), task=asked
     )

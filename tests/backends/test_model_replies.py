@@ -31,6 +31,7 @@ from keelhaul.backends.answer import MAX_EVENT_BYTES, MAX_OUTPUT_BYTES, Answer
 from keelhaul.backends.faults import AttemptError
 from keelhaul.backends.prompt import Prompt
 from keelhaul.config.schema import Model
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Attempt, Completion, Fault, Task
@@ -56,7 +57,8 @@ async def test_the_request_holds_the_chain_so_far_and_nothing_later(harness):
     second = StepRequest("Solve.", sampling=sampling, response_format={"type": "json_object"})
     steps = (StepRequest("Plan."), second, StepRequest("Check."))
     results = [StepResult(" a plan\n", "small", None, 3, "stop", 1)]
-    task = Task("job_1", JobRequest('Why "é"?', steps), 0.0, results)
+    asked = JobRequest('Why "é"?', steps)
+    task = Task("job_1", asked, 0.0, JobProgress(asked, results))
     async with ScriptedServer(answering("Hi")) as server:
         await harness.run(server.url + "/", task, model="org/id", api_key="key")
     (request,) = server.requests

@@ -20,6 +20,7 @@ from keelhaul.admission.turns import Turns
 from keelhaul.backends.dialect import Dialect
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.config.schema import Model
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Attempt, Fault, Task
@@ -40,7 +41,7 @@ def chat(messages, outputs=(), tenant=None, **step):
     fields = {"messages": messages, "steps": [step] * 3, "tenant": tenant}
     request = msgspec.convert(fields, JobRequest)
     results = [StepResult(output, "small", None, 1, "stop", 1) for output in outputs]
-    return Task("job_1", request, 0.0, results)
+    return Task("job_1", request, 0.0, JobProgress(request, results))
 
 
 async def run(harness, server, task, model):

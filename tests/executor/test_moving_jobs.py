@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from support.scripted_partition import ScriptedPartition, pool
 
-from keelhaul.jobs.ledger import crashes_met
+from keelhaul.jobs.ledger import setbacks
 from keelhaul.jobs.packing import pack_steps
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import StepRequest
@@ -90,7 +90,9 @@ def test_the_servers_that_a_step_has_crashed_still_count_on_the_next_executor(pa
     first, job = partition.add_executor(), partition.submit()
     for _ in range(3):
         crash_next(first)
-    assert len(crashes_met(partition.replica.shards[0].ledger.live[job.record.key_hash])) == 3
+    assert (
+        len(setbacks(partition.replica.shards[0].ledger.live[job.record.key_hash])[0].crashes) == 3
+    )
     partition.kill(first)
     crash_next(partition.add_executor())
     assert "4 servers crashed" in partition.state(job).error.message
@@ -136,7 +138,7 @@ def test_a_job_that_moves_after_each_failure_makes_the_attempts_that_it_would_ha
             for attempt in list(executor.attempts)[:1]:
                 if (failed := failure(attempt)) is None:
                     partition.answer(executor)
-                    return partition.state(job).results[0].attempts
+                    return partition.state(job).progress.results[0].attempts
                 executor.failed(partition.now, attempt, failed)
                 partition.pump()
                 if moves:

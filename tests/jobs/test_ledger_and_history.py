@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, new_job_id
 from keelhaul.jobs.history import JobState, history_of, same_request
-from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.ledger import Ledger, setbacks
 from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -60,7 +60,7 @@ def test_the_first_output_of_a_step_wins_and_an_ended_job_never_changes():
 def test_spent_retries_count_only_for_the_current_step():
     spent = RetrySpent(SLOT)
     ledger = ledger_after(ACCEPTED, spent, spent, step(0, "x"), spent)
-    assert JobState.from_history(ledger.live[SLOT]).retries_spent == 1
+    assert {s: spent.failures for s, spent in setbacks(ledger.live[SLOT]).items()} == {1: 1}
 
 
 def test_a_late_record_does_not_touch_the_job_that_reused_its_key():
@@ -73,9 +73,9 @@ def test_a_late_record_does_not_touch_the_job_that_reused_its_key():
 def test_a_repeated_or_late_count_of_failures_changes_nothing():
     first, second, third = (RetrySpent(SLOT, ACCEPTED.nonce, 0, n) for n in (1, 2, 3))
     history = ledger_after(ACCEPTED, first, first, second, first).live[SLOT]
-    assert (len(history), JobState.from_history(history).retries_spent) == (3, 2)
+    assert (len(history), setbacks(history)[0].failures) == (3, 2)
     history = ledger_after(ACCEPTED, first, step(0, "x"), third).live[SLOT]
-    assert JobState.from_history(history).retries_spent == 0
+    assert not setbacks(history)
 
 
 def test_a_deletion_hides_the_row_until_both_are_archived():

@@ -45,7 +45,7 @@ def row_of(records, *, by_a_leader, late=None):
 
 def state_of(row):
     state = JobState.from_history(history_of(row))
-    return state.request, state.results, state.render()
+    return state.request, state.progress.results, state.render()
 
 
 def test_a_result_comes_back_exactly():

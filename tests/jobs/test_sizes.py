@@ -13,11 +13,11 @@ from support.waiting import within
 
 from keelhaul.jobs import packing
 from keelhaul.jobs.ledger import Ledger
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import object_bytes
-from keelhaul.jobs.steps import local_result
 
 SKIPPED = {"skip_if": {"step": "text", "contains": "", "use": "text"}}
 NESTED = json.loads('{"a":[' + ",".join(['{"":' * 55 + "0" + "}" * 55] * 800) + "]}")
@@ -166,4 +166,4 @@ def test_a_skipped_step_leaves_the_input_alone_unless_it_names_it(monkeypatch):
     body = {"input": "Hi", "steps": [{"name": "first", "output": "ok"}, {"skip_if": skip_if}]}
     request, done = msgspec.convert(body, JobRequest), [StepResult("ok", "", None, 0, "stop", 0)]
     monkeypatch.setattr(JobRequest, "input_text", property(lambda _: pytest.fail("joined")))
-    assert local_result(request, done).output == "ok"
+    assert JobProgress(request, done).inputs(1).local_result().output == "ok"

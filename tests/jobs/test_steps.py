@@ -6,10 +6,12 @@ import pytest
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.jobs import template
+from keelhaul.jobs.inputs import StepRejectedError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
-from keelhaul.jobs.steps import UnknownCallError, first_objection, local_result, prompt_chars
+from keelhaul.jobs.steps import first_objection
 
 USER = {"role": "user", "content": "Why?"}
 
@@ -23,8 +25,16 @@ def done(output, reason="stop", calls=()):
     return StepResult(output, "small", None, 1, reason, 1, tool_calls=tool_calls or None)
 
 
+def inputs(request, results):
+    return JobProgress(request, results).inputs(len(results))
+
+
+def local_result(request, results):
+    return inputs(request, results).local_result()
+
+
 def sent(request, *results):
-    prompt = Prompt("job_1", request, results, request.steps[len(results)], 9)
+    prompt = Prompt("job_1", inputs(request, results), 9)
     return msgspec.json.decode(msgspec.json.encode(step_messages(prompt, USUAL)))
 
 
@@ -44,7 +54,7 @@ def test_only_identifiers_in_double_braces_are_special(text, expanded):
 
 def test_an_enormous_prompt_is_measured_without_being_built():
     request = job({"prompt": "{{input}}" * 100_000}, input="x" * 1_000_000)
-    assert prompt_chars(request, []) == 10**11
+    assert inputs(request, []).prompt_chars() == 10**11
 
 
 @pytest.mark.parametrize(
@@ -146,5 +156,5 @@ def test_tool_results_directly_follow_the_calls_that_they_answer():
 
 
 def test_a_result_for_a_call_that_was_never_made_is_refused():
-    with pytest.raises(UnknownCallError):
+    with pytest.raises(StepRejectedError):
         local_result(job({}, {"output": "1", "tool_call_id": "x"}), [done("", calls="a")])

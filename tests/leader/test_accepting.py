@@ -92,7 +92,7 @@ async def test_a_job_whose_caller_gave_up_before_the_verdict_is_never_saved(alon
 
 async def test_an_impossible_deadline_does_not_pass_for_a_process_that_is_behind(alone):
     _, key_hash, _ = await alone.accept("Why?", deadline_s=0.01)
-    alone.executor.ready.add(0.0, alone.executor.runs[key_hash])
+    alone.executor.ready.add(0.0, alone.executor.runs[key_hash].branches[0])
     assert alone.executor.ready.lag(0.05) == pytest.approx(0.01)
 
 

@@ -135,7 +135,7 @@ def test_jobs_that_failed_on_a_model_that_is_out_do_not_keep_others_from_an_idle
             executor.failed(partition.now, attempt, Failure(Fault.UNREACHABLE, "refused"))
     partition.dead.add("http://m1-0")
     for run in executor.runs.values():
-        run.failed_on.add("http://m1-0")
+        run.branches[0].failed_on.add("http://m1-0")
     others = submit(partition, tenant="other", step=StepRequest(max_model="m0"))
     partition.run(15)
     assert "m0" in [attempt.model for attempt in executor.attempts]
@@ -152,7 +152,7 @@ def test_its_step_on_a_slot_that_has_moved_restarts_only_for_a_normal_job(partit
     assert len(running) == 4 and list(node.attempts) == running and not runner.attempts
     normal = partition.submit()
     partition.run(1)
-    assert normal.record.key_hash in [attempt.task.key_hash for attempt in runner.attempts]
+    assert normal.record.key_hash in [attempt.task.run.key_hash for attempt in runner.attempts]
 
 
 def test_a_batch_with_one_cut_off_times_out_at_over_ten_thousand_a_second(partition):

@@ -19,7 +19,7 @@ def partition():
 
 
 def outputs(partition, job):
-    return [result.output for result in partition.state(job).results]
+    return [result.output for result in partition.state(job).progress.results]
 
 
 @pytest.mark.parametrize("ends", ["before", "between", "after"])
@@ -175,7 +175,10 @@ def test_a_reload_restarts_no_step(partition):
         executor.configure(partition.now, partition.models)
     partition.run(1)
     assert [attempt for e in executors for attempt in e.attempts] == [
-        attempt for e in executors for attempt in partition.sent if attempt.task.key_hash in e.runs
+        attempt
+        for e in executors
+        for attempt in partition.sent
+        if attempt.task.run.key_hash in e.runs
     ]
     assert [sum(e.assignment.hold.slots.values()) for e in executors] == [10, 10]
 
@@ -191,7 +194,7 @@ def test_a_cancelled_jobs_request_is_closed(partition):
 def test_a_time_out_says_what_held_the_job_up(partition):
     executor = partition.add_executor()
     job = partition.submit(timeout_s=2)
-    executor.runs[job.record.key_hash].obstacle = "The quota is spent."
+    executor.runs[job.record.key_hash].branches[0].obstacle = "The quota is spent."
     partition.run(3)
     assert partition.state(job).error.message.endswith("2 s. The quota is spent.")
 

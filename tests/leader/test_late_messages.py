@@ -20,7 +20,7 @@ def partition():
 
 
 def outputs(partition, job):
-    return [result.output for result in partition.state(job).results]
+    return [result.output for result in partition.state(job).progress.results]
 
 
 def move_away_and_back(partition, job, slow):

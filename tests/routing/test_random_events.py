@@ -188,7 +188,7 @@ class Storm:
     def commit(self):
         task, result = self.committing.pop(0)
         if task in self.tasks:
-            task.results.append(result)
+            task.commit(result)
             self.router.advance(self.now, task)
             if len(task.results) == len(task.request.steps):
                 del self.tasks[task]

@@ -2,7 +2,7 @@
 
 from itertools import count
 
-from keelhaul.jobs.ledger import steps_done
+from keelhaul.jobs.ledger import finished_steps
 from keelhaul.jobs.records import Accepted, Deleted, Failed, RetrySpent, StepDone
 
 
@@ -61,7 +61,7 @@ class RecordWorkload:
             return Accepted(unique, unique.decode(), "tenant", 0.0, unique)
         key_hash = self._random.choice(list(live))
         if roll < 0.8:
-            return StepDone(key_hash, steps_done(live[key_hash]), roll < 0.6, unique)
+            return StepDone(key_hash, finished_steps(live[key_hash]), roll < 0.6, unique)
         if roll < 0.9:
             return Failed(key_hash, "cancelled", unique.decode())
         return RetrySpent(key_hash) if roll < 0.95 else Deleted(unique)

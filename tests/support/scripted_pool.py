@@ -134,7 +134,7 @@ class ScriptedPool:
                 self.closed.append(attempt)
                 self.servers[attempt.server].streams.pop(attempt, None)
             case Commit(task, result):
-                task.results.append(result)
+                task.commit(result)
                 if len(task.results) == len(task.request.steps):
                     self.completed.append(task)
                     self.ended_at[task] = self.now

@@ -301,7 +301,7 @@ class Answer:
         prompt = self._prompt
         if self._calls is None or (is_cut and not prompt.has_own_limit):
             return None
-        id_prefix = f"call_{prompt.job_id[-12:]}_{len(prompt.earlier)}_"
+        id_prefix = f"call_{prompt.job_id[-12:]}_{prompt.inputs.id}_"
         return self._calls.finished(id_prefix, is_cut=is_cut)
 
     def _count_shows_cut(self, counted: int | None, prompt_tokens: int | None, pieces: int) -> bool:

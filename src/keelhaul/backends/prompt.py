@@ -11,10 +11,10 @@ from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs import template
 from keelhaul.jobs.messages import Message, TextPart, ToolCall
+from keelhaul.jobs.inputs import Inputs, caller_of
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
-from keelhaul.jobs.steps import caller_of, named_texts
 from keelhaul.jobs.tool_choice import ToolChoice, name_of
 from keelhaul.routing.interface import Attempt
 
@@ -40,16 +40,24 @@ class Prompt(msgspec.Struct, frozen=True, gc=False):
     """An attempt's step as it stood when it was sent. An audit may outlast its step."""
 
     job_id: str
-    request: JobRequest
-    earlier: tuple[StepResult, ...]
-    step: StepRequest
+    inputs: Inputs
     max_tokens: int
 
     @classmethod
     def of(cls, attempt: Attempt) -> "Prompt":
-        task = attempt.task
-        step = task.request.steps[len(task.results)]
-        return cls(task.id, task.request, tuple(task.results), step, attempt.max_tokens)
+        return cls(attempt.task.id, attempt.task.inputs, attempt.max_tokens)
+
+    @property
+    def request(self) -> JobRequest:
+        return self.inputs.request
+
+    @property
+    def step(self) -> StepRequest:
+        return self.inputs.step
+
+    @property
+    def earlier(self) -> Sequence[StepResult]:
+        return self.inputs.earlier
 
     @property
     def has_own_limit(self) -> bool:
@@ -106,7 +114,7 @@ def step_messages(prompt: Prompt, dialect: Dialect) -> list[Turn]:
     if step.prompt is None:
         messages = _default_messages(prompt)
     else:
-        text = template.expand(step.prompt, named_texts(request, prompt.earlier))
+        text = template.expand(step.prompt, prompt.inputs.texts())
         messages = _with_last_user_text(list(request.messages or ()), text)
     if not dialect.takes_developer:
         messages = _without_developer(messages)
@@ -123,7 +131,7 @@ def _default_messages(prompt: Prompt) -> list[Turn]:
     request, earlier = prompt.request, prompt.earlier
     messages: list[Turn] = list(request.messages or ())
     texts = [request.input]
-    answers = _tool_answers(request.steps, earlier)
+    answers = _tool_answers(prompt.inputs.earlier_steps, earlier)
     placed = {index for by_id in answers.values() for index in by_id.values()} if answers else ()
     for index, result in enumerate(earlier):
         if index in answers:
@@ -158,7 +166,7 @@ def _readable(call: ToolCall) -> ToolCall:
 
 
 def _tool_answers(
-    steps: tuple[StepRequest, ...], earlier: tuple[StepResult, ...]
+    steps: Sequence[StepRequest], earlier: Sequence[StepResult]
 ) -> dict[int, dict[str, int]]:
     """For each step that called tools, and each call: the step that first answered it."""
     answers: dict[int, dict[str, int]] = {}

@@ -58,4 +58,6 @@ class SurplusJobs:
             # A move would give one that keeps failing a new time of grace.
             return [run for run in waiting if not (is_stopped and run.failed_on)][:_MOST_GIVEN_BACK]
         excess = min(count - 2 * window(room), _MOST_GIVEN_BACK)
-        return heapq.nlargest(excess, waiting, key=lambda run: (-len(run.results), run.accepted_at))
+        return heapq.nlargest(
+            excess, waiting, key=lambda run: (-len(run.progress.outputs), run.accepted_at)
+        )

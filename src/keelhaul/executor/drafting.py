@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from random import Random
 
-from keelhaul.executor.run import RunningJob
+from keelhaul.executor.run import Branch
 from keelhaul.jobs.view import Draft
 from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt
@@ -24,26 +24,26 @@ class DraftSender:
         # Each followed attempt, with an empty draft that names it.
         self._followed: dict[Attempt, Draft] = {}
 
-    def follow(self, run: RunningJob, attempt: Attempt, number: int) -> Follow | None:
-        """`attempt` is for the job's next step. Following it again repeats its text."""
+    def follow(self, attempt: Attempt, number: int) -> Follow | None:
+        """`attempt` is for its branch's step at hand. Following it again repeats its text."""
         if attempt.is_side:
             return None
         if attempt not in self._followed:
             source = self._random.randrange(1, 1 << 63)
-            self._followed[attempt] = Draft(len(run.results), number, 0, "", source)
+            self._followed[attempt] = Draft(attempt.task.step, number, 0, "", source)
         return Follow(attempt)
 
     def unfollow(self, attempt: Attempt) -> None:
         self._followed.pop(attempt, None)
 
-    def notice(self, run: RunningJob, attempt: Attempt, offset: int, text: str) -> Drafted | None:
-        draft = self._followed.get(attempt)
-        if draft is None or not run.is_watched or draft.step != len(run.results):
+    def notice(self, branch: Branch, attempt: Attempt, offset: int, text: str) -> Drafted | None:
+        draft, run = self._followed.get(attempt), branch.run
+        if draft is None or not run.is_watched or draft.step != branch.step:
             return None
-        if run.is_live:
-            if run.streaming not in (None, attempt):
+        if branch.is_live:
+            if branch.streaming not in (None, attempt):
                 return None
-            run.streaming = attempt
+            branch.streaming = attempt
         return Drafted(
             run.key_hash, run.nonce, Draft(draft.step, draft.attempt, offset, text, draft.source)
         )

@@ -6,7 +6,7 @@ from random import Random
 from typing import cast
 
 from keelhaul.executor.drafting import DraftSender, Follow
-from keelhaul.executor.run import RunningJob
+from keelhaul.executor.run import Branch, RunningJob
 from keelhaul.leader.protocol import Drafted
 from keelhaul.routing.interface import Attempt, Close, FreeSlot, Probe, Send
 
@@ -40,41 +40,42 @@ class Requests:
             self.waiting.append(free)
 
     def drafted(self, attempt: Attempt, offset: int, text: str) -> Drafted | None:
-        return self._drafting.notice(cast(RunningJob, attempt.task), attempt, offset, text)
+        return self._drafting.notice(cast(Branch, attempt.task), attempt, offset, text)
 
     def open(self, send: Send) -> None:
-        attempt, run = send.attempt, cast(RunningJob, send.attempt.task)
-        run.sent += 1
-        self.attempts[attempt] = len(run.results), run.sent
+        attempt, branch = send.attempt, cast(Branch, send.attempt.task)
+        branch.sent += 1
+        self.attempts[attempt] = branch.step, branch.sent
         self._running[attempt.server] += 1
-        run.requests += 1
+        branch.requests += 1
         self.waiting.append(send)
-        if run.is_watched:
-            self._follow_text(run, attempt, run.sent)
+        if branch.run.is_watched:
+            self._follow_text(attempt, branch.sent)
 
-    def close(self, attempt: Attempt) -> RunningJob | None:
+    def close(self, attempt: Attempt) -> Branch | None:
         if attempt not in self.attempts:
             return None
         del self.attempts[attempt]
         self._running[attempt.server] -= attempt not in self._off_slot
         self._off_slot.discard(attempt)
-        run = cast(RunningJob, attempt.task)
-        run.requests -= 1
+        branch = cast(Branch, attempt.task)
+        branch.requests -= 1
         self.unfollow(attempt)
-        return run
+        return branch
 
     def unfollow(self, attempt: Attempt) -> None:
         self._drafting.unfollow(attempt)
 
     def watch(self, run: RunningJob, *, is_watched: bool) -> None:
         run.is_watched = is_watched
-        # A watcher usually comes just after the step has begun, so the search starts at the newest.
-        own = (attempt for attempt in reversed(self.attempts) if attempt.task is run)
-        for attempt in reversed(list(itertools.islice(own, run.requests))):
-            step, number = self.attempts[attempt]
-            if step == len(run.results):
-                self._follow_text(run, attempt, number)
+        for branch in run.branches.values() if is_watched else ():
+            # A watcher usually comes just after the step has begun, so this starts at the newest.
+            own = (attempt for attempt in reversed(self.attempts) if attempt.task is branch)
+            for attempt in reversed(list(itertools.islice(own, branch.requests))):
+                step, number = self.attempts[attempt]
+                if step == branch.step:
+                    self._follow_text(attempt, number)
 
-    def _follow_text(self, run: RunningJob, attempt: Attempt, number: int) -> None:
-        if run.is_watched and (follow := self._drafting.follow(run, attempt, number)):
+    def _follow_text(self, attempt: Attempt, number: int) -> None:
+        if follow := self._drafting.follow(attempt, number):
             self.waiting.append(follow)

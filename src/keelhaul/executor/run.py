@@ -1,18 +1,23 @@
 """A job, as the executor that runs it knows it."""
 
 import math
+from collections import deque
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.facts import untimed_facts
-from keelhaul.jobs.history import JobState
-from keelhaul.jobs.ledger import acceptance, crashes_met, latest_memo
+from keelhaul.jobs.history import JobState, with_append
+from keelhaul.jobs.ledger import acceptance, setbacks
 from keelhaul.jobs.packing import pack_result, repack_history
-from keelhaul.jobs.records import Appended, Entry, StepDone, Summary
+from keelhaul.jobs.progress import JobProgress
+from keelhaul.jobs.records import Appended, Entry, RetrySpent, StepDone, Summary
+from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.jobs.sizes import MAX_SHOWN_BYTES, shown_bytes
+from keelhaul.jobs.step_ids import NO_STEP, StepId
 from keelhaul.leader.protocol import Claim, Output, fingerprints
 from keelhaul.routing.interface import Task
 
@@ -20,104 +25,215 @@ from keelhaul.routing.interface import Task
 _DRAFT_KEPT_S = 2.0
 
 
-@dataclass(slots=True, eq=False)
-class RunningJob(Task):
-    key_hash: bytes = b""
-    nonce: str = ""
-    tenant: str = ""
-    handout: int = 0
-    # Its committed records, still packed.
-    history: list[Entry] = field(default_factory=list)
-    # False until the job's acceptance is known to be committed.
-    accepted: bool = False
-    # The current step's result and the message that carries it, until the leader confirms it.
-    pending: tuple[StepResult, Output] | None = None
-    # Of the current step: its failed attempts, its open requests, and when one last finished.
+@dataclass(slots=True, eq=False, kw_only=True)
+class Branch(Task):
+    """One of a job's running steps. It goes on to a step that its commit makes ready, if any."""
+
+    run: "RunningJob"
+    # The step's chosen result, and the message that carries it until the leader confirms it.
+    result: StepResult | None = None
+    pending: Output | None = None
+    # The step's failed attempts, its open requests, and when one last finished.
     failures: int = 0
     requests: int = 0
     drafted_at: float = -math.inf
     # The servers that have failed it for more than being busy or away.
     failed_on: set[str] = field(default_factory=set)
+    # The requests that were made for it.
+    sent: int = 0
+
+    @property
+    def is_current(self) -> bool:
+        """False once it has ended, or its job has left this executor."""
+        return self.run.branches.get(self.step) is self
+
+
+@dataclass(slots=True, eq=False)
+class RunningJob:
+    id: str
+    key_hash: bytes
+    nonce: str
+    tenant: str
+    accepted_at: float
+    # Its committed records, still packed.
+    history: list[Entry]
+    progress: JobProgress
+    is_background: bool
+    # From its acceptance until each append, by the index of the append's first step.
+    appends: dict[int, float] = field(default_factory=dict)
+    handout: int = 0
+    # False until the job's acceptance is known to be committed.
+    accepted: bool = False
+    # The steps that are ready: those that have a branch, and those that have none yet.
+    branches: dict[StepId, Branch] = field(default_factory=dict)
+    unstarted: deque[StepId] = field(default_factory=deque)
+    # The failures that its steps have had on other executors.
+    inherited: dict[StepId, RetrySpent] = field(default_factory=dict)
+    # The branches whose outputs the leader has yet to confirm, by attempt.
+    pending: dict[int, Branch] = field(default_factory=dict)
+    is_holding_back: bool = False
     # The `obstacle` that the leader was last told of.
     told_obstacle: str = ""
     # How often the router raised an error while it was working on this job.
     strikes: int = 0
-    # The requests made for the current step, and whether somebody watches their text.
-    sent: int = 0
+    # Whether somebody watches its text.
     is_watched: bool = False
-    # Of its results.
+    # Of the results that are committed or chosen.
     shown_bytes: int = 0
 
     @classmethod
     def from_history(cls, history: list[Entry], accepted_at: float) -> "RunningJob":
         job = JobState.from_history(history)
-        record, request = job.accepted, job.request
-        if request.metadata:
+        record, progress = job.accepted, job.progress
+        if metadata := job.request.metadata:
             # It is only passed on, and parsed it can take 40 times the room.
-            request = replace(request, metadata=msgspec.Raw(msgspec.json.encode(request.metadata)))
-        if job.appended_after_s:
-            deadline_s = job.appended_after_s + request.time_limits_s[1]
-            request = replace(request, deadline_s=deadline_s)
-        return cls(
-            record.job_id,
-            request,
-            accepted_at,
-            job.results,
-            inherited_failures=job.retries_spent,
-            appended_after_s=job.appended_after_s,
-            appends={
-                entry.record.after: entry.time_s - job.accepted_s
-                for entry in history
-                if isinstance(entry.record, Appended)
-            },
-            memo=latest_memo(history),
-            crashes=crashes_met(history),
-            key_hash=record.key_hash,
-            nonce=record.nonce,
-            tenant=record.tenant,
-            history=history,
-            failures=job.retries_spent,
-            sent=job.retries_spent,
-            shown_bytes=sum(map(shown_bytes, job.results)),
-        )
+            raw = msgspec.Raw(msgspec.json.encode(metadata))
+            progress.request = replace(progress.request, metadata=raw)
+        names = record.job_id, record.key_hash, record.nonce, record.tenant
+        run = cls(*names, accepted_at, history, progress, job.request.is_background)
+        if len(history) > 1:
+            for entry in history:
+                if isinstance(entry.record, Appended):
+                    run.appends[entry.record.after] = entry.time_s - job.accepted_s
+            progress.request = _due_later(progress.request, job.appended_after_s)
+            run.inherited = setbacks(history)
+            run.shown_bytes = sum(map(shown_bytes, progress.outputs.values()))
+        run.unstarted += progress.ready()
+        return run
+
+    @property
+    def request(self) -> JobRequest:
+        return self.progress.request
 
     @property
     def due_at(self) -> float:
         return self.accepted_at + self.request.time_limits_s[1]
 
+    @property
+    def appended_after_s(self) -> float:
+        return next(reversed(self.appends.values()), 0.0)
+
+    @property
+    def obstacle(self) -> str:
+        return next((branch.obstacle for branch in self.branches.values() if branch.obstacle), "")
+
+    @property
+    def failed_on(self) -> set[str]:
+        return set[str]().union(*[branch.failed_on for branch in self.branches.values()])
+
+    @property
+    def is_idle(self) -> bool:
+        return not any(each.requests or each.result for each in self.branches.values())
+
+    def as_task(self) -> Task:
+        """For a router to learn from."""
+        return Task(self.id, self.request, self.accepted_at, self.progress)
+
+    def branch_out(self, most: float = math.inf) -> list[Branch]:
+        """Give branches to the ready steps that have none, and return those."""
+        branches = list[Branch]()
+        while self.unstarted and len(self.branches) < most:
+            step = self.unstarted.popleft()
+            self.branches[step] = branch = Branch(
+                self.id,
+                self.request,
+                self.accepted_at,
+                self.progress,
+                step,
+                run=self,
+                appended_after_s=self.appended_after_s,
+                appends=self.appends,
+            )
+            if (spent := self.inherited.pop(step, None)) is not None:
+                branch.inherited_failures = branch.failures = branch.sent = spent.failures
+                branch.crashes, branch.memo = spent.crashes, spent.memo
+            branches.append(branch)
+        return branches
+
     def claim(self) -> Claim:
-        attempt = 0 if self.pending is None else self.pending[1].record.attempt
         records = fingerprints(self.history)
-        return Claim(self.key_hash, self.nonce, len(self.results), attempt, self.handout, records)
+        return Claim(self.key_hash, self.nonce, self.handout, records, list(self.pending))
 
-    def has_room_for(self, result: StepResult) -> bool:
-        return self.shown_bytes + shown_bytes(result) <= MAX_SHOWN_BYTES
+    def choose(self, branch: Branch, result: StepResult) -> bool:
+        """Settle on the branch's result. False if the job has no room for it."""
+        branch.result = result
+        self.shown_bytes += shown_bytes(result)
+        return self.shown_bytes <= MAX_SHOWN_BYTES
 
-    def output(self, result: StepResult, attempt: int) -> Output:
-        """The message that carries the current step's result, which is pending from now on."""
-        step, summary = len(self.results), None
-        last = step + 1 == len(self.request.steps)
-        record = StepDone(self.key_hash, step, last, pack_result(result), self.nonce, attempt)
+    def must_hold_back(self) -> bool:
+        """Whether a result must wait for the other branches' commits, since it may be the last.
+
+        The record that ends a job says so, and must be sure of all the others.
+        """
+        return 0 < len(self.pending) == len(self.branches) - 1 and not self.unstarted
+
+    def held_back(self) -> Branch | None:
+        """A branch whose result was held back, and need not be any longer."""
+        if self.is_holding_back and not self.must_hold_back():
+            self.is_holding_back = False
+            unsent = (each for each in self.branches.values() if each.result and not each.pending)
+            return next(unsent, None)
+        return None
+
+    def output(self, branch: Branch, attempt: int) -> Output:
+        """The message that carries the branch's result, which is pending from now on."""
+        step, result, summary = branch.step, branch.result, None
+        assert result is not None
+        finished = self.progress.finished_with(step, result)
+        last = finished == len(self.request.steps)
+        record = StepDone.of(
+            self.key_hash, self.nonce, step, pack_result(result), attempt, finished, last=last
+        )
         # An open job may have been appended to, which only its leader knows.
         if last and not acceptance(self.history).open_steps:
             repacked = repack_history([*self.history, Entry(0, 0.0, record)])
-            outputs = [(each.model, each.output_tokens) for each in (*self.results, result)]
+            results = *self.progress.outputs.values(), result
+            outputs = [(each.model, each.output_tokens) for each in results]
             summary = Summary(repacked or b"", untimed_facts(self.request, outputs))
-        output = Output(record, result.model, result.output_tokens, self.handout, summary)
-        self.pending = result, output
-        return output
+        branch.pending = Output(record, result.model, result.output_tokens, self.handout, summary)
+        self.pending[attempt] = branch
+        return branch.pending
 
-    def commit(self, result: StepResult, output: Output) -> StepDone:
-        self.results.append(result)
-        self.shown_bytes += shown_bytes(result)
-        self.history.append(Entry(0, 0.0, output.record))
-        self.pending, self.drafted_at, self.crashes = None, -math.inf, ()
-        self.memo = b""
-        self.failed_on.clear()
-        self.failures = self.inherited_failures = self.sent = 0
-        return output.record
+    def commit(self, attempt: int) -> Branch:
+        """The leader has confirmed this pending output. Its branch either goes on or ends."""
+        branch = self.pending.pop(attempt)
+        assert branch.result is not None and branch.pending is not None
+        self.history.append(Entry(0, 0.0, branch.pending.record))
+        del self.branches[branch.step]
+        self.unstarted += branch.commit(branch.result)
+        if branch.step != NO_STEP and branch.request is not self.request:
+            # Its router knows nothing of the steps that were appended since.
+            self.unstarted.appendleft(branch.step)
+        elif branch.step != NO_STEP:
+            self.branches[branch.step] = branch
+        branch.result = branch.pending = None
+        branch.drafted_at, branch.crashes, branch.memo = -math.inf, (), b""
+        branch.failed_on.clear()
+        branch.failures = branch.inherited_failures = branch.sent = 0
+        return branch
+
+    def extend(self, record: Appended, after_s: float) -> None:
+        """The append was committed, this long after the job's acceptance."""
+        if record.after == len(self.request.steps) and self.request.open:
+            self.history.append(Entry(0, 0.0, record))
+            request = _due_later(with_append(self.request, record), after_s - self.appended_after_s)
+            self.appends = self.appends | {record.after: after_s}
+            self.unstarted += self.progress.extend(request)
 
     def may_move(self, now: float, stalled: int = 0) -> bool:
         """Whether another executor could take it and lose no work, but for `stalled` requests."""
-        is_waiting = self.accepted and self.pending is None and self.requests == stalled
-        return is_waiting and now - self.drafted_at > _DRAFT_KEPT_S
+        for branch in self.branches.values():
+            if branch.result is not None or now - branch.drafted_at <= _DRAFT_KEPT_S:
+                return False
+            stalled -= branch.requests
+        return self.accepted and not stalled
+
+    def end(self) -> Iterable[Branch]:
+        """Returns its branches, which refer to it and would otherwise keep its text."""
+        branches, self.branches, self.pending = self.branches, {}, {}
+        return branches.values()
+
+
+def _due_later(request: JobRequest, by_s: float) -> JobRequest:
+    """A router counts the deadline from the job's acceptance."""
+    return replace(request, deadline_s=by_s + request.time_limits_s[1]) if by_s else request

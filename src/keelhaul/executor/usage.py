@@ -2,7 +2,7 @@
 
 from typing import cast
 
-from keelhaul.executor.run import RunningJob
+from keelhaul.executor.run import Branch
 from keelhaul.routing.interface import Attempt, Completion
 from keelhaul.telemetry.counters import Counters, add, usage_key
 
@@ -16,12 +16,14 @@ def count_usage(counters: Counters, attempt: Attempt, completion: Completion | N
     """What the server did not count is estimated. A request with no token counts for nothing."""
     if completion is None and not attempt.streamed_chars:
         return
-    run = cast(RunningJob, attempt.task)
+    run = cast(Branch, attempt.task).run
     key = usage_key(attempt.model, run.tenant)
     if key not in counters.output_tokens_used and len(counters.output_tokens_used) >= _MOST_PAIRS:
         key = usage_key(attempt.model, _OTHER_TENANTS)
     if completion is None or (prompt_tokens := completion.prompt_tokens) is None:
-        chars = run.request.input_chars + sum([result.chars for result in run.results])
+        chars = run.request.input_chars + sum(
+            [result.chars for result in run.progress.outputs.values()]
+        )
         prompt_tokens = chars // _CHARS_PER_TOKEN
     output_tokens = attempt.streamed_chars // _CHARS_PER_TOKEN
     add(counters.prompt_tokens_used, key, prompt_tokens)

@@ -15,9 +15,8 @@ from keelhaul.gateway.ended_jobs import EndedJobs
 from keelhaul.gateway.leader_calls import PATIENCE_S, in_time
 from keelhaul.gateway.naming import key_hash_of_id
 from keelhaul.gateway.read_barrier import ReadBarrier
-from keelhaul.jobs.ledger import History, Ledger, acceptance, steps_done
+from keelhaul.jobs.ledger import History, Ledger, acceptance
 from keelhaul.jobs.problem import unavailable
-from keelhaul.jobs.records import Entry
 from keelhaul.jobs.view import JobSummary, Status
 from keelhaul.peers.requests import ArchivePage, ListJobs
 
@@ -146,8 +145,8 @@ def _ended(ledger: Ledger, query: ListJobs, floor: float) -> list[JobSummary]:
     return [job for job in jobs if _matches(job, query)]
 
 
-def _live_status(history: list[Entry]) -> Status:
-    return "in_progress" if steps_done(history) else "accepted"
+def _live_status(history: History) -> Status:
+    return "in_progress" if history.done else "accepted"
 
 
 def _matches(job: JobSummary, query: ListJobs) -> bool:

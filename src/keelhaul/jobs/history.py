@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from keelhaul.jobs.lateness import due_from_s, late_s
-from keelhaul.jobs.ledger import acceptance, retries_spent
+from keelhaul.jobs.ledger import acceptance
 from keelhaul.jobs.packing import (
     expanded_bytes,
     unpack_history,
@@ -18,11 +18,11 @@ from keelhaul.jobs.packing import (
     unpack_steps,
 )
 from keelhaul.jobs.problem import unreadable
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
 from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.row import LOST, Row
-from keelhaul.jobs.steps import skipped_result
 from keelhaul.jobs.view import (
     CompletedStep,
     Job,
@@ -87,11 +87,17 @@ def history_of(row: Row) -> list[Entry]:
     return unpack_history(row.records)
 
 
+def with_append(request: JobRequest, record: Appended) -> JobRequest:
+    steps, lists = request.steps + unpack_steps(record.body), request.model_lists
+    if record.models:
+        lists += ((record.after, record.models),)
+    return replace(request, steps=steps, open=not record.close, model_lists=lists)
+
+
 @dataclass(slots=True)
 class JobState:
     accepted: Accepted
     submitted: JobRequest
-    results: list[StepResult]
     # On the shard's clock.
     accepted_s: float = 0.0
     changed_s: float = 0.0
@@ -99,58 +105,50 @@ class JobState:
     appended_after_s: float = 0.0
     late_s: float = 0.0
     appends: int = 0
-    retries_spent: int = 0
     error: JobError | None = None
     # Its first feedback, which is not among its records.
     correct: bool | None = None
-    # With the appended steps, and `open` only until it is closed.
-    request: JobRequest = field(init=False)
+    progress: JobProgress = field(init=False)
 
     def __post_init__(self) -> None:
-        self.request = self.submitted
+        self.progress = JobProgress(self.submitted)
 
     @classmethod
     def from_history(cls, history: list[Entry]) -> "JobState":
         accepted = acceptance(history)
         if accepted.body == LOST:
             raise unreadable(accepted.job_id)
-        job = cls(
-            accepted, unpack_request(accepted.body), [], history[0].time_s, history[-1].time_s
-        )
-        job.retries_spent = retries_spent(history)
+        job = cls(accepted, unpack_request(accepted.body), history[0].time_s, history[-1].time_s)
+        progress = job.progress
         for entry in history:
             record = entry.record
             if isinstance(record, StepDone):
-                job.results.append(job._unpack_next(record.body))
+                result = unpack_result(record.body)
+                if result.finish_reason == SKIPPED and not result.output:
+                    result = progress.inputs(record.step).skipped_result()
+                progress.commit(record.step, result)
             elif isinstance(record, Failed):
                 job.error = JobError(record.code, record.message)
             elif isinstance(record, Appended):
-                steps = job.request.steps + unpack_steps(record.body)
-                lists = job.request.model_lists
-                if record.models:
-                    lists += ((record.after, record.models),)
-                job.request = replace(
-                    job.request, steps=steps, open=not record.close, model_lists=lists
-                )
+                progress.extend(with_append(job.request, record))
                 job.appends += 1
         job.appended_after_s = due_from_s(history) - job.accepted_s
         if job.ended:
             job.late_s = late_s(history, job.request.time_limits_s[1])
         return job
 
-    def _unpack_next(self, body: bytes) -> StepResult:
-        result = unpack_result(body)
-        if result.finish_reason == SKIPPED and not result.output:
-            return skipped_result(self.request, self.results)
-        return result
+    @property
+    def request(self) -> JobRequest:
+        """With the appended steps, and `open` only until it is closed."""
+        return self.progress.request
 
     @property
     def status(self) -> Status:
         if self.error is not None:
             return "failed"
-        if len(self.results) == len(self.request.steps) and not self.request.open:
+        if self.progress.is_complete and not self.request.open:
             return "completed"
-        return "in_progress" if self.results else "accepted"
+        return "in_progress" if self.progress.outputs else "accepted"
 
     @property
     def ended(self) -> bool:
@@ -158,15 +156,14 @@ class JobState:
 
     @property
     def waiting(self) -> bool:
-        request = self.request
-        return request.open and len(self.results) == len(request.steps) and self.error is None
+        return self.request.open and self.progress.is_complete and self.error is None
 
     @property
     def version(self) -> int:
-        return 1 + len(self.results) + self.appends + (self.error is not None)
+        return 1 + len(self.progress.outputs) + self.appends + (self.error is not None)
 
     def render(self, *, with_request: bool = False) -> Rendered:
-        request, results, status = self.request, self.results, self.status
+        request, results, status = self.request, self.progress.results, self.status
         ended = self.ended
         steps = list(map(_shown_step, request.steps, results))
         steps += [PendingStep(step.kind, step.name) for step in request.steps[len(results) :]]

@@ -1,9 +1,11 @@
 """One shard's jobs, as its committed entries leave them. Every replica derives the same."""
 
 from collections import Counter, deque
+from collections.abc import Set
 from itertools import takewhile
 
 import msgspec
+from msgspec.structs import replace
 
 from keelhaul.jobs.facts import facts_of, timed, with_facts, workflow_of
 from keelhaul.jobs.growth_order import GrowthOrder
@@ -17,7 +19,6 @@ from keelhaul.jobs.packing import (
 from keelhaul.jobs.records import (
     Accepted,
     Appended,
-    Crash,
     Deleted,
     Entry,
     Expired,
@@ -30,9 +31,11 @@ from keelhaul.jobs.records import (
     ends_job,
 )
 from keelhaul.jobs.row import Row
+from keelhaul.jobs.step_ids import StepId
 
 # A smaller background job counts as this size, so that the limit on bytes also limits their number.
 LEAST_BACKGROUND_BYTES = 4096
+_NONE_DONE = frozenset[StepId]()
 # A time that is further ahead came from a clock that was wrong, and must not hold for good.
 MOST_CLOCK_ERROR_S = 2 * 86_400
 
@@ -54,15 +57,24 @@ class History(list[Entry]):
     caches by then, and every replica would pay to read them again.
     """
 
-    __slots__ = ("_workflow", "is_background", "nonce", "size", "steps", "was_open")
+    __slots__ = ("_workflow", "done", "is_background", "nonce", "size", "was_open")
 
     def __init__(self, entries: list[Entry]) -> None:
         super().__init__(entries)
         self.nonce = acceptance(entries).nonce
         self.is_background = acceptance(entries).is_background
         self.was_open = acceptance(entries).open_steps > 0
-        self.steps = steps_done(entries)
+        # Most jobs of a large batch have none, and share this.
+        self.done: Set[StepId] = _NONE_DONE
+        if len(entries) > 1:
+            self.done = {e.record.step for e in entries if isinstance(e.record, StepDone)}
         self.size = sum([entry.size for entry in entries])
+
+    def note_done(self, step: StepId) -> None:
+        if isinstance(self.done, set):
+            self.done.add(step)
+        else:
+            self.done = {step}
 
     @property
     def workflow(self) -> str | None:
@@ -108,7 +120,8 @@ class Ledger:
             if not history or not _comes_next(record, history):
                 return
             history.append(entry)
-            history.steps += isinstance(record, StepDone)
+            if isinstance(record, StepDone):
+                history.note_done(record.step)
             history.size += (size := entry.size)
             self.live_bytes += size
             if history.is_background:
@@ -149,7 +162,7 @@ class Ledger:
             return entry
         whole, accepted = [*history, entry], acceptance(history)
         # An executor does not know which of its failed attempts were recorded.
-        if summary is None or len(history) != history.steps + 1:
+        if summary is None or len(history) != len(history.done) + 1:
             repacked, facts = repack_history(whole), facts_of(accepted, whole)
         else:
             repacked, facts = summary.repacked, timed(summary.facts, accepted, whole)
@@ -231,10 +244,11 @@ def acceptance(history: list[Entry]) -> Accepted:
     return record
 
 
-def steps_done(history: list[Entry]) -> int:
+def finished_steps(history: list[Entry]) -> int:
+    """This many steps from the first on are finished. It is exact when all of them are."""
     for entry in reversed(history):
         if isinstance(entry.record, StepDone):
-            return entry.record.step + 1
+            return entry.record.finished_steps
     return 0
 
 
@@ -254,42 +268,30 @@ def open_steps(history: list[Entry]) -> int:
 def is_waiting(history: list[Entry]) -> bool:
     """Whether a job that has not ended is open and has done all its steps."""
     steps = open_steps(history)
-    return steps > 0 and steps == steps_done(history)
+    return steps > 0 and steps == finished_steps(history)
 
 
-def live_version(history: list[Entry]) -> int:
+def live_version(history: History) -> int:
     """The version of a job that has not ended."""
-    return 1 + steps_done(history) + len(appends(history))
+    return 1 + len(history.done) + len(appends(history))
 
 
-def retries_spent(history: list[Entry]) -> int:
-    """The failed attempts at the step that comes next."""
-    spent = 0
-    for entry in reversed(history):
-        if isinstance(entry.record, RetrySpent):
-            spent = max(spent + (not entry.record.nonce), entry.record.failures)
-        elif not isinstance(entry.record, Appended):
-            break
-    return spent
-
-
-def crashes_met(history: list[Entry]) -> tuple[Crash, ...]:
-    """The crashes of servers under the step that comes next."""
-    crashes: tuple[Crash, ...] = ()
-    for entry in reversed(history):
-        if isinstance(entry.record, RetrySpent):
-            crashes = max(crashes, entry.record.crashes, key=len)
-        elif not isinstance(entry.record, Appended):
-            break
-    return crashes
-
-
-def latest_memo(history: list[Entry]) -> bytes:
-    """What the failed attempts at the step that comes next have shown."""
-    for entry in reversed(history):
-        if not isinstance(entry.record, Appended):
-            return entry.record.memo if isinstance(entry.record, RetrySpent) else b""
-    return b""
+def setbacks(history: list[Entry]) -> dict[StepId, RetrySpent]:
+    """For each step that is not committed and has had failed attempts or crashes: all of them."""
+    found: dict[StepId, RetrySpent] = {}
+    next_step = 0
+    for entry in history:
+        if isinstance(record := entry.record, StepDone):
+            found.pop(record.step, None)
+            next_step = record.step + 1
+        elif isinstance(record, RetrySpent):
+            # One of disk format 1 stands for one failure of the next step.
+            step = record.step if record.nonce else next_step
+            before = found.get(step) or RetrySpent(record.key_hash)
+            failures = max(before.failures + (not record.nonce), record.failures)
+            crashes = max(record.crashes, before.crashes, key=len)
+            found[step] = replace(record, step=step, failures=failures, crashes=crashes)
+    return found
 
 
 def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: History) -> bool:
@@ -297,11 +299,13 @@ def _comes_next(record: StepDone | RetrySpent | Failed | Appended, history: Hist
     if record.nonce and record.nonce != history.nonce:
         return False
     if isinstance(record, StepDone):
-        return record.step == history.steps
+        if not record.nonce:
+            return record.step == len(history.done)
+        return record.step not in history.done
     if isinstance(record, Appended):
         return record.after == open_steps(history) != 0
     if isinstance(record, RetrySpent) and record.nonce:
-        is_more = record.failures > retries_spent(history)
-        is_more |= len(record.crashes) > len(crashes_met(history))
-        return record.step == history.steps and is_more
+        return record.step not in history.done and record.is_more_than(
+            setbacks(history).get(record.step)
+        )
     return True

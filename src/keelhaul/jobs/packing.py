@@ -140,7 +140,9 @@ def repack_history(history: list[Entry]) -> bytes | None:
                 if room < 0 or (isinstance(record, Accepted) and format_1.digest_after(body)):
                     return None
                 if isinstance(record, StepDone):
-                    record = StepDone(b"", record.step, record.last, expand(body))
+                    record = StepDone(
+                        b"", record.step, record.last, expand(body), "", 0, record.finished
+                    )
                 else:
                     record = replace(record, body=expand(body))
             is_timed = isinstance(record, Appended)

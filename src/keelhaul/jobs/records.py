@@ -10,6 +10,7 @@ import math
 import msgspec
 
 from keelhaul.jobs.request import ModelList
+from keelhaul.jobs.step_ids import StepId
 
 _NONCE_CHARS = 8
 
@@ -42,12 +43,35 @@ class Accepted(_Record, frozen=True, tag=1):
 
 class StepDone(_Record, frozen=True, tag=2):
     key_hash: bytes
-    step: int
+    step: StepId
     last: bool
     body: bytes
     nonce: str = ""
     # The executor draws this at random, and tells by it whether the committed output is its own.
     attempt: int = 0
+    # See `finished_steps`. None if that is this step and all before it.
+    finished: int | None = None
+
+    @classmethod
+    def of(
+        cls,
+        key_hash: bytes,
+        nonce: str,
+        step: StepId,
+        body: bytes,
+        attempt: int,
+        finished: int,
+        *,
+        last: bool,
+    ) -> "StepDone":
+        return cls(
+            key_hash, step, last, body, nonce, attempt, None if finished == step + 1 else finished
+        )
+
+    @property
+    def finished_steps(self) -> int:
+        """This many steps from the first on are finished with it, if not more."""
+        return self.step + 1 if self.finished is None else self.finished
 
 
 # A server's crash under a step's request: the request's age in seconds, its characters so far, and
@@ -60,11 +84,15 @@ class RetrySpent(_Record, frozen=True, tag=3):
 
     key_hash: bytes
     nonce: str = ""
-    step: int = 0
+    step: StepId = 0
     failures: int = 0
     crashes: tuple[Crash, ...] = ()
     # What the failures have shown. Only a router reads it.
     memo: bytes = b""
+
+    def is_more_than(self, known: "RetrySpent | None") -> bool:
+        failures, crashes = (0, ()) if known is None else (known.failures, known.crashes)
+        return self.failures > failures or len(self.crashes) > len(crashes)
 
 
 class Failed(_Record, frozen=True, tag=4):

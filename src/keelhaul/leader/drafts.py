@@ -8,6 +8,7 @@ is lost on the way, or with a leader, is sent again.
 import math
 from dataclasses import dataclass, field
 
+from keelhaul.jobs.step_ids import StepId
 from keelhaul.jobs.view import Draft
 
 # A subscription is renewed well within this time. After it the executor is told to stop sending.
@@ -59,7 +60,7 @@ class Feed:
 
 @dataclass(slots=True, eq=False)
 class LatestDraft:
-    """The latest attempt at a job's next step, as far as it has got."""
+    """The latest attempt at one of a job's running steps, as far as it has got."""
 
     watched_until: float
     text: Draft | None = None
@@ -75,6 +76,10 @@ class LatestDraft:
         if self.text is not None:
             feed.changed[number] = subscription, self
             feed.is_urgent |= self.text.source != source
+
+    def end(self, step: StepId) -> None:
+        if self.text is not None and self.text.step == step:
+            self.text = None
 
     def add(self, draft: Draft) -> None:
         held = self.text

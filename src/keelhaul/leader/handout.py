@@ -6,11 +6,21 @@ import math
 from collections.abc import Callable
 
 from keelhaul.consensus.replica import Replica
-from keelhaul.jobs.records import Entry, StepDone
+from keelhaul.jobs.records import Appended, Entry, StepDone
 from keelhaul.leader.background import BackgroundQueue
 from keelhaul.leader.executors import Attached, Executors
 from keelhaul.leader.job import JobStage, LiveJob
-from keelhaul.leader.protocol import Assign, Claim, Committed, Drop, Offer, Watch, fingerprints
+from keelhaul.leader.protocol import (
+    Assign,
+    Claim,
+    Committed,
+    Drop,
+    Extend,
+    Offer,
+    Watch,
+    fingerprint,
+    fingerprints,
+)
 from keelhaul.routing.model_ids import ModelIds
 
 # At most this many jobs are handed out in a tick, so that new jobs and running steps never queue
@@ -70,16 +80,19 @@ class Handout:
     def claim(self, executor: Attached, claim: Claim, job: LiveJob | None) -> None:
         """Leaves a job with the executor that claims it, if that is up to date with the log."""
         self._last_handout = max(self._last_handout, claim.handout)
-        if job is None or not self._is_current(claim, job):
+        if job is None or (missed := self._missed(claim, job)) is None:
             self.executors.outbox[executor.connection].append(Drop(claim.key_hash, claim.nonce))
             return
         self._give(job, executor)
         job.handout = claim.handout
         self.tell_watched(job)
-        if claim.steps < job.steps:
-            self.tell_committed(job, claim.attempt)
-        elif job.stage is JobStage.ACCEPTED and not job.steps:
+        if job.stage is JobStage.ACCEPTED and not claim.records:
             self.tell_committed(job, 0)
+        for entry in missed:
+            if isinstance(entry.record, Appended):
+                self.tell_appended(job, entry.record, entry.time_s - self._history(job)[0].time_s)
+            elif isinstance(entry.record, StepDone):
+                self.tell_committed(job, entry.record.attempt)
 
     def tell_watched(self, job: LiveJob) -> None:
         if job.drafting is not None and job.executor is not None:
@@ -94,6 +107,12 @@ class Handout:
         else:
             committed = Committed(job.record.key_hash, job.nonce, attempt)
             self.executors.outbox[job.executor].append(committed)
+
+    def tell_appended(self, job: LiveJob, record: Appended, after_s: float) -> None:
+        if job.executor is None:
+            self.queue(job)
+        else:
+            self.executors.outbox[job.executor].append(Extend(record, after_s))
 
     def take_back(self, job: LiveJob, *, tell: bool) -> None:
         if job.executor is not None:
@@ -178,23 +197,27 @@ class Handout:
     def _history(self, job: LiveJob) -> list[Entry]:
         return self._replica.shards[job.shard].ledger.live[job.record.key_hash]
 
-    def _is_current(self, claim: Claim, job: LiveJob) -> bool:
-        """Whether the log holds all that the claim builds on, and no other executor's output."""
-        if job.executor is not None or job.stage is JobStage.OFFERED:
-            return False
-        if job.ending if job.output is None else job.output.record.attempt != claim.attempt:
-            return False
-        history = self._history(job) if job.stage is JobStage.ACCEPTED else []
-        # Its own last output may have been committed after an append that it has not heard of.
-        if claim.records and not set(claim.records) <= set(fingerprints(history)):
-            return False
-        if claim.steps + 1 == job.steps:
-            return claim.attempt == self._last_attempt(job) != 0
-        return claim.steps == job.steps
+    def _missed(self, claim: Claim, job: LiveJob) -> list[Entry] | None:
+        """The committed outputs and appends that the claim has not heard of.
 
-    def _last_attempt(self, job: LiveJob) -> int:
-        records = (entry.record for entry in reversed(self._history(job)))
-        return next(record.attempt for record in records if isinstance(record, StepDone))
+        None unless the log holds all that it builds on, and no other executor's output.
+        """
+        if job.executor is not None or job.stage is JobStage.OFFERED:
+            return None
+        history = self._history(job) if job.stage is JobStage.ACCEPTED else []
+        known = set(claim.records)
+        if (job.ending and not job.outputs) or not known <= set(fingerprints(history)):
+            return None
+        missed = [
+            entry
+            for entry in history
+            if isinstance(entry.record, (StepDone, Appended))
+            and fingerprint(entry.record) not in known
+        ]
+        outputs = [entry.record for entry in missed if isinstance(entry.record, StepDone)]
+        outputs += [output.record for output in job.outputs.values()]
+        is_own = {output.attempt for output in outputs} <= set(claim.attempts)
+        return missed if is_own else None
 
 
 def _wants_background(executor: Attached) -> bool:
@@ -208,6 +231,6 @@ def _background_fill(executor: Attached) -> float:
 
 def _needs_executor(job: LiveJob) -> bool:
     """A job is queued again once an output or an append that is on its way is committed."""
-    is_idle = job.executor is None and job.output is None and not job.appending
-    is_waiting = job.is_open and job.steps == job.total_steps
+    is_idle = job.executor is None and not job.outputs and not job.appending
+    is_waiting = job.is_open and job.finished_steps == job.total_steps
     return is_idle and not is_waiting and job.stage is JobStage.ACCEPTED and not job.ending

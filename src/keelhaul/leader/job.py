@@ -1,12 +1,13 @@
 """An unfinished job, as its leader tracks it. The text stays packed."""
 
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from keelhaul.jobs.history import unpacked_bytes
 from keelhaul.jobs.ledger import held_bytes
 from keelhaul.jobs.packing import unpack_request
-from keelhaul.jobs.records import Accepted, Appended
+from keelhaul.jobs.records import Accepted, Appended, RetrySpent
+from keelhaul.jobs.step_ids import StepId
 from keelhaul.leader.drafts import LatestDraft
 from keelhaul.leader.protocol import Output
 from keelhaul.routing.interface import Refusal
@@ -43,12 +44,14 @@ class LiveJob:
     is_unasked: bool = False
     # The one that had it last. An open job goes back there, to the servers that have it cached.
     last_executor: int | None = None
-    steps: int = 0
-    # Failed attempts and crashes at the next step, as far as they have been proposed.
-    failures: int = 0
-    crashes: int = 0
-    # The next step's output, while that is on its way through the log.
-    output: Output | None = None
+    # The steps whose outputs are committed, and those on their way through the log.
+    done: set[StepId] = field(default_factory=set)
+    outputs: dict[StepId, Output] = field(default_factory=dict)
+    # See `ledger.finished_steps`. The second counts what is only proposed.
+    finished_steps: int = 0
+    proposed_steps: int = 0
+    # The latest that was proposed for each step that has no output yet.
+    setbacks: dict[StepId, RetrySpent] = field(default_factory=dict)
     # The record that ends the job is on its way, so no other may follow.
     ending: bool = False
     obstacle: str = ""

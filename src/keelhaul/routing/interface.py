@@ -14,23 +14,30 @@ import msgspec
 
 from keelhaul.admission.refusal import Refusal as Refusal
 from keelhaul.config.schema import Model
+from keelhaul.jobs.inputs import Inputs
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Crash
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import StepResult
+from keelhaul.jobs.step_ids import NO_STEP, StepId, index_of
 from keelhaul.routing.model_ids import ModelIds
 
 TICK_S = 0.1
+_NEW = JobProgress(JobRequest())
 
 
 @dataclass(slots=True, eq=False)
 class Task:
-    """A job in flight. The driver appends to `results` as steps commit."""
+    """A job in flight, with one step at hand. Each that runs beside it has a task of its own."""
 
     id: str
     request: JobRequest
     accepted_at: float
-    results: list[StepResult] = field(default_factory=list)
+    # All of a job's tasks share it. By default, nothing is committed.
+    progress: JobProgress = _NEW
+    # By default the first that is ready. It is `NO_STEP` once the task has nothing left to do.
+    step: StepId = NO_STEP
     # Failed attempts at the current step on other executors, so the budget survives a fail-over.
     inherited_failures: int = 0
     # From its acceptance until its last append. The request's `deadline_s` includes this.
@@ -45,23 +52,55 @@ class Task:
     obstacle: str = field(default="", kw_only=True)
     # Whether the driver may commit some steps itself, and call `advance` only after them.
     has_local_steps: bool = field(init=False)
+    # The steps of such a job that this task has committed. The router takes them.
+    passed: list[StepId] = field(init=False, default_factory=list)
+    _inputs: Inputs | None = field(init=False, default=None)
     is_background: bool = field(init=False)
     # Set by the driver once it has passed on text of a live step. No other attempt may then win.
     streaming: "Attempt | None" = field(default=None, kw_only=True)
 
     def __post_init__(self) -> None:
+        if self.progress is _NEW:
+            self.progress = JobProgress(self.request)
+        if self.step == NO_STEP:
+            self.step = next(iter(self.progress.ready()), NO_STEP)
         self.has_local_steps = any(step.may_be_local for step in self.request.steps)
         self.is_background = self.request.is_background
 
     @property
+    def index(self) -> int:
+        """The place in the request of the step at hand."""
+        return index_of(self.step)
+
+    @property
+    def inputs(self) -> Inputs:
+        """What the step at hand sees."""
+        if self._inputs is None:
+            self._inputs = self.progress.inputs(self.step)
+        return self._inputs
+
+    @property
+    def results(self) -> Sequence[StepResult]:
+        """Those of the job's finished steps."""
+        return self.progress.results
+
+    @property
     def is_live(self) -> bool:
         """Whether a client is sent the current step's text as it comes."""
-        return self.request.live and len(self.results) + 1 == len(self.request.steps)
+        return self.request.live and self.step + 1 == len(self.request.steps)
+
+    def commit(self, result: StepResult) -> list[StepId]:
+        """Go on to the first step that this makes ready, and return the others."""
+        if self.has_local_steps:
+            self.passed.append(self.step)
+        ready, self._inputs = self.progress.commit(self.step, result), None
+        self.step = ready[0] if ready else NO_STEP
+        return ready[1:]
 
 
 @dataclass(slots=True, eq=False)
 class Attempt:
-    """One request to one server, for step `len(task.results)` as of its `Send`.
+    """One request to one server, for the step that its task had at hand at its `Send`.
 
     An audit may outlast its step and its job. A router may subclass this.
     """
@@ -285,7 +324,7 @@ class Router(Protocol):
         """Refuse a new job, or count it as coming. `advance` or `drop` follows if admitted."""
 
     def advance(self, now: float, task: Task) -> None:
-        """The job or its latest step is committed: run the next step, or let go after the last.
+        """The job or the task's last step is committed: run the step at hand, or let go if none.
 
         A job taken over from another executor arrives here without `admit`.
         """

@@ -7,8 +7,8 @@ import msgspec
 from msgspec.structs import astuple
 
 from keelhaul.config.schema import Model
-from keelhaul.jobs import steps
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
+from keelhaul.jobs.step_ids import NO_STEP, index_of
 from keelhaul.routing.attempts import memo, record, requests, vetting
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
@@ -119,15 +119,16 @@ class PolicyRouter:
             backlog.enter(job)
             if task.is_background:
                 self._dispatcher.room.open(now)
-        index, request = len(task.results), task.request
+        index, request = task.index, task.request
         if job.step is not None:
-            if job.step.index == index:
+            if job.step_id == task.step:
                 return
             self._dispatcher.stop(now, job.step)
-        if task.has_local_steps:
-            for passed in range(len(request.steps) - len(job.step_tokens), index):
-                self._skips.observe(request, passed, task.results[passed])
-        if index == len(request.steps):
+        while task.passed:
+            passed = task.passed.pop(0)
+            self._skips.observe(request, index_of(passed), task.progress.outputs[passed])
+        job.step_id = task.step
+        if task.step == NO_STEP:
             self.state.predictor.note_end(job.forecast)
             if request.open:
                 # A waiting job holds no server, and a cancel would no longer reach this router.
@@ -140,7 +141,7 @@ class PolicyRouter:
             # It is known by now to run.
             own = self.state.predictor.lengths.step_tokens(job.forecast, request.steps, index)[0]
             backlog.revise(job, [own, *job.step_tokens[1:]])
-        prompt_chars = steps.prompt_chars(request, task.results)
+        prompt_chars = task.inputs.prompt_chars()
         if prompt_chars >= SHORTEST_PREFIX_CHARS:
             self._follow_prefix(job, prompt_chars)
         else:
@@ -358,7 +359,7 @@ class PolicyRouter:
 
     def _new_job(self, task: Task) -> RoutedJob:
         forecast = self.state.predictor.forecast(task)
-        tokens = self._step_tokens(task, forecast, len(task.results))
+        tokens = self._step_tokens(task, forecast, min(task.index, len(task.request.steps)))
         return RoutedJob(task, forecast, tokens, self.state.removals)
 
     def _step_tokens(self, task: Task, forecast: Forecast, first: int) -> list[float]:

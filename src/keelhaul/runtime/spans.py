@@ -27,6 +27,7 @@ from keelhaul.config.addresses import without_queries
 from keelhaul.config.schema import Model
 from keelhaul.jobs.packing import unpack_request
 from keelhaul.jobs.records import Accepted, Appended, Failed, StepDone
+from keelhaul.jobs.step_ids import index_of
 from keelhaul.leader.job import LiveJob
 from keelhaul.routing.interface import Attempt, Completion, Failure
 
@@ -98,15 +99,16 @@ class Spans:
             return
         error = record.code if isinstance(record, Failed) else None
         if isinstance(record, StepDone | Failed):
-            output = job.output if error is None else None
+            step = record.step if isinstance(record, StepDone) else job.finished_steps
+            output = job.outputs.get(step) if error is None else None
             facts: _Attributes = {
-                "keelhaul.step.index": job.steps,
+                "keelhaul.step.index": index_of(step),
                 "gen_ai.response.model": output.model if output and output.model else None,
                 "gen_ai.usage.output_tokens": output.tokens if output else None,
             }
-            self._record("step", place, job.steps, place.step_began_ns, facts, error)
+            self._record("step", place, step, place.step_began_ns, facts, error)
             place.step_began_ns = now_ns
-        elif isinstance(record, Appended) and job.steps == record.after:
+        elif isinstance(record, Appended) and job.finished_steps == record.after:
             place.step_began_ns = now_ns
         if error or (isinstance(record, StepDone | Appended) and record.last):
             facts = {"keelhaul.tenant": accepted.tenant, "keelhaul.workflow": accepted.workflow}
@@ -129,7 +131,7 @@ class Spans:
             "gen_ai.request.model": attempt.model,
             "gen_ai.request.max_tokens": attempt.max_tokens,
         }
-        parent = place.under(len(task.results))
+        parent = place.under(task.step)
         span = self._tracer.start_span("attempt", parent, SpanKind.CLIENT, _given(facts))
         headers: dict[str, str] = {}
         _W3C.inject(headers, trace.set_span_in_context(span))

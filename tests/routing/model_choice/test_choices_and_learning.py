@@ -136,7 +136,7 @@ def test_labels_teach_a_pool_without_scores():
     pool.run(60, 12)
     before = first_option(pool, "large").confidence
     for task in pool.completed:
-        stored = Task(task.id, task.request, 0.0, task.results)
+        stored = Task(task.id, task.request, 0.0, task.progress)
         pool.router.feedback(pool.now, stored, task.results[0].model == "small")
     assert first_option(pool, "large").confidence < first_option(pool, "small").confidence
     assert before > 0.9

@@ -15,7 +15,7 @@ class Pool(ScriptedPool):
 
     def _perform(self, action):
         if isinstance(action, Commit) and int(action.task.id) % 5 < self.skips_in_five:
-            action.task.results.append(action.result)
+            action.task.commit(action.result)
             action = Commit(action.task, StepResult("", "", None, 0, SKIPPED, 0))
         super()._perform(action)
 

@@ -6,6 +6,7 @@ import pytest
 from support.quiz_pool import QuizPool
 from support.scripted_pool import ScriptedPool, models
 
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import Decision, StepResult
 from keelhaul.routing.interface import Task
@@ -22,7 +23,8 @@ def recorded(model, score=None):
 
 def job(text="A question.", kinds=KINDS, results=()):
     steps = tuple(StepRequest("Do it.", kind) for kind in kinds)
-    return Task("job", JobRequest(text, steps), 0.0, list(results))
+    request = JobRequest(text, steps)
+    return Task("job", request, 0.0, JobProgress(request, results))
 
 
 def scored_pool(separation, seed=1):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.jobs.messages import Message
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.routing.interface import Task
 
@@ -171,10 +172,12 @@ def test_an_open_job_with_a_short_input_returns_to_its_server_after_each_wait():
     pool.length, results, servers = lambda attempt: 500, [], []
     for turn in range(1, 9):
         request = JobRequest("Go.", (StepRequest("Do it."),) * turn, open=True)
-        pool.router.advance(pool.now, Task("job_open", request, pool.now, results))
+        task = Task("job_open", request, pool.now, JobProgress(request, results))
+        pool.router.advance(pool.now, task)
         pool.perform()
         servers.append(pool.sent[-1].server)
         pool.run(7)
+        results = task.results
     assert len(set(servers[1:])) == 1
 
 

@@ -7,6 +7,7 @@ from support.scripted_pool import ScriptedPool, models
 
 from keelhaul.config.permitted import model_list, models_named_by
 from keelhaul.jobs.packing import pack_steps
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Appended
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -206,7 +207,7 @@ def test_a_runner_that_starts_after_a_rename_runs_the_jobs_that_use_the_old_name
     job = partition.submit(step=StepRequest(min_model="large"))
     partition.run(3)
     partition.answer(runner)
-    assert partition.state(job).results[0].model == "big"
+    assert partition.state(job).progress.results[0].model == "big"
 
 
 def without_the_first_large(history, seconds=60):
@@ -271,7 +272,9 @@ def test_a_name_that_has_only_just_come_back_is_not_taken_for_the_old_one(how, h
         model_lists=((len(earlier), model_list(pool.models)),),
     )
     age_s = 120 * len(earlier)
-    task = Task("job", request, pool.now - age_s, earlier, appended_after_s=age_s)
+    task = Task(
+        "job", request, pool.now - age_s, JobProgress(request, earlier), appended_after_s=age_s
+    )
     pool.router.advance(pool.now, task)
     for _ in range(10):
         pool.run(1)
@@ -448,7 +451,7 @@ def test_an_appended_step_goes_to_its_models_successor(is_appended_again):
         append(2, StepRequest(), close=True)
     partition.run(10, answering=True)
     state = partition.state(job)
-    assert state.status == "completed" and state.results[1].model == new.name
+    assert state.status == "completed" and state.progress.results[1].model == new.name
 
 
 @pytest.mark.parametrize(

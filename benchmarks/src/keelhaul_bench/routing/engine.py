@@ -10,7 +10,6 @@ from typing import Any
 from keelhaul.config.schema import Model
 from keelhaul.jobs.request import DEFAULT_TIMEOUT_S
 from keelhaul.jobs.result import SKIPPED
-from keelhaul.jobs.steps import local_result
 from keelhaul.routing.interface import (
     TICK_S,
     Attempt,
@@ -139,7 +138,7 @@ class Engine:
     def _advance(self, arrival: Arrival) -> None:
         router, task = self.routers[arrival.cell], arrival.task
         may_skip = task.has_local_steps and len(task.results) < len(task.request.steps)
-        if may_skip and (skipped := local_result(task.request, task.results)):
+        if may_skip and (skipped := task.inputs.local_result()):
             self.at(self.now + COMMIT_S, self._commit, Commit(task, skipped))
             return
         router.advance(self.now, task)
@@ -155,7 +154,7 @@ class Engine:
             # A KeyError means that the router committed a text that no attempt at this step gave.
             arrival.history.append(arrival.drafts[commit.result.output].lives)
         arrival.drafts.clear()
-        task.results.append(commit.result)
+        task.commit(commit.result)
         self._advance(arrival)
         if len(task.results) < len(task.request.steps):
             return

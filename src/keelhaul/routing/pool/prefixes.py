@@ -11,7 +11,7 @@ import itertools
 from collections import OrderedDict
 from typing import TYPE_CHECKING
 
-from keelhaul.jobs import steps, template
+from keelhaul.jobs import template
 from keelhaul.jobs.affinity import SHORTEST_PREFIX_CHARS
 from keelhaul.routing.interface import Task
 from keelhaul.routing.pool.prefill import age_bin
@@ -68,7 +68,7 @@ class Prefix:
     __slots__ = ("_found", "_keys", "_most", "_own", "_step")
 
     def __init__(self, task: Task) -> None:
-        self._step = task.request.steps[len(task.results)]
+        self._step = task.inputs.step
         self._keys = _hash(task.request.tenant, _text(task))
         # How much of it each server read for the job's own steps, and when.
         self._own: dict[Server, tuple[int, float]] = {}
@@ -77,7 +77,7 @@ class Prefix:
 
     def is_extended(self, task: Task) -> bool:
         """Whether the prompt of the job's next step still starts with this prefix."""
-        first, step = self._step, task.request.steps[len(task.results)]
+        first, step = self._step, task.inputs.step
         is_default = first.prompt is None and step.prompt is None
         # The router forgets an open job while it waits, so all of its text must be in the index.
         return is_default and step.system == first.system and not task.request.open
@@ -138,15 +138,15 @@ class Prefix:
 
 def _text(task: Task) -> str:
     """An approximation of the next prompt. Two begin alike exactly when the real prompts do."""
-    request, step = task.request, task.request.steps[len(task.results)]
+    request, step = task.request, task.inputs.step
     messages = request.messages or ()
     parts = [step.system, *[message.role[0] + message.text for message in messages]]
     if step.prompt is None:
-        parts += [request.input, *[result.output for result in task.results]]
+        parts += [request.input, *[result.output for result in task.inputs.earlier]]
     else:
         users = [n for n, message in enumerate(messages, 1) if message.role == "user"]
         del parts[users[-1] if users else len(parts) :]
-        parts.append(template.expand(step.prompt, steps.named_texts(request, task.results)))
+        parts.append(template.expand(step.prompt, task.inputs.texts()))
     return "".join(parts)
 
 

@@ -10,6 +10,7 @@ import msgspec
 
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Option
+from keelhaul.jobs.step_ids import NO_STEP, StepId
 from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
 from keelhaul.routing.pool.crashes import is_past
@@ -62,6 +63,7 @@ class RoutedJob:
     pace: float = 1.0
     # None until the job is committed, and while a step's output is being committed.
     step: Step | None = None
+    step_id: StepId = NO_STEP
     last_server: Server | None = None
     # None while its prompts are too short for a cache to matter.
     prefix: Prefix | None = None

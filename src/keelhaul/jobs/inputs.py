@@ -1,0 +1,86 @@
+"""What one step sees, and its result if that takes no model server."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from keelhaul.jobs import repeats, template
+from keelhaul.jobs.conditions import holds
+from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.result import SKIPPED, StepResult
+from keelhaul.jobs.step_ids import StepId, index_of
+
+_NO_NAMES: Mapping[str, str] = {}
+
+
+class StepRejectedError(Exception):
+    """The step cannot be run as it was asked for, which its inputs have only now shown."""
+
+
+class Inputs(msgspec.Struct, frozen=True, gc=False):
+    """It holds only committed outputs, and is the same whenever and wherever it is made."""
+
+    request: JobRequest
+    id: StepId
+    step: StepRequest
+    # What its default prompt holds, in order, and the step of each.
+    earlier: Sequence[StepResult]
+    earlier_steps: Sequence[StepRequest]
+    # The outputs that it may name. Empty if it has no field that could.
+    named: Mapping[str, str]
+
+    @classmethod
+    def of(
+        cls,
+        request: JobRequest,
+        step_id: StepId,
+        earlier_steps: Sequence[StepRequest],
+        earlier: Sequence[StepResult],
+    ) -> "Inputs":
+        step, named = request.steps[index_of(step_id)], _NO_NAMES
+        if step.prompt is not None or step.skip_if is not None:
+            named = {
+                s.name: r.output for s, r in zip(earlier_steps, earlier, strict=True) if s.name
+            }
+        return cls(request, step_id, step, earlier, earlier_steps, named)
+
+    def texts(self) -> dict[str, str]:
+        """What each name in its `prompt` stands for."""
+        return {**self.named, template.INPUT: self.request.input_text}
+
+    def prompt_chars(self) -> int:
+        """About the size of its prompt."""
+        chars = self.request.prompt_chars(index_of(self.id))
+        if (prompt := self.step.prompt) is None:
+            return chars + sum([result.chars for result in self.earlier])
+        texts = self.texts()
+        return chars - len(texts[template.INPUT]) + template.expanded_chars(prompt, texts)
+
+    def local_result(self) -> StepResult | None:
+        """None if it needs a server. Raises StepRejectedError."""
+        step = self.step
+        if (test := step.skip_if) and holds(test, self._text(test.step)):
+            return self.skipped_result()
+        if step.prompt and repeats.repeats_too_much(step.prompt, self.texts()):
+            raise StepRejectedError(f"Its `prompt` {repeats.CAUSE}.")
+        if step.output is None:
+            return None
+        if step.tool_call_id is not None and caller_of(step.tool_call_id, self.earlier) is None:
+            raise StepRejectedError(f"No earlier step made the tool call {step.tool_call_id!r}.")
+        return StepResult(step.output, "", None, 0, "stop", 0)
+
+    def skipped_result(self) -> StepResult:
+        assert self.step.skip_if is not None
+        return StepResult(self._text(self.step.skip_if.use), "", None, 0, SKIPPED, 0)
+
+    def _text(self, name: str) -> str:
+        """An input of many parts is joined anew each time, so it is left alone unless named."""
+        return self.request.input_text if name == template.INPUT else self.named[name]
+
+
+def caller_of(call_id: str, results: Sequence[StepResult]) -> int | None:
+    """The latest of these steps that made the tool call. Servers may use an id twice."""
+    for index in reversed(range(len(results))):
+        if any(call.id == call_id for call in results[index].tool_calls or ()):
+            return index
+    return None
