@@ -39,9 +39,13 @@ def assert_only_the_poisoned_job_fails(partition, bystanders, poisoned):
 @pytest.mark.parametrize(
     ("owner", "name", "is_poisoned"),
     [
-        (requests, "send", lambda _, now, step, *rest: step.job.task.tenant == "poisoner"),
-        (PolicyRouter, "advance", lambda _, now, task: task.tenant == "poisoner"),
-        (PolicyRouter, "finished", lambda _, now, attempt, text: attempt.task.tenant == "poisoner"),
+        (requests, "send", lambda _, now, step, *rest: step.job.task.request.tenant == "poisoner"),
+        (PolicyRouter, "advance", lambda _, now, task: task.request.tenant == "poisoner"),
+        (
+            PolicyRouter,
+            "finished",
+            lambda _, now, attempt, text: attempt.task.request.tenant == "poisoner",
+        ),
         (Leader, "_propose", lambda _, now, job, notice: job.record.tenant == "poisoner"),
         (Handout, "tell_committed", lambda _, job, attempt: job.record.tenant == "poisoner"),
     ],
@@ -84,7 +88,7 @@ def test_an_error_in_packing_an_output(monkeypatch):
 @pytest.mark.parametrize(
     ("owner", "name", "is_poisoned"),
     [
-        (PolicyRouter, "admit", lambda _, now, task: task.tenant == "poisoner"),
+        (PolicyRouter, "admit", lambda _, now, task: task.request.tenant == "poisoner"),
         (Handout, "offer", lambda _, job: job.record.tenant == "poisoner"),
     ],
 )

@@ -225,7 +225,7 @@ def test_one_tenants_ready_steps_do_not_all_go_before_anothers(partition):
     partition.delay_orders(executor)
     partition.answer(executor)
     executor.receive(partition.now, "node", partition.late[partition.connection(executor)])
-    assert {executor.ready.pop().tenant for _ in range(2)} == {"acme", "birch"}
+    assert {executor.ready.pop().run.tenant for _ in range(2)} == {"acme", "birch"}
 
 
 def test_a_runner_that_starts_obeys_a_retry_after_that_a_node_was_sent():

@@ -115,7 +115,7 @@ def test_a_large_member_is_not_parsed_to_be_compared_with_a_small_value(monkeypa
 
     large = [[[], "a,b"]] * 5000
     assert is_skipped(large)
-    monkeypatch.delattr("keelhaul.jobs.steps.json")
+    monkeypatch.delattr("keelhaul.jobs.conditions.json")
     assert not is_skipped([])
 
 

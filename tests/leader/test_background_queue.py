@@ -180,7 +180,9 @@ def test_jobs_that_wait_after_a_refusal_do_not_keep_others_from_the_server(parti
     def run(seconds):
         for _ in range(10 * seconds):
             partition.run(0.1)
-            for attempt in [each for each in executor.attempts if each.task.tenant == "batch"]:
+            for attempt in [
+                each for each in executor.attempts if each.task.request.tenant == "batch"
+            ]:
                 executor.failed(partition.now, attempt, said[attempt.model])
 
     too_long = Failure(Fault.CONTEXT, "long", 400, context_tokens=100, prompt_tokens=5000)
@@ -190,7 +192,7 @@ def test_jobs_that_wait_after_a_refusal_do_not_keep_others_from_the_server(parti
     run(10)
     submit(partition, tenant="other")
     run(15)
-    assert "other" in [attempt.task.tenant for attempt in executor.attempts]
+    assert "other" in [attempt.task.request.tenant for attempt in executor.attempts]
 
 
 def test_a_batch_of_large_background_jobs_does_not_cut_off_a_runner_on_a_narrow_link():
@@ -218,7 +220,9 @@ def test_one_tenants_jobs_that_always_get_429_do_not_keep_out_anothers(retry_aft
     def run(seconds):
         for _ in range(10 * seconds):
             partition.run(0.1)
-            for attempt in [each for each in executor.attempts if each.task.tenant == "acme"]:
+            for attempt in [
+                each for each in executor.attempts if each.task.request.tenant == "acme"
+            ]:
                 executor.failed(
                     partition.now,
                     attempt,

@@ -212,7 +212,7 @@ def test_inherited_patient_jobs_neither_count_as_lag_nor_delay_urgent_ones(parti
     assert second.ready.lag(partition.now + 60) == 0
     urgent = partition.record(deadline_s=20)
     second.receive(partition.now, "node", [Offer(urgent, is_binding=True)])
-    assert second.ready.pop().key_hash == urgent.key_hash
+    assert second.ready.pop().run.key_hash == urgent.key_hash
 
 
 def test_waiting_jobs_spread_to_a_new_executor_and_new_ones_go_to_both(partition):

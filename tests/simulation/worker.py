@@ -262,7 +262,7 @@ class _Controller(Controller):
         super().__init__(account)
         self._random = random
 
-    def _cpu_refusal(self, tenant):
+    def _cpu_refusal(self, tenant, demand):
         return Refusal("Too busy.", 1.0) if self._random.random() < 0.05 else None
 
 
