@@ -10,8 +10,8 @@ from keelhaul.backends import arguments
 from keelhaul.backends.dialect import Dialect
 from keelhaul.config.schema import Model
 from keelhaul.jobs import template
-from keelhaul.jobs.messages import Message, TextPart, ToolCall
 from keelhaul.jobs.inputs import Inputs, caller_of
+from keelhaul.jobs.messages import Message, TextPart, ToolCall
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.sampling import STANDARD_OPTIONS
