@@ -22,3 +22,5 @@ restarting brings the jobs back, but not those that the second cluster accepted.
 
 **Options.** A runner that outlived the nodes knows the old id. But an operator may as well have emptied every
 folder on purpose, and the contract then promises a new cluster.
+
+**After 0.5.0.** `keelhaul init` [removed the cause](forming.md).

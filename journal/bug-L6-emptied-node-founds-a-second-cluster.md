@@ -31,3 +31,5 @@ founders of it. The other nodes of a second cluster are not called, and go on se
 
 **Found on the way.** A node that joined with a file that left out founders could not reach them, since no
 membership records their addresses until the first change. It now takes them from the member that it hears.
+
+**After 0.5.0.** `keelhaul init` [removed the cause](forming.md).

@@ -34,6 +34,7 @@ BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
 STRAYED = "cluster_takes_nothing_unwanted"
+MISREADS = "old_release_reads_nothing_new"
 SERVES_OLD = "old_disk_serves_nothing"
 # Only the machines that the restore left out lose their disks, or only the live ones.
 SAW_A_STOP = "STOPS LOSERS=24"
@@ -84,6 +85,10 @@ def strays(name, switches, breaks=None):
 
 def copies(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "copies.pml", 40_000_000 if large else 100_000)
+
+
+def versions(name, switches, breaks=None):
+    return Case(name, switches, breaks, model="versions.pml", depth=1_000_000)
 
 
 def growth(name, switches, breaks=None, *, large=False):
@@ -152,6 +157,7 @@ MUST_HOLD = [
     copies("copies on 4", "N=4 LOSSES=1", large=True),
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
+    versions("an upgrade", ""),
     abandonment("an abandoned job", ""),
 ]
 
@@ -230,6 +236,9 @@ MUST_FAIL = [
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
     restarts("a vouch lasts", "VOUCH_LASTS N=3 THAWS", FORGOTTEN),
+    versions("old links stay", "NO_GATE", MISREADS),
+    versions("old links close at the commit", "GATE_AT_COMMIT", MISREADS),
+    versions("only new links are refused", "GATE_ONLY_AT_THE_GREETING", MISREADS),
     growth("any answer will do", "ANY_ANSWER", SERVES_OLD),
     growth("any majority of the file will do", "ANY_MAJORITY", SERVES_OLD, large=True),
     growth("one node may be silent", "ALL_BUT_ONE", SERVES_OLD, large=True),

@@ -14,6 +14,7 @@ async def test_a_change_that_was_called_off_names_what_it_lacked_and_not_what_an
         Mock(state="changing", version=1, waiting_for="n2 to be in reach"),
         Mock(state="waiting", version=2, waiting_for="n2 to run on an empty folder", nodes=["n1"]),
     ]
-    client = Mock(reconfigure=AsyncMock(side_effect=replies))
+    answer = AsyncMock(side_effect=replies)
+    client = Mock(nodes_change=answer, reconfigure=answer)
     with pytest.raises(KeelhaulError, match=r"called off.* for n2 to be in reach\.$"):
         await _see_through(client, Config((), ()))

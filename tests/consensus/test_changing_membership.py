@@ -193,3 +193,34 @@ def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone(was_r
     cluster.start(cluster.machines[1])
     assert cluster.within(10, cluster.is_led)
     cluster.commit(0)
+
+
+def upgrade(cluster):
+    (leader,) = cluster.leaders(0)
+    leader.replica.changes.upgrade(leader.now, 9, [])
+    leader.settle()
+    return leader
+
+
+def test_an_upgrade_reaches_every_shard_and_outlives_a_change_and_a_lost_disk():
+    cluster = Script(3)
+    upgrade(cluster)
+    cluster.wait(1)
+    change_to(cluster, "abd")
+    cluster.kill(cluster.nodes[0])
+    cluster.empty_disk(cluster.nodes[0])
+    cluster.start(cluster.nodes[0])
+    assert cluster.within(10, lambda: cluster.nodes[0].up)
+    assert {s.committed_protocol for p in cluster.running() for s in p.replica.shards} == {9}
+
+
+def test_an_upgrade_is_required_of_peers_before_it_is_committed_and_until_it_is_overwritten():
+    cluster = Script(3, shards=1)
+    (leader,) = cluster.leaders(0)
+    before, mend = leader.replica.required_protocol, cluster.cut([leader.replica.me], range(3))
+    upgrade(cluster)
+    assert leader.replica.required_protocol == 9
+    cluster.wait(5)
+    assert leader.replica.shards[0].committed_protocol == before
+    mend()
+    assert cluster.within(5, lambda: leader.replica.required_protocol == before)

@@ -12,6 +12,7 @@ from support.waiting import repeating, within
 
 from keelhaul.config.load import load_config
 from keelhaul.config.schema import Cluster, split_address
+from keelhaul.membership.identity import read_identity
 
 NODES = ["n1", "n2", "n3"]
 PATH = "/v1/cluster/nodes"
@@ -45,6 +46,7 @@ def test_a_file_that_puts_a_member_on_another_machine_is_refused(tmp_path, place
 
 def test_another_spelling_of_a_members_address_is_no_move(tmp_path):
     with machines_in(tmp_path, 2) as m:
+        m.completed("n1", 1)
         (file := m.file(["n1", "n2"], "new")).write_text(
             file.read_text().replace(":7500", ":07500")
         )
@@ -150,6 +152,23 @@ def test_a_cluster_that_only_the_file_names_is_neither_changed_nor_called_done(t
             asked = m.run("reconfigure", "--config", file, "--url", m.url("gone"), "--patience", 1)
             assert asked.returncode == 1 and "No node answered" in asked.stderr
         assert voters(m, "n1") == ["n1", "n2"]
+
+
+def test_new_nodes_that_formed_a_cluster_of_their_own_are_never_called_done(tmp_path):
+    with machines_in(tmp_path, 1) as m:
+        m.completed("n1", 1)
+        m.start("x", file=(file := m.file(["x"], "new")))
+        m.wait_ready("x")
+        refused = reconfigure(m, file, "x")
+        assert (refused.returncode, "holds no jobs" in refused.stderr) == (1, True)
+
+        m.completed("x", 1)
+        # The command asks either of the two first.
+        assert {reconfigure(m, file, "x", "n1").returncode for _ in range(4)} == {1}
+        old_id = read_identity(m.folder("n1")).layout.id.hex()
+        refused = reconfigure(m, m.file(["x"], "named", cluster=Cluster(id=old_id)), "x")
+        assert (refused.returncode, "cluster.id" in refused.stderr) == (1, True)
+        assert reconfigure(m, file, "x", "gone").stdout.startswith("Nothing was changed or copied")
 
 
 def test_a_node_that_returns_after_its_removal_serves_no_wait(tmp_path):

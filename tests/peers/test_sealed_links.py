@@ -9,6 +9,7 @@ import pytest
 
 from keelhaul.local.ports import free_ports
 from keelhaul.peers import link as link_module
+from keelhaul.peers import protocol
 from keelhaul.peers.link import FORMAT, framed
 from keelhaul.peers.mesh import Mesh, Security
 from keelhaul.peers.sealing import Agreement, OneTimeKey, Seal
@@ -305,3 +306,17 @@ async def test_a_secret_rotates_on_open_links_and_a_removed_one_ends_them(start,
     monkeypatch.setattr(link_module, "_NEW_SECRET_S", 60)
     other.secrets = [b"a-secret-after-a-leak"]
     await until(lambda: link.closed and "secret" in node.mesh.refusals.get(1, ""))
+
+
+@pytest.mark.parametrize("is_dialler", [True, False])
+async def test_an_open_link_closes_once_its_peer_is_too_old(start, is_dialler):
+    receiver = start(1)
+    sender = start(0, {1: receiver.port})
+    await until(lambda: sender.connections and receiver.connections)
+    upgraded, old = (sender, receiver) if is_dialler else (receiver, sender)
+    upgraded.mesh.require(protocol.NEWEST)
+    assert not upgraded.connections[0].closed
+    upgraded.mesh.require(protocol.NEWEST + 1)
+    assert upgraded.connections[0].closed
+    await until(lambda: "too old" in sender.mesh.refusals.get(1, ""))
+    assert len(old.connections) == 1

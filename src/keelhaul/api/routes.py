@@ -25,7 +25,7 @@ from keelhaul.api.openapi import describe
 from keelhaul.api.responses_reply import Response
 from keelhaul.api.responses_request import ResponsesRequest
 from keelhaul.api.route import Route
-from keelhaul.api.service import MembershipChange, WantedNodes
+from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes
 from keelhaul.api.shapes import (
     ClusterStatus,
     EndedPage,
@@ -104,6 +104,8 @@ ROUTES = (
     Route("GET", "/v1/cluster", cluster.members, "operator", "Every node's state", reply=Members),
     Route("PUT", "/v1/cluster/nodes", membership.reconfigure, "operator", "Change the nodes",
           body=WantedNodes, reply=MembershipChange, refusals=(409, 504)),
+    Route("POST", "/v1/cluster/finalize", membership.finalize, "operator", "End an upgrade",
+          reply=Upgrade, refusals=(409, 504)),
     Route("GET", "/v1/status", cluster.status, "operator", "Nodes, models, servers and warnings",
           reply=ClusterStatus),
     Route("GET", "/metrics", metrics.scrape, "operator", "This node's Prometheus metrics",

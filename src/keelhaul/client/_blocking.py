@@ -77,6 +77,7 @@ class Client:
     report = _blocking(AsyncClient.report)
     status = _blocking(AsyncClient.status)
     reconfigure = _blocking(AsyncClient.reconfigure)
+    finalize = _blocking(AsyncClient.finalize)
     nodes_change = _blocking(AsyncClient.nodes_change)
 
     def add_urls(self, urls: Iterable[str]) -> None:

@@ -117,6 +117,21 @@ class Changes:
         self._elections.led[0].propose(now, as_record(first))
         return True
 
+    def upgrade(self, now: float, protocol: int, others: Sequence[Progress]) -> None:
+        """Order a newer protocol, unless that has to be tried again shortly.
+
+        The caller has checked that every member speaks it.
+        """
+        current = self._detector.membership
+        if current.version + 1 >= MAX_VERSIONS:
+            raise UnsafeChange(f"A cluster can have {MAX_IDS} changes in all.")
+        if (
+            current.stage is Stage.STABLE
+            and protocol > current.protocol
+            and self._may_order(others)
+        ):
+            self._elections.led[0].propose(now, as_record(current.upgraded(protocol)))
+
     def plan(self, wanted: Collection[Member]) -> Membership:
         """The first stage of that change, unless it is unsafe."""
         current = self._detector.membership

@@ -8,7 +8,8 @@ A change passes through these stages, each an entry in every shard's log:
     RETIRING  {c, d, e} vote; a and b stay until their ended jobs have been copied
     STABLE    {c, d, e} vote
 
-A change with nobody to add or nobody to retire passes through them all the same.
+A change with nobody to add or nobody to retire passes through them all the same. An upgrade of the
+protocol is one more such entry, between two changes.
 """
 
 import enum
@@ -24,6 +25,8 @@ _ID_BITS = 12
 MAX_IDS = 1 << _ID_BITS
 # An incarnation has this much room for a version.
 MAX_VERSIONS = 1 << 14
+# The protocol of release 0.5.0, the last that did not record its own.
+UNVERSIONED = 3
 
 _N = TypeVar("_N", int, float)
 
@@ -59,11 +62,14 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     before: frozenset[int]
     after: frozenset[int]
     next_id: int
+    # The version of the peer protocol and of the log's records that every member must speak.
+    protocol: int = UNVERSIONED
 
     @classmethod
-    def founding(cls, names: Iterable[str]) -> "Membership":
+    def founding(cls, names: Iterable[str], protocol: int = UNVERSIONED) -> "Membership":
         members = dict(enumerate(map(Member, names)))
-        return cls(0, Stage.STABLE, members, frozenset(members), frozenset(members), len(members))
+        voters = frozenset(members)
+        return cls(0, Stage.STABLE, members, voters, voters, len(members), protocol)
 
     @property
     def voter_sets(self) -> tuple[frozenset[int], ...]:
@@ -119,8 +125,8 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
                 node, next_id = next_id, next_id + 1
             members[node] = member
             after.add(node)
-        version = self.version + 1
-        return Membership(version, Stage.LEARNING, members, self.before, frozenset(after), next_id)
+        learning = replace(self, version=self.version + 1, stage=Stage.LEARNING)
+        return replace(learning, members=members, after=frozenset(after), next_id=next_id)
 
     def with_addresses(self, peers: Mapping[str, str]) -> "Membership":
         """The same, with the `peers` address of each member that is on its way out.
@@ -139,7 +145,12 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
 
     def settled_on(self, voters: frozenset[int]) -> "Membership":
         members = {node: member for node, member in self.members.items() if node in voters}
-        return Membership(self.version + 1, Stage.STABLE, members, voters, voters, self.next_id)
+        stable = replace(self, version=self.version + 1, stage=Stage.STABLE)
+        return replace(stable, members=members, before=voters, after=voters)
+
+    def upgraded(self, protocol: int) -> "Membership":
+        """The same stable membership, under a newer protocol."""
+        return replace(self, version=self.version + 1, protocol=protocol)
 
 
 def reports_needed(voters: frozenset[int], me: int) -> int:

@@ -17,6 +17,7 @@ from keelhaul.api.service import (
     ClusterHealth,
     MembershipChange,
     NodeState,
+    Upgrade,
     WantedNodes,
     WorkerReport,
 )
@@ -250,6 +251,9 @@ class NodeService(Generic[_Worker]):
         if whole_cluster and not answered:
             raise cast(Problem, answers[0])
         return [report for answer in answered for report in answer]
+
+    async def finalize(self) -> Upgrade:
+        return await self._ask(0, requests.Finalize(), Upgrade)
 
     async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
         return await self._ask(0, requests.Reconfigure(wanted), MembershipChange)

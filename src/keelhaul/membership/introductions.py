@@ -26,8 +26,11 @@ class Introductions:
         """`addresses` gives the peer address of each node to dial, by name."""
         security = peer_security(config)
         self.mesh = Mesh(self._numbered, lambda: encode_greeting(own(), 0), security, self)
+        self.mesh.require(own().current.protocol)
         # The nodes that have answered at their own address, each with its process's token.
         self.answered: dict[str, tuple[Identity, bytes]] = {}
+        # The newest protocol of each node that was heard.
+        self.protocols: dict[str, int] = {}
         self._own = own
         self._addresses = addresses
         self._on_greeting = on_greeting
@@ -79,6 +82,7 @@ class Introductions:
         peer = hello.identity
         if hello.partition == 0:
             self._heard[peer.name] = asyncio.get_running_loop().time(), peer
+            self.protocols[peer.name] = link.protocol
             self._on_greeting(peer, link)
         if link.address is not None:
             address = self._addresses().get(peer.name)

@@ -18,9 +18,9 @@ LISTEN_S = 0.5
 class Waiting(ABC):
     def __init__(self, identity: Identity, config: Callable[[], Config]) -> None:
         self.waiting_for = "the other nodes"
-        self.introductions = Introductions(self._shown, config, self._addresses, self._greeted)
         self._identity = identity
         self._config = config
+        self.introductions = Introductions(self._shown, config, self._addresses, self._greeted)
 
     @abstractmethod
     def _addresses(self) -> dict[str, str]:

@@ -123,6 +123,9 @@ class Guests:
             if guest.has_executor and machine in (None, guest.profile.machine)
         ]
 
+    def machines(self) -> list[tuple[str, Link]]:
+        return [(guest.profile.machine, link) for link, guest in self.links.items()]
+
     def runners(self) -> list[str]:
         profiles = (guest.profile for guest in self.links.values() if guest.has_executor)
         return sorted({profile.machine for profile in profiles if profile.is_runner})

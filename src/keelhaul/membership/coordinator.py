@@ -1,28 +1,25 @@
-"""Drives a change of membership through its stages, at the leader of the first partition.
+"""Drives a change of membership, or the end of an upgrade, at the leader of the first partition.
 
 The stage is in the log, so whichever node leads next carries the change on, with or without the
 command that asked for it.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Literal
 
-import msgspec
-
-from keelhaul.api.service import MembershipChange, WantedNodes
+from keelhaul.api.service import MembershipChange, Upgrade, WantedNodes
 from keelhaul.config.schema import Config, split_address
 from keelhaul.consensus.changes import Progress, UnsafeChange
 from keelhaul.consensus.membership import Member, Membership, Stage
 from keelhaul.consensus.replica import Replica
-from keelhaul.gateway.leader_calls import in_time
-from keelhaul.jobs.problem import Problem, outcome_unknown, unavailable
+from keelhaul.jobs.problem import Problem
+from keelhaul.membership.address_book import AddressBook
 from keelhaul.membership.introductions import Introductions
 from keelhaul.membership.own_identity import OwnIdentity
-from keelhaul.peers.calls import Interrupted
+from keelhaul.peers import protocol
 from keelhaul.peers.link import Link
-from keelhaul.peers.requests import Reconfigure
-from keelhaul.runtime.partition_peers import PartitionPeers
+from keelhaul.peers.mesh import Mesh
 
 _STEP_S = 0.1
 # A handshake takes up to five round trips. The rest of the request must still fit its time limit.
@@ -36,18 +33,23 @@ class Coordinator:
         replica: Replica,
         own: OwnIdentity,
         config: Callable[[], Config],
-        peers: PartitionPeers,
+        mesh: Mesh,
         *,
+        book: Callable[[], AddressBook],
+        guests: Callable[[], Iterable[tuple[str, Link]]],
         tell_partitions: Callable[[Membership], Awaitable[list[Progress] | None]],
         confirm: Callable[[int], Awaitable[None]],
         pump: Callable[[], None],
     ) -> None:
         """`tell_partitions` passes a membership to this node's other partitions, and returns their
         progress if all answer. `confirm` returns once this replica of a shard is current.
+        `guests` gives the link of each process that works for this partition, with its machine.
         """
         self._replica = replica
         self._own = own
-        self._peers = peers
+        self._mesh = mesh
+        self._book = book
+        self._guests = guests
         self._config = config
         self._tell_partitions = tell_partitions
         self._confirm = confirm
@@ -70,28 +72,45 @@ class Coordinator:
             elif not self._waiting_for(membership, others):
                 settled_version = membership.version
 
-    async def serve(self, request: Reconfigure) -> MembershipChange:
-        """Begin the change if it has not begun, and say where it stands."""
-        if request.wanted.cluster not in (None, self._cluster_id):
-            raise unavailable("This node belongs to another cluster.")
-        async with in_time() as doubt:
-            if self._replica.changes.coordinates:
-                return await self._reconfigure(request.wanted)
-            leader = self._replica.leader_of(0)
-            link = None if leader is None else self._peers.mesh.outgoing.get(leader)
-            if link is None or request.is_passed_on:
-                raise unavailable("The cluster has no leader in reach.")
-            doubt.raised = True
-            try:
-                answer = await self._peers.calls.call(link, Reconfigure(request.wanted, True))
-            except Interrupted:
-                raise outcome_unknown() from None
-            except Problem:
-                doubt.raised = False  # The leader's own code says what is sure.
-                raise
-        return msgspec.msgpack.decode(answer, type=MembershipChange)
+    @property
+    def coordinates(self) -> bool:
+        """Whether this is the node to ask. Only then may `reconfigure` and `finalize` be called."""
+        return self._replica.changes.coordinates
 
-    async def _reconfigure(self, wanted: WantedNodes) -> MembershipChange:
+    @property
+    def cluster_id(self) -> str:
+        layout = self._own.identity.layout
+        return layout.id.hex() if layout else ""
+
+    def link_to_leader(self) -> Link | None:
+        leader = self._replica.leader_of(0)
+        return None if leader is None else self._mesh.outgoing.get(leader)
+
+    async def finalize(self) -> Upgrade:
+        """Order the newest protocol that any machine speaks, and say whether that is committed."""
+        await self._confirm(0)
+        membership = self._replica.membership
+        others = await self._tell_partitions(membership)
+        spoken = self._protocols(membership)
+        if (goal := max(spoken.values())) <= membership.protocol:
+            is_done = self._is_everywhere(membership, others)
+            return Upgrade("done" if is_done else "changing", membership.protocol)
+        try:
+            if membership.stage is not Stage.STABLE:
+                raise UnsafeChange("A change of nodes is under way. Let it end first.")
+            if absent := sorted(name for name, newest in spoken.items() if not newest):
+                raise UnsafeChange(f"Every node must be up. Start {', '.join(absent)}.")
+            if old := sorted(name for name, newest in spoken.items() if newest < goal):
+                raise UnsafeChange(f"These have yet to be upgraded: {', '.join(old)}.")
+            if others is not None and self._replica.membership is membership:
+                self._replica.changes.upgrade(self._now(), goal, others)
+        except UnsafeChange as error:
+            raise _refusal(error) from None
+        self._pump()
+        return Upgrade("changing", membership.protocol)
+
+    async def reconfigure(self, wanted: WantedNodes) -> MembershipChange:
+        """Begin the change if it has not begun, and say where it stands."""
         # A deposed leader might take a change for done that has since been undone.
         await self._confirm(0)
         membership = self._replica.membership
@@ -118,7 +137,7 @@ class Coordinator:
             if not self._replica.changes.begin(self._now(), members, others, self._addresses()):
                 return self._answer(membership, "waiting", _PARTITIONS)
         except UnsafeChange as error:
-            raise Problem(409, "unsafe_change", f"{error} Nothing was changed.") from None
+            raise _refusal(error) from None
         self._pump()
         return self._answer(membership, "changing", "")
 
@@ -151,7 +170,7 @@ class Coordinator:
 
     def _addresses(self) -> dict[str, str]:
         """Where the members are now. The book may have a returned name's earlier machine."""
-        own, peers = self._own.identity.name, self._peers.book().peers
+        own, peers = self._own.identity.name, self._book().peers
         for node in self._config().nodes:
             link = self._link_to(node.name)
             if node.name == own or (link is not None and link.address == split_address(node.peer)):
@@ -162,21 +181,33 @@ class Coordinator:
         """Whether this is the address at which this node reaches the member, or looks for it."""
         if (link := self._link_to(member.name)) is not None:
             return link.address == split_address(member.peer)
-        return member.peer in self._peers.book().addresses(self._config()).get(member.name, ())
+        return member.peer in self._book().addresses(self._config()).get(member.name, ())
 
     def _token_of(self, name: str) -> bytes | None:
         if name == self._own.identity.name:
-            return self._peers.mesh.token
+            return self._mesh.token
         return link.token if (link := self._link_to(name)) else None
 
     def _link_to(self, name: str) -> Link | None:
         node = self._replica.membership.id_of(name)
-        return None if node is None else self._peers.mesh.outgoing.get(node)
+        return None if node is None else self._mesh.outgoing.get(node)
+
+    def _protocols(self, membership: Membership) -> dict[str, int]:
+        """The newest that each member and connected runner speaks, or 0 if it is out of reach."""
+        spoken = {machine: link.protocol for machine, link in self._guests()}
+        for name in membership.names(membership.members):
+            spoken[name] = link.protocol if (link := self._link_to(name)) else 0
+        return spoken | {self._own.identity.name: protocol.NEWEST}
+
+    def _is_everywhere(self, membership: Membership, others: list[Progress] | None) -> bool:
+        """Whether every partition has committed it."""
+        reports = [self._replica.changes.progress(), *(others or ())]
+        return others is not None and all(each.version == membership.version for each in reports)
 
     def _waiting_for(self, membership: Membership, others: list[Progress] | None) -> str:
-        reports = [self._replica.changes.progress(), *(others or ())]
-        if others is None or any(report.version != membership.version for report in reports):
+        if not self._is_everywhere(membership, others):
             return _PARTITIONS
+        reports = [self._replica.changes.progress(), *(others or ())]
         return next((report.waiting_for for report in reports if report.waiting_for), "")
 
     def _answer(
@@ -186,9 +217,8 @@ class Coordinator:
         waiting_for: str,
     ) -> MembershipChange:
         nodes = membership.names(membership.voters)
-        return MembershipChange(self._cluster_id, state, nodes, waiting_for, membership.version)
+        return MembershipChange(self.cluster_id, state, nodes, waiting_for, membership.version)
 
-    @property
-    def _cluster_id(self) -> str:
-        layout = self._own.identity.layout
-        return layout.id.hex() if layout else ""
+
+def _refusal(error: UnsafeChange) -> Problem:
+    return Problem(409, "unsafe_change", f"{error} Nothing was changed.")

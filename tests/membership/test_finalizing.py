@@ -1,0 +1,98 @@
+"""Upgrades that need no stop. The next release is played by this one, with a higher version."""
+
+import shutil
+
+import pytest
+from support.machines import Machines, machines_in
+from support.reconfiguring import change_to, statuses, why_unready
+from support.waiting import within
+
+from keelhaul.config.schema import Cluster
+from keelhaul.membership.identity import read_identity
+from keelhaul.peers.protocol import NEWEST
+
+NODES = ["n1", "n2", "n3"]
+
+
+@pytest.fixture
+def next_release(tmp_path):
+    """The environment that makes a process one of it."""
+    (folder := tmp_path / "next-release").mkdir()
+    (folder / "sitecustomize.py").write_text(
+        "from keelhaul.peers import protocol\nprotocol.NEWEST += 1\n"
+    )
+    return {"PYTHONPATH": str(folder)}
+
+
+def finalize(m, at):
+    return m.run("finalize", "--url", m.url(at))
+
+
+def protocol_of(m, node):
+    return read_identity(m.folder(node)).current.protocol
+
+
+def restart(m, *nodes, env=None):
+    for node in nodes:
+        assert m.stop(node) == [0]
+        m.start(node, env=env)
+        m.wait_ready(node)
+
+
+def test_a_new_cluster_is_finalized_as_far_as_its_oldest_founder_allows(tmp_path, next_release):
+    with Machines(tmp_path) as m:
+        m.start("n1", file=m.file(["n1", "n2"]), env=next_release)
+        m.start("n2")
+        m.wait_ready("n1", "n2")
+        assert protocol_of(m, "n1") == protocol_of(m, "n2") == NEWEST
+        restart(m, "n1")
+        done = finalize(m, "n2")
+        assert (done.returncode, f"protocol {NEWEST}." in done.stdout) == (0, True)
+        assert read_identity(m.folder("n1")).current.version == 0
+
+
+@pytest.mark.heavy
+def test_nodes_roll_forward_and_back_until_the_upgrade_is_finalized(tmp_path, next_release):
+    with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=2)) as m:
+        m.start_runner("runner")
+        jobs = m.completed("n1", 4)
+        restart(m, "n1", "n2", env=next_release)
+        jobs |= m.completed("n3", 4, "mixed")
+        restart(m, "n2")
+        assert "yet to be upgraded" in (refused := finalize(m, "n1")).stderr and refused.returncode
+
+        restart(m, "n2", "n3", env=next_release)
+        assert f"upgraded: {m.api('runner')}." in finalize(m, "n2").stderr
+        m.stop("runner", "n3")
+        assert "Start n3" in finalize(m, "n2").stderr
+        assert protocol_of(m, "n1") == NEWEST
+
+        m.start("n3", env=next_release)
+        m.wait_ready("n3")
+        for _ in range(2):
+            assert f"protocol {NEWEST + 1}." in finalize(m, "n3").stdout
+        assert within(10, lambda: all(protocol_of(m, node) == NEWEST + 1 for node in NODES))
+        assert statuses(m, "n3", jobs) == {200}
+
+
+def test_a_finalized_cluster_refuses_the_old_release(tmp_path, next_release):
+    with machines_in(tmp_path, 3) as m:
+        jobs = m.completed("n1", 2)
+        m.kill(*NODES)
+        m.start(*NODES, env=next_release)
+        assert finalize(m, "n1").returncode == 0
+        assert within(10, lambda: protocol_of(m, "n3") == NEWEST + 1)
+        m.kill("n3")
+        m.start("n3")
+        m.start_runner("runner")
+        assert m.children["n3"].wait(60) == 1 and "finalized at protocol" in m.log("n3")
+        shutil.rmtree(m.folder("n3"))
+        m.start("n3")
+        assert within(
+            60, lambda: "too old" in why_unready(m, "n3") and "too old" in m.log("runner")
+        )
+        assert statuses(m, "runner", jobs) == statuses(m, "n3", jobs) == {503}
+
+        change_to(m, ["n1", "n2"], "n1")
+        assert within(10, lambda: read_identity(m.folder("n1")).member_names == ("n1", "n2"))
+        assert protocol_of(m, "n1") == NEWEST + 1
