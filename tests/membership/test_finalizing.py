@@ -2,14 +2,16 @@
 
 import shutil
 
+import msgspec
 import pytest
 from support.machines import Machines, machines_in
 from support.reconfiguring import change_to, statuses, why_unready
 from support.waiting import within
 
 from keelhaul.config.schema import Cluster
-from keelhaul.membership.identity import read_identity
+from keelhaul.membership.identity import Identity
 from keelhaul.peers.protocol import NEWEST
+from keelhaul.storage.files import read_checked
 
 NODES = ["n1", "n2", "n3"]
 
@@ -28,8 +30,13 @@ def finalize(m, at):
     return m.run("finalize", "--url", m.url(at))
 
 
+def identity_of(m, node):
+    """Also one that this release would refuse."""
+    return msgspec.msgpack.decode(read_checked(m.folder(node) / "identity"), type=Identity)
+
+
 def protocol_of(m, node):
-    return read_identity(m.folder(node)).current.protocol
+    return identity_of(m, node).current.protocol
 
 
 def restart(m, *nodes, env=None):
@@ -48,7 +55,7 @@ def test_a_new_cluster_is_finalized_as_far_as_its_oldest_founder_allows(tmp_path
         restart(m, "n1")
         done = finalize(m, "n2")
         assert (done.returncode, f"protocol {NEWEST}." in done.stdout) == (0, True)
-        assert read_identity(m.folder("n1")).current.version == 0
+        assert identity_of(m, "n1").current.version == 0
 
 
 @pytest.mark.heavy
@@ -94,5 +101,5 @@ def test_a_finalized_cluster_refuses_the_old_release(tmp_path, next_release):
         assert statuses(m, "runner", jobs) == statuses(m, "n3", jobs) == {503}
 
         change_to(m, ["n1", "n2"], "n1")
-        assert within(10, lambda: read_identity(m.folder("n1")).member_names == ("n1", "n2"))
+        assert within(10, lambda: identity_of(m, "n1").member_names == ("n1", "n2"))
         assert protocol_of(m, "n1") == NEWEST + 1
