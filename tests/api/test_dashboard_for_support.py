@@ -1,13 +1,11 @@
 """What someone who looks into a customer's job does with the dashboard, in a real browser."""
 
 import asyncio
-import shutil
-from contextlib import asynccontextmanager
 
 import msgspec
-import pytest
-from playwright.async_api import async_playwright, expect
-from support.scripted_api import JOB, report, scripted_api
+from playwright.async_api import expect
+from support.browser import dashboard, needs_chromium, submit
+from support.scripted_api import JOB, report
 
 from keelhaul.config.schema import Key
 from keelhaul.jobs.aggregates import ReportRow
@@ -17,27 +15,7 @@ from keelhaul.jobs.result import Decision
 from keelhaul.telemetry.counters import Counters
 from keelhaul.telemetry.vitals import Vitals
 
-CHROMIUM = shutil.which("chromium")
-
-pytestmark = pytest.mark.skipif(CHROMIUM is None, reason="needs Chromium on the PATH")
-expect.set_options(timeout=30_000)
-
-
-@asynccontextmanager
-async def dashboard(**settings):
-    async with scripted_api(**settings) as api, async_playwright() as playwright:
-        api.service.automatic = True
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        page = await browser.new_page(viewport={"width": 1280, "height": 720})
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        yield api, page
-        await browser.close()
-        assert errors == []
-
-
-async def submit(api, **fields):
-    return (await api.ask("POST", "/v1/jobs", json=JOB | fields)).data["id"]
+pytestmark = needs_chromium
 
 
 async def test_the_list_pages_filters_and_keeps_its_place():
@@ -121,7 +99,7 @@ async def test_a_background_job_is_not_late_without_a_deadline():
         await page.goto(f"{api.url}/#{job.id}")
         for fact in ("background", "tag night", "labelled right"):
             await expect(page.locator("#job")).to_contain_text(fact)
-        await expect(page.locator("#job")).not_to_contain_text("late")
+        await expect(page.locator("#job")).not_to_contain_text("late by")
 
 
 async def test_a_node_that_hangs_or_dies_is_not_shown_as_live_or_empty():
@@ -182,7 +160,8 @@ async def test_a_job_shows_all_that_was_asked_and_the_calls_that_were_made():
         await page.set_viewport_size({"width": 390, "height": 720})
         await page.goto(f"{api.url}/#{job.id}")
         await expect(page.locator("#job pre").first).to_have_text('Calls pay({"n": 7})')
-        assert await page.locator(".asked").inner_text() == f"system: Be brief.\n\nuser: {code}"
+        said = await page.locator(".asked > div").all_text_contents()
+        assert said == ["system", "Be brief.", "user", code]
         for cell in await page.locator("summary > span").all():
             assert await cell.evaluate("cell => cell.scrollWidth <= cell.clientWidth")
 

@@ -16,6 +16,7 @@ _MEANINGS = {
     200: "Done.",
     202: "Saved on a majority of nodes.",
     204: "Done.",
+    304: "The job is as it was in the reply with this ETag. A wait is never answered so.",
     400: "The request is malformed, or a chat's job failed because of it. See `detail`.",
     401: "The key is missing or unknown.",
     403: "The key may not do this, or a keyless cluster was asked from a web page.",
@@ -35,6 +36,7 @@ _MEANINGS = {
 _HEADERS = {
     "Idempotency-Key": {"type": "string", "minLength": 1, "maxLength": limits.KEY_CHARS},
     "Keelhaul-Follows": {"type": "string", "pattern": "^[0-9]{1,15}$"},
+    "If-None-Match": {"type": "string"},
     "Last-Event-ID": {"type": "string", "pattern": "^[0-9]{0,18}$"},
 }
 
@@ -119,7 +121,7 @@ def _responses(route: Route, schemas: dict[Any, _Json]) -> _Json:
     responses: _Json = {}
     for status in (*route.successes, *sorted(refusals)):
         response: _Json = {"description": _MEANINGS[status]}
-        if content := (problem if status >= 400 else success):
+        if status != 304 and (content := problem if status >= 400 else success):
             response["content"] = content
         if status in (429, 503):
             seconds = {"type": "integer", "minimum": 1}

@@ -125,6 +125,8 @@ def explain(error: msgspec.ValidationError, shape: type) -> str:
     if missing := _MISSING.fullmatch(complaint):
         return f"`{parent}{missing[1]}` is required."
     subject = f"`{path}`" if path else "The body"
+    if "matching regex" in complaint and path in ("cursor", "through"):
+        return f"{subject} was cut or changed. Send it just as it came."
     return f"{subject} is wrong. {complaint[:200]}."
 
 

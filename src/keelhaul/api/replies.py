@@ -5,6 +5,7 @@ import random
 from http import HTTPStatus
 
 import msgspec
+import xxhash
 from aiohttp import web
 
 from keelhaul.api.shapes import ProblemDetails
@@ -20,6 +21,15 @@ _TITLES = {status.value: status.phrase for status in HTTPStatus}
 
 def encoded(body: bytes, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, headers=_JSON)
+
+
+def unless_unchanged(request: web.BaseRequest, body: bytes) -> web.Response:
+    """304 for a caller that has this very body already."""
+    etag = xxhash.xxh3_128_hexdigest(body)
+    is_known = any(known.value in (etag, "*") for known in request.if_none_match or ())
+    response = web.Response(status=304, headers=_UNSHARED) if is_known else encoded(body)
+    response.headers["ETag"] = f'"{etag}"'
+    return response
 
 
 def json(value: object) -> web.Response:

@@ -67,7 +67,7 @@ ROUTES = (
     Route("GET", "/v1/jobs", jobs.list_recent, "tenant", "List jobs, newest first",
           query=ListQuery, reply=JobPage),
     Route("GET", "/v1/jobs/{id}", jobs.read, "tenant", "Read a job, or wait for its end",
-          query=JobQuery, reply=Job),
+          headers=("If-None-Match",), query=JobQuery, reply=Job, successes=(200, 304)),
     Route("DELETE", "/v1/jobs/{id}", jobs.delete, "tenant", "Erase an ended job and its key",
           successes=(204,), refusals=(409, 504)),
     Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",

@@ -264,13 +264,17 @@ class PolicyRouter:
 
     def model_loads(self, now: float) -> list[ModelLoad]:
         # Steps that wait for any model are counted against each in proportion to its slots.
-        shared_queue = len(self.state.shared_queue.places) / max(self.state.backlog.slots, 1)
+        # So are those that no server can take just now.
+        backlog = self.state.backlog
+        shared = len(self.state.shared_queue.places) + sum(backlog.tenants.parked.values())
+        slots = backlog.slots
+        even_share = 1 / max(len(self.state.models), 1)
         return [
             ModelLoad(
                 model.name,
                 model.slots,
                 model.running + model.background,
-                len(model.waiting) + round(shared_queue * model.slots),
+                len(model.waiting) + round(shared * (model.slots / slots if slots else even_share)),
                 sum(server.reserve(now) for server in model.servers),
                 self.policy.price(model),
                 1 / model.speed.token_s if model.speed.samples else 0.0,

@@ -16,6 +16,7 @@ FILES = {
         for script in (
             "main",
             "address",
+            "ask",
             "elements",
             "history",
             "chart",

@@ -6,11 +6,19 @@ export function filters() {
   return { ...DEFAULTS, ...Object.fromEntries(new URLSearchParams(location.search)) };
 }
 
-export function setFilters(changes, { inPlace = false } = {}) {
+export function setFilters(changes, { inPlace = false, dropsJob = false } = {}) {
   const changed = Object.entries({ ...filters(), ...changes }).filter(([name, value]) => value !== DEFAULTS[name]);
   const address = new URL(location);
   address.search = new URLSearchParams(changed);
+  if (dropsJob) address.hash = "";
   history[inPlace ? "replaceState" : "pushState"](null, "", address);
 }
 
 export const chosenJob = () => location.hash.slice(1);
+
+export const LIST_FILTERS = ["status", "tenant", "workflow"];
+
+export const isListNarrowed = () => [...LIST_FILTERS, "cursor"].some((name) => filters()[name] !== DEFAULTS[name]);
+
+/** People paste an id alone, or within a link or a line of a log. */
+export const jobIdIn = (text) => text.match(/job_[0-9a-f]+/)?.[0] ?? text.trim();

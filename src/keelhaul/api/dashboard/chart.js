@@ -2,7 +2,7 @@
 
 import { el, keyed, seconds } from "./elements.js";
 
-const [HEIGHT, LEFT, TOP, BOTTOM] = [120, 46, 8, 100];
+const [HEIGHT, LEFT, TOP, BOTTOM] = [120, 62, 8, 100];
 
 function svg(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);

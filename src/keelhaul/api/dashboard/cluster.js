@@ -2,7 +2,7 @@
 
 import { drawChart } from "./chart.js";
 import {
-  byId, colourOf, compact, el, meter, modelName, percent, price, seconds, span, sum, table, whole,
+  byId, colourOf, compact, counted, el, meter, modelName, percent, price, prose, seconds, span, sum, table, whole,
 } from "./elements.js";
 import { History } from "./history.js";
 
@@ -13,7 +13,7 @@ const history = new History();
 export function showCluster(status) {
   history.record(status, performance.now() / 1000);
   const recent = history.window(HEADLINE_S);
-  byId("warnings").replaceChildren(...status.alerts.map(({ severity, message }) => el("li", { className: severity }, message)));
+  byId("warnings").replaceChildren(...status.alerts.map(({ severity, message }) => el("li", { className: severity }, ...prose(message))));
   showTiles(status, recent);
   showCharts(status);
   showModels(status, recent);
@@ -35,7 +35,7 @@ function showTiles({ nodes, runners, models, servers }, recent) {
     tile("On time", percent(onTime), `${whole(failed)} failed`, onTime < 0.9 ? "warn" : ""),
     tile("Mean job time", seconds(recent.mean_s()), `p99 about ${seconds(recent.quantile_s(0.99))}`),
     tile("Refused", percent(refused), `${whole(60 * recent.rate("refused"))} a minute`, refused > 0.01 ? "warn" : ""),
-    tile("Jobs in flight", whole(inFlight), `${whole(sum(models.map((m) => m.waiting)))} steps wait for a slot`),
+    tile("Jobs in flight", whole(inFlight), `${counted(sum(models.map((m) => m.waiting)), "step waits", "steps wait")} for a slot`),
     ...(background || recent.count("background")
       ? [tile("Background jobs waiting", whole(background), `${whole(60 * recent.rate("background"))} complete a minute`)]
       : []),
@@ -109,9 +109,9 @@ function showNodes({ nodes, runners }) {
   const machines = [...nodes, ...runners.map((runner) => ({ ...runner, state: "runner" }))];
   const rows = machines.map(({ name, state, detail, load }) => [
     name,
-    el("span", { className: state, title: detail }, `● ${state}`),
+    el("span", { className: state, title: detail }, `●\u00a0${state}`),
     whole(load?.jobs_in_flight),
-    load && lately.span_s ? lately.rate(`cpu_s ${name}`).toFixed(2) : "–",
+    load && lately.count(`watched_s ${name}`) ? (lately.count(`cpu_s ${name}`) / lately.count(`watched_s ${name}`)).toFixed(2) : "–",
     load && state !== "runner" ? `${compact(load.disk_free_bytes / 2 ** 30)} GiB` : "–",
     seconds(load?.disk_full_in_s),
   ]);

@@ -11,6 +11,9 @@ export function el(tag, { style = {}, ...properties } = {}, ...children) {
 
 export const span = (className, ...children) => el("span", { className }, ...children);
 
+/** A node's message, which puts names in backticks. */
+export const prose = (text) => text.split(/`([^`]+)`/).map((part, index) => (index % 2 ? el("code", {}, part) : part));
+
 /** A heading that starts with > marks a column of numbers. */
 export function table(headings, rows) {
   const className = (column) => (headings[column].startsWith(">") ? "number" : "");
@@ -39,11 +42,14 @@ export function meter(share, colour, label) {
 
 const orDash = (format) => (value) => (Number.isFinite(value) ? format(value) : "–");
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const twoDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 
 export const whole = orDash((value) => Math.round(value).toLocaleString("en"));
-export const compact = orDash((value) => (value && value < 1e-3 ? value.toExponential(1) : short.format(value)));
+export const compact = orDash((value) => short.format(value));
+export const counted = (count, one, many) => `${whole(count)} ${count === 1 ? one : many}`;
+export const dateAndTime = (unix_s) => new Date(unix_s * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 // A price is the share of one successful job that a second of a slot is worth.
-export const price = orDash((share) => `${compact(100 * share)}%`);
+export const price = orDash((share) => (share > 0 && share < 1e-6 ? "<0.0001%" : `${twoDigits.format(100 * share)}%`));
 export const percent = orDash((share) => `${(100 * share).toFixed(1)}%`);
 export const seconds = orDash((s) => {
   if (s >= 172800) return `${Math.round(s / 86400)} days`;

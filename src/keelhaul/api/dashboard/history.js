@@ -47,6 +47,7 @@ export class History {
         gained[key] = (gained[key] ?? 0) + value - (before.counters[key] ?? 0);
       }
       gained[`cpu_s ${name}`] = now.cpu_s - before.counters.cpu_s;
+      gained[`watched_s ${name}`] = at - before.at;
     }
     const prices = new Map(status.models.map((model) => [model.name, model.price]));
     if (hasMissedSome && status.recent_s) {

@@ -1,52 +1,80 @@
 // One job's timeline with the reasons for its routing.
 
-import { byId, colourOf, el, meter, modelName, price, seconds, span, table, whole } from "./elements.js";
+import {
+  byId, colourOf, counted, dateAndTime, el, meter, modelName, price, prose, seconds, span, table, whole,
+} from "./elements.js";
 
-let drawn = { id: null, version: null };
+let drawn = null;
 
-export const isShown = (id) => drawn.id === id;
+export const isShown = (id) => drawn?.id === id;
 
 export function showNoJob(cause) {
-  drawn = { id: null, version: null };
+  drawn = null;
   byId("job-title").textContent = byId("job-note").textContent = "";
-  byId("job").replaceChildren(span("soft", cause));
+  byId("job").replaceChildren(span("soft", ...prose(cause)));
 }
 
 export function noteStaleJob(cause) {
-  byId("job-note").replaceChildren(span("bad", `not current: ${cause}`));
+  byId("job-note").replaceChildren(span("bad", "not current: ", ...prose(cause)));
 }
 
-export function showJob(job) {
+/** The job is as it was drawn, though one that is running has grown older. */
+export function noteCurrentJob() {
   byId("job-note").textContent = "";
-  if (job.id === drawn.id && job.version === drawn.version && job.correct === drawn.correct) return;
-  const wasOpen = [...byId("job").querySelectorAll("details")].map((details) => details.open);
-  const opened = job.id === drawn.id ? wasOpen : [true];
-  drawn = job;
+  byId("job-age").replaceChildren(...age(drawn));
+}
+
+/** Elements that show the same as before stay, and with them the reader's scroll, focus and selection. */
+export function showJob(job) {
+  if (!isShown(job.id)) {
+    byId("job-title").textContent = job.id;
+    byId("job").replaceChildren(
+      el("p", { id: "job-headline" }),
+      asked("Input", job.request?.input ?? job.request?.messages?.flatMap(spoken)),
+      asked("Metadata", Object.keys(job.metadata).length ? JSON.stringify(job.metadata, null, 2) : "", "metadata"),
+      el("div", { className: "axis soft" }, el("div", { id: "job-ticks" })),
+      el("div", { id: "job-steps" }),
+    );
+  }
+  byId("job-headline").replaceChildren(...headline(job));
+  const rows = byId("job-steps");
+  job.steps.forEach((step, index) => {
+    const old = rows.children[index];
+    if (old && step.status === drawn.steps[index].status) return;
+    const row = stepRow(step, job.request?.steps[index], index, old?.open ?? index === 0);
+    const hadFocus = old?.contains(document.activeElement);
+    old ? old.replaceWith(row) : rows.append(row);
+    if (hadFocus) row.querySelector("summary").focus({ preventScroll: true });
+  });
   const ends = job.steps.flatMap((step) => (step.routing ?? []).map((decision) => decision.ended_s));
   const length_s = Math.max(job.duration_s ?? 0, ...ends) || 1;
-  const ticks = [0, length_s / 2, length_s].map((at) => span("", seconds(at)));
-  byId("job-title").textContent = job.id;
-  byId("job").replaceChildren(
-    el("p", {}, ...headline(job)),
-    asked("Input", job.request?.input ?? job.request?.messages?.map(spoken).join("\n\n")),
-    el("div", { className: "axis soft" }, el("div", {}, ...ticks)),
-    ...job.steps.map((step, index) => stepRow(step, job.request?.steps[index], index, length_s, opened[index] ?? false)),
-  );
+  byId("job-ticks").replaceChildren(...[0, length_s / 2, length_s].map((at) => span("", seconds(at))));
+  rows.style.setProperty("--length", length_s);
+  drawn = job;
 }
 
-function headline({ status, duration_s, deadline_s, late_s, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
+function age({ created_at, duration_s, deadline_s, late_s }) {
+  const taken_s = duration_s ?? Math.max(Date.now() / 1000 - created_at, 0);
+  const over_s = duration_s === null && deadline_s !== null ? taken_s - deadline_s : late_s;
+  return [
+    ` ${duration_s === null ? "for" : "in"} ${seconds(taken_s)}`,
+    deadline_s === null ? "" : `, deadline ${seconds(deadline_s)}`,
+    over_s > 0 ? span("warn", `, late by ${seconds(over_s)}`) : "",
+  ];
+}
+
+function headline({ status, created_at, tenant, workflow, error, truncated, waiting, priority, trial, tags, correct }) {
   const isBackground = priority === "background";
   const labels = [tenant, workflow, isBackground && "background", trial && `trial ${trial}`, ...tags.map((tag) => `tag ${tag}`)];
   return [
     span(status, status.replace("_", " ")),
-    duration_s === null ? "" : ` in ${seconds(duration_s)}`,
-    deadline_s === null ? "" : `, deadline ${seconds(deadline_s)}`,
-    late_s > 0 ? span("warn", `, late by ${seconds(late_s)}`) : "",
+    el("span", { id: "job-age" }),
     waiting ? ", waiting for more steps" : "",
     truncated ? span("warn", ", with an output that was cut short") : "",
     correct === null ? "" : span(correct ? "good" : "bad", `, labelled ${correct ? "right" : "wrong"}`),
     ...labels.filter(Boolean).map((label) => span("soft", " · ", el("bdi", {}, label))),
-    error ? el("div", { className: "bad" }, `${error.code}: ${error.message}`) : "",
+    span("soft", ` · created ${dateAndTime(created_at)}`),
+    error ? el("div", { className: "bad" }, `${error.code}: `, ...prose(error.message)) : "",
   ];
 }
 
@@ -55,19 +83,22 @@ function withCalls(text, calls) {
   return [text, ...called].filter(Boolean).join("\n");
 }
 
+/** The role has a line of its own, so that it does not set the direction of the text. */
 function spoken({ role, content, tool_calls }) {
   const text = Array.isArray(content) ? content.map((part) => part.text).join("\n") : content;
-  return `${role}: ${withCalls(text, tool_calls)}`;
+  return [el("div", { className: "soft" }, role), el("div", { dir: "auto" }, withCalls(text, tool_calls))];
 }
 
-function asked(label, text) {
-  if (!text) return "";
-  return el("div", {}, span("soft", `${label}:`), el("div", { className: "asked", dir: "auto", tabIndex: 0 }, text));
+function asked(label, content, className = "") {
+  if (!content) return "";
+  const box = el("div", { className: `asked ${className}`, dir: "auto", tabIndex: 0 }, ...[content].flat());
+  return el("div", {}, span("soft", `${label}:`), box);
 }
 
-function stepRow(step, request, index, length_s, open) {
+function stepRow(step, request, index, open) {
   const task = asked("Asked", [request?.system, request?.prompt ?? request?.instruction].filter(Boolean).join("\n\n"));
-  const name = el("span", { title: step.kind }, `${index + 1}. ${step.kind}`);
+  const name = span("", `${index + 1}. `, el("bdi", {}, step.name ?? step.kind));
+  if (step.name && step.name !== step.kind) name.append(span("soft", " ", el("bdi", {}, step.kind)));
   if (!step.model) {
     const state = { pending: "not committed", skipped: "skipped", completed: "given by the client" }[step.status];
     const text = step.output ? el("pre", { dir: "auto", tabIndex: 0 }, step.output) : "";
@@ -78,11 +109,11 @@ function stepRow(step, request, index, length_s, open) {
     title: describe(decision),
     style: {
       background: colourOf(decision.model),
-      "margin-left": `${(100 * decision.started_s) / length_s}%`,
-      width: `${(100 * (decision.ended_s - decision.started_s)) / length_s}%`,
+      "margin-left": `calc(${100 * decision.started_s}% / var(--length))`,
+      width: `calc(${100 * (decision.ended_s - decision.started_s)}% / var(--length))`,
     },
   }));
-  const facts = span("", modelName(step.model), span("soft", ` ${whole(step.output_tokens)} tokens${scored(step)}`));
+  const facts = span("", modelName(step.model), span("soft", ` ${counted(step.output_tokens, "token", "tokens")}${scored(step)}`));
   const cut = step.finish_reason === "length" ? el("p", { className: "warn" }, "This output was cut at max_tokens.") : "";
   return el("details", { open },
     el("summary", {}, name, el("div", {}, ...bars), facts),
@@ -92,10 +123,11 @@ function stepRow(step, request, index, length_s, open) {
 const scored = ({ quality_score }) => (quality_score == null ? "" : `, score ${quality_score.toFixed(2)}`);
 
 function describe(decision) {
-  const { reason, model, server, outcome, started_s, ended_s, queued_s } = decision;
+  const { reason, model, server, outcome, started_s, ended_s, queued_s, held_s } = decision;
   const why = reason === "first" ? "First attempt" : `Attempt (${reason.replace("_", " ")})`;
   const waited = queued_s ? `, having waited ${seconds(queued_s)} for a slot` : "";
-  return `${why} on ${model} at ${server}${waited}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.`;
+  const held = held_s ? ` The step then waited ${seconds(held_s)} for a slot for another attempt, which was not made.` : "";
+  return `${why} on ${model} at ${server}${waited}: ${outcome} after ${seconds(ended_s - started_s)}${scored(decision)}.${held}`;
 }
 
 function reasons(decision) {

@@ -1,10 +1,10 @@
 // The list of jobs, with its filters and pages.
 
-import { filters, setFilters } from "./address.js";
-import { byId, el, span, table } from "./elements.js";
+import { LIST_FILTERS, filters, setFilters } from "./address.js";
+import { byId, dateAndTime, el, prose, span, table } from "./elements.js";
 
 const PAGE_JOBS = 25;
-const FIELDS = ["status", "tenant", "workflow", "by", "since_s"];
+const FIELDS = [...LIST_FILTERS, "by", "since_s"];
 let drawnQuery = null;
 let nextCursor = null;
 
@@ -27,25 +27,34 @@ export function showList(query, { jobs, next_cursor }) {
     el("a", { href: `#${encodeURIComponent(job.id)}`, title: job.id }, `${job.id.slice(0, 12)}…`),
     el("bdi", {}, job.tenant),
     span(job.status, job.status.replace("_", " ")),
-    new Date(job.created_at * 1000).toLocaleTimeString("en-GB"),
+    el("span", { title: dateAndTime(job.created_at) }, briefTime(new Date(job.created_at * 1000))),
   ]);
   list.replaceChildren(rows.length ? table(["job", "tenant", "status", ">created"], rows) : span("soft", "None."));
 }
 
+function briefTime(date) {
+  const isToday = date.toDateString() === new Date().toDateString();
+  return isToday ? date.toLocaleTimeString("en-GB") : date.toLocaleDateString("en-GB", { day: "numeric", month: "short" });
+}
+
 export function showListError(query, message) {
+  byId("newest").disabled = !filters().cursor;
   byId("list-note").textContent = "";
-  if (query === drawnQuery) byId("list-note").append(span("bad", `not current: ${message}`));
-  else byId("jobs").replaceChildren(span("bad", message));
+  if (query === drawnQuery) byId("list-note").append(span("bad", "not current: ", ...prose(message)));
+  else byId("jobs").replaceChildren(span("bad", ...prose(message)));
 }
 
 export function watchFilters(refresh) {
   const showFilters = () => FIELDS.forEach((name) => (byId(`filter-${name}`).value = filters()[name]));
-  const change = (changes) => {
-    setFilters(changes);
+  const change = (changes, options) => {
+    setFilters(changes, options);
     refresh();
   };
   for (const name of FIELDS) {
-    byId(`filter-${name}`).addEventListener("change", ({ target }) => change({ [name]: target.value, cursor: "" }));
+    byId(`filter-${name}`).addEventListener("change", ({ target }) => {
+      // The job in the timeline may not be one that the new list has.
+      change({ [name]: target.value.trim(), cursor: "" }, { dropsJob: LIST_FILTERS.includes(name) });
+    });
   }
   byId("older").addEventListener("click", () => {
     // This very click may have ended the typing of a filter, which the cursor knows nothing of.

@@ -1,9 +1,10 @@
 // Polling the API, and asking for a key when it wants one.
 
-import { chosenJob, filters, setFilters } from "./address.js";
+import { chosenJob, filters, isListNarrowed, jobIdIn, setFilters } from "./address.js";
+import { ask } from "./ask.js";
 import { showCluster } from "./cluster.js";
 import { byId } from "./elements.js";
-import { isShown, noteStaleJob, showJob, showNoJob } from "./job.js";
+import { isShown, noteCurrentJob, noteStaleJob, showJob, showNoJob } from "./job.js";
 import { listQuery, showList, showListError, watchFilters } from "./list.js";
 import { reportQuery, showReport, showReportError } from "./report.js";
 
@@ -12,24 +13,18 @@ const POLL_MS = 2000;
 const REPORT_MS = 10000;
 // A sound node answers sooner than this, even while it waits for a silent peer's report.
 const SLOW_MS = 2500;
-const ANSWER_MS = 11000;
-// Shown until the reader picks a job.
-let sampleJobId = null;
+// An ended job can only get a label or be deleted.
+const ENDED_JOB_MS = 10000;
+// Shown until the reader picks a job: the newest one that the list has with these filters.
+let sample = { query: null, id: null };
+let fetched = { id: null, etag: null, at: 0, hasEnded: false };
 let scrolledToId = null;
 let reported = { query: null, at: 0 };
 
-async function ask(path) {
-  const key = sessionStorage.getItem("key");
-  const headers = key ? { Authorization: `Bearer ${key}` } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_MS) });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
-  return body;
-}
-
-function setConnection(text, trouble = false) {
+/** The figures fade when they are partial, and the alerts too when they are old. */
+function setConnection(text, trouble = "") {
   Object.assign(byId("connection"), { textContent: text, className: trouble ? "bad" : "" });
-  byId("cluster").classList.toggle("stale", trouble);
+  byId("cluster").className = trouble;
 }
 
 function askForKey() {
@@ -48,13 +43,13 @@ function reveal(signedIn, operator) {
 
 /** Returns false if a key is needed first. */
 async function refreshCluster() {
-  const slow = setTimeout(() => setConnection("Waiting for this node to answer", true), SLOW_MS);
+  const slow = setTimeout(() => setConnection("Waiting for this node to answer", "stale"), SLOW_MS);
   try {
-    const status = await ask("v1/status");
+    const status = (await ask("v1/status")).body;
     reveal(true, true);
     showCluster(status);
     const isWhole = status.majority && status.nodes.every(({ state, load }) => load || state !== "up");
-    setConnection(isWhole ? `Live from node ${status.node}` : `Node ${status.node} has only part of the figures`, !isWhole);
+    setConnection(isWhole ? `Live from node ${status.node}` : `Node ${status.node} has only part of the figures`, isWhole ? "" : "partial");
   } catch (error) {
     if (error.status === 401) {
       reveal(false, false);
@@ -67,9 +62,9 @@ async function refreshCluster() {
       reveal(true, false);
       // A tenant cannot see this filter, and so could not clear it.
       if (filters().tenant) setFilters({ tenant: "", cursor: "" }, { inPlace: true });
-      setConnection(isTenant ? "Signed in as a tenant" : error.message, !isTenant);
+      setConnection(isTenant ? "Signed in as a tenant" : error.message, isTenant ? "" : "stale");
     } else {
-      setConnection(`This node is not answering: ${error.message}`, true);
+      setConnection(`This node is not answering: ${error.message}`, "stale");
     }
   } finally {
     clearTimeout(slow);
@@ -81,9 +76,10 @@ async function refreshCluster() {
 async function refreshList() {
   const query = listQuery();
   try {
-    const page = await ask(`v1/jobs?${query}`);
-    sampleJobId ??= page.jobs[0]?.id;
-    if (query === listQuery()) showList(query, page);
+    const page = (await ask(`v1/jobs?${query}`)).body;
+    if (query !== listQuery()) return true;
+    if (query !== sample.query || !sample.id) sample = { query, id: page.jobs[0]?.id };
+    showList(query, page);
     return true;
   } catch (error) {
     if (query === listQuery()) showListError(query, error.message);
@@ -92,17 +88,24 @@ async function refreshList() {
 }
 
 async function refreshJob(isListed) {
-  const chosen = () => chosenJob() || sampleJobId;
+  const chosen = () => chosenJob() || sample.id;
   const id = chosen();
   if (!id) return showNoJob(isListed ? "No job to show." : "The jobs cannot be listed.");
+  const last = isShown(id) && fetched.id === id ? fetched : {};
+  if (last.hasEnded && isListed && performance.now() < last.at + ENDED_JOB_MS) return;
   try {
-    const job = await ask(`v1/jobs/${encodeURIComponent(id)}?include=request`);
-    if (id === chosen()) showJob(job);
+    const reply = await ask(`v1/jobs/${encodeURIComponent(id)}?include=request`, last.etag);
+    if (id !== chosen()) return;
+    const news = reply && { id, etag: reply.etag, hasEnded: reply.body.duration_s !== null };
+    fetched = { ...(news ?? last), at: performance.now() };
+    if (reply) showJob(reply.body);
+    noteCurrentJob();
   } catch (error) {
     // A job stays on the page through an outage, and leaves it only once it is known to be gone.
     if (id !== chosen()) return;
+    fetched.at = -Infinity;
     if (error.status !== 404 && isShown(id)) return noteStaleJob(error.message);
-    if (id === sampleJobId) sampleJobId = null;
+    if (id === sample.id) sample.id = null;
     showNoJob(error.message);
   }
   if (id === chosenJob() && id !== scrolledToId) {
@@ -116,7 +119,7 @@ async function refreshReport() {
   if (query === reported.query && performance.now() < reported.at + REPORT_MS) return;
   reported = { query, at: performance.now() };
   try {
-    const report = await ask(`v1/report?${query}`);
+    const report = (await ask(`v1/report?${query}`)).body;
     if (query === reportQuery()) showReport(query, report);
   } catch (error) {
     if (query === reportQuery()) showReportError(query, error.message);
@@ -129,12 +132,11 @@ async function refreshJobs() {
   await refreshJob(isListed);
 }
 
-async function poll() {
-  if (!document.hidden) {
-    if (!(await refreshCluster())) return;
-    await refreshJobs();
-  }
-  setTimeout(poll, POLL_MS);
+function poll(refresh) {
+  setTimeout(async () => {
+    if (!document.hidden) await refresh();
+    if (byId("sign-in").hidden) poll(refresh);
+  }, POLL_MS);
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
@@ -149,7 +151,13 @@ byId("forget").addEventListener("click", () => {
 });
 byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = byId("job-id").value.trim();
+  location.hash = jobIdIn(byId("job-id").value);
 });
 watchFilters(refreshJobs);
-poll();
+// The two run apart, so that a job which is slow to come cannot hide that the node has frozen.
+if (await refreshCluster()) {
+  poll(refreshCluster);
+  await refreshJobs();
+  if (isListNarrowed() && !chosenJob()) byId("list").scrollIntoView();
+  poll(refreshJobs);
+}

@@ -1,7 +1,7 @@
 // The report: how many ended jobs were on time and right, for each workflow, trial or tenant.
 
 import { filters } from "./address.js";
-import { byId, colourOf, compact, el, keyed, percent, seconds, span, table, whole } from "./elements.js";
+import { byId, colourOf, compact, el, keyed, percent, prose, seconds, span, table, whole } from "./elements.js";
 
 const Z = 1.959964;
 let drawnQuery = null;
@@ -30,8 +30,8 @@ export function showReport(query, { rows }) {
 }
 
 export function showReportError(query, message) {
-  if (query === drawnQuery) byId("report-note").replaceChildren(span("bad", `not current: ${message}`));
-  else byId("report").replaceChildren(span("bad", message));
+  if (query === drawnQuery) byId("report-note").replaceChildren(span("bad", "not current: ", ...prose(message)));
+  else byId("report").replaceChildren(span("bad", ...prose(message)));
 }
 
 /** With Wilson's interval, as `keelhaul report` prints it. */
