@@ -130,7 +130,7 @@ async def test_a_response_has_the_servers_counts_and_refuses_what_needs_state(cl
         "previous_response_id": response.id,
         "background": True,
         "tools": [{"type": "web_search"}],
-        "reasoning": {"effort": "high"},
+        "reasoning": {"mode": "pro"},
         "input": picture,
     }.items():
         with pytest.raises(openai.UnprocessableEntityError, match=name):

@@ -244,3 +244,14 @@ async def test_a_first_request_waits_for_the_list(cards, model_id):
         attempt = harness.send(server.url)
         assert (await harness.outcome(attempt)).model_id == attempt.model_id == model_id
         await harness.client.aclose()
+
+
+def test_chats_of_one_token_leave_a_reasoning_model_up(tmp_path):
+    def answer(body):
+        return streamed(delta(reasoning="Hm"), finish("length"), DONE)
+
+    ping = {"model": "auto", "messages": [{"role": "user", "content": "There?"}], "max_tokens": 1}
+    with mock_cluster(tmp_path, answer, nodes=1) as (cluster, _):
+        assert {ask(f"{cluster.urls[0]}/v1/chat/completions", ping)[0] for _ in range(4)} == {502}
+        (server,) = json.loads(ask(f"{cluster.urls[0]}/v1/pool")[1])["servers"]
+    assert server["state"] == "up"

@@ -1,5 +1,6 @@
 """Everything that one router knows. A policy reads it; the mechanics change it."""
 
+import bisect
 from collections import deque
 from collections.abc import Mapping, Sequence
 from random import Random
@@ -46,6 +47,12 @@ class RouterState:
 
     def backlog_of(self, task: Task) -> Backlog:
         return self.background if task.is_background else self.backlog
+
+    def rest_slot(self, server: Server, until: float) -> None:
+        """Leave one of the server's slots empty for a moment."""
+        server.closing += 1
+        bisect.insort(self.closing, (until, server), key=lambda each: each[0])
+        server.model.recount(server)
 
     def hold(self, now: float, models: Sequence[Model], slots: Mapping[str, int]) -> None:
         old_models = {model.name: model for model in self.models}

@@ -95,8 +95,7 @@ def _free_slot(state: RouterState, now: float, run: Run) -> None:
 
 
 def abandon(state: RouterState, now: float, run: Run) -> None:
-    run.host.closing += 1
-    state.closing.append((now + CLOSING_S, run.host))
+    state.rest_slot(run.host, now + CLOSING_S)
     release(state, now, run)
     state.actions.append(Close(run))
 

@@ -6,7 +6,7 @@ import math
 from keelhaul.routing.attempts import memo, record, requests
 from keelhaul.routing.attempts.dispatch import TOO_LONG, Dispatcher
 from keelhaul.routing.interface import Failure, Fault, SpendRetry
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S, ISOLATING_CRASHES, MAX_CRASHES, is_poison
+from keelhaul.routing.pool.crashes import ISOLATING_CRASHES, is_poison
 from keelhaul.routing.pool.model import ModelState
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import OUTAGE_GRACE_S, TRIES_PER_MODEL, Run, Step
@@ -161,9 +161,8 @@ class Retries:
 
     def _await_verdicts(self, now: float, step: Step) -> float:
         """When a step that may be crashing servers can be retried: once their fate is known."""
-        lost_at = [server.lost[step].at for server in step.history.avoided if step in server.lost]
-        pending = [at for at in lost_at if now - at < CRASH_WINDOW_S]
-        if (losses := len(pending) + len(step.history.crashes)) < ISOLATING_CRASHES:
+        pending = [loss.at for loss in step.open_losses(now) if not loss.is_silence]
+        if len(pending) + len(step.history.crashes) < ISOLATING_CRASHES:
             return now
         step.history.needs_life_after = max([step.history.needs_life_after, *pending])
         for model in fitting.allowed_models(step, self._state.models):
@@ -171,9 +170,7 @@ class Retries:
             for server in itertools.islice(others, PROBED_FOR_SUSPECT):
                 if server.probed_at is None and server.alive_at < step.history.needs_life_after:
                     blame.probe(self._state, now, server)
-        if not pending:
-            return now
-        return max(pending) + CRASH_WINDOW_S if losses >= MAX_CRASHES else now + VERDICT_S
+        return now + VERDICT_S if pending else now
 
     def _backoff_until(self, now: float, step: Step) -> float:
         """Backs off exponentially from the first failure, so a slow attempt's time counts."""

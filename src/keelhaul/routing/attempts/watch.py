@@ -6,7 +6,6 @@ from keelhaul.clock import PauseAwareClock
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import CANARY, SILENCE_S, Run
 from keelhaul.routing.server_health import blame
@@ -85,8 +84,8 @@ class Watchdog:
             # still is. So its measured slowness fades.
             server.slowness **= IDLE_FADE
             server.show_life(now)
-            server.survive(sent_at - CRASH_WINDOW_S)
-            if server.lost:
+            server.expire_losses(sent_at)
+            if server.may_be_crashing:
                 # A crashing process may go on answering probes for a moment.
                 server.probe_at = now
             return
@@ -99,7 +98,7 @@ class Watchdog:
             return
         if server.is_streaming(now - QUIET_S[0]):
             # It takes no new connection but finishes its requests, as in a graceful shutdown.
-            server.probe_at = now + (0.0 if server.lost else QUIET_S[0])
+            server.probe_at = now + (0.0 if server.may_be_crashing else QUIET_S[0])
             return
         if server.down_at is None:
             server.down_at = now
@@ -114,7 +113,7 @@ class Watchdog:
 
     def _probe(self, now: float, server: Server) -> None:
         is_early, server.is_probed_early = server.is_probed_early, False
-        is_wanted = is_early or server.breaker.strikes or server.lost
+        is_wanted = is_early or server.breaker.strikes or server.may_be_crashing
         if server.url not in self._state.servers and not server.runs:
             server.lost.clear()
             server.probe_at = now + QUIET_S[1]
@@ -194,12 +193,14 @@ class Watchdog:
             self._dispatcher.sides.close(now, run)
         elif not run.stalled:
             run.stalled = True
+            if now - server.heard_at >= SUSPECT_S:
+                blame.note_silence(self._state, now, run)
             step.history.avoided[server] = math.inf
             others_stalled = all(other.stalled for other in step.runs)
             if others_stalled and step.ticket is None and len(step.runs) < MAX_LIVE_ATTEMPTS:
                 step.reason = "stalled"
                 self._dispatcher.route(now, step)
-        elif silent_s > _abandon_s(run):
+        elif silent_s > _abandon_s(now, run):
             step.history.silences += run is step.runs[0]
             requests.abandon(self._state, now, run)
             self._retries.fell_silent(now, run)
@@ -229,12 +230,12 @@ def _patience_s(run: Run) -> float:
     return max(usual_s, SILENCE_S)
 
 
-def _abandon_s(run: Run) -> float:
+def _abandon_s(now: float, run: Run) -> float:
     """The silence after which a request is closed, to free its slot for another attempt."""
     step, server, least_s = run.step, run.host, 0.0
     if server.down_at is None:
         is_oldest = run is step.runs[0]
-        if is_oldest and len(step.runs) > 1:
+        if is_oldest and (len(step.runs) > 1 or step.awaits_verdicts(now)):
             # The oldest request stays open, because it is the nearest to an answer, and later
             # attempts cover the case that it is lost.
             return math.inf

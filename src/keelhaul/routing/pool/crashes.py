@@ -12,8 +12,12 @@ MAX_CRASHES = 4
 # From this many crashes on, a step waits rather than share a server with another suspect. That
 # leaves two crashes in which it is surely alone.
 ISOLATING_CRASHES = 2
-# A server that goes down within this time of breaking a request is taken to have crashed then.
-CRASH_WINDOW_S = 3.0
+# A server that goes down within this time of losing a request, with no output in between, is taken
+# to have crashed then. Probes prove nothing meanwhile. A front end that reports an error may
+# outlive its engine, as vLLM's does by up to 5 s, and one whose engine hangs lasts until a restart.
+CRASH_WINDOW_S, ERROR_WINDOW_S, SILENCE_WINDOW_S = 3.0, 7.0, 600.0
+# A 503 is nearly always a full server's. A proxy whose server has died says it to probes too.
+REFUSAL_WINDOW_S = 0.5
 # Suspects take turns, so a step is one only for this long, or for this many times its age at the
 # crash. Each further crash doubles that.
 SUSPECTED_S, SUSPECTED_AGES = 30.0, 4.0
@@ -29,6 +33,14 @@ class Loss(msgspec.Struct, gc=False):
     streamed_chars: int
     # Set if the server crashed and no other suspect was there.
     alone: bool = False
+    window_s: float = CRASH_WINDOW_S
+
+    def stands(self, now: float) -> bool:
+        return now - self.at < self.window_s
+
+    @property
+    def is_silence(self) -> bool:
+        return self.window_s == SILENCE_WINDOW_S
 
 
 def is_poison(crashes: Sequence[Loss]) -> bool:

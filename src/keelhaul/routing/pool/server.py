@@ -80,7 +80,7 @@ class Server:
     # The running mean of one output's likelihood ratio, and the logarithm of its peers' mean.
     mean_ratio: float = 1.0
     excuse: float = 0.0
-    # The steps whose requests it has just broken off, until it is known whether it crashed.
+    # The steps whose requests it has broken off or left silent, until it is known if it crashed.
     lost: dict[Step, Loss] = field(default_factory=dict)
     # What its model last counted for it.
     counted_slots: int = 0
@@ -125,6 +125,10 @@ class Server:
         failure = self.breaker.failure
         return "" if self.healthy or failure is None else failure.message
 
+    @property
+    def may_be_crashing(self) -> bool:
+        return bool(self.lost) and not all(loss.is_silence for loss in self.lost.values())
+
     def suspects_beside(self, now: float, step: Step) -> list[Step]:
         """The other steps here that may have crashed a server."""
         return [r.step for r in self.runs if r.is_suspect(now) and r.step is not step]
@@ -132,9 +136,11 @@ class Server:
     def may_host(self, now: float, step: Step) -> bool:
         """False if a crash here could not be blamed on this step, or on just one of two.
 
-        Also false while it has told this step to wait.
+        Also false while it has told this step to wait, or the step may have crashed enough others.
         """
         if now < step.history.refused_until.get(self, now):
+            return False
+        if step.awaits_verdicts(now):
             return False
         if step.history.suspected_until <= now:
             return True
@@ -237,8 +243,16 @@ class Server:
             self._restore()
 
     def survive(self, until: float) -> None:
-        """The server is alive, so requests that it broke off before `until` did not crash it."""
+        """The server has sent output, so requests that it lost before `until` did not crash it."""
         self.lost = {step: loss for step, loss in self.lost.items() if loss.at > until}
+
+    def expire_losses(self, probed_at: float) -> None:
+        """It answered that probe. A silence is not kept for long after its step has ended."""
+        self.lost = {
+            step: loss
+            for step, loss in self.lost.items()
+            if loss.stands(probed_at) and (step.job.step is step or not loss.is_silence)
+        }
 
     def succeed(self, now: float, run: Run) -> None:
         self.hear(now)

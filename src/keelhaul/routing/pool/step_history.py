@@ -54,6 +54,8 @@ class StepHistory(msgspec.Struct, eq=False):
     # The crashes of servers that it was running on, and until when it may be their cause.
     crashes: list[Loss] = []
     suspected_until: float = -math.inf
+    # The servers that have lost its requests. Each of them knows whether that still stands.
+    lost_on: dict[Server, Loss] = {}
     # A server that was dead already would count as one more crash, so the next must have shown life
     # after this time.
     needs_life_after: float = -math.inf

@@ -13,7 +13,7 @@ from keelhaul.jobs.result import Option
 from keelhaul.jobs.step_ids import NO_STEP, StepId
 from keelhaul.routing.interface import Attempt, Completion, Task
 from keelhaul.routing.pool.comparison import Comparison, Vote
-from keelhaul.routing.pool.crashes import is_past
+from keelhaul.routing.pool.crashes import MAX_CRASHES, Loss, is_past
 from keelhaul.routing.pool.prefixes import Prefix
 from keelhaul.routing.pool.step_history import StepHistory
 from keelhaul.routing.removals import Removals
@@ -134,6 +134,21 @@ class Step(msgspec.Struct, eq=False):
     def drop_outputs(self) -> None:
         """Their runs point back at the step, so this frees its job without the cycle collector."""
         self.drafts, self.voters, self.best = [], [], None
+
+    def open_losses(self, now: float) -> list[Loss]:
+        """Those of its requests after which the server has neither worked nor gone down."""
+        return [
+            loss
+            for host, loss in self.history.lost_on.items()
+            if host.lost.get(self) is loss and loss.stands(host.probed_at or now)
+        ]
+
+    def awaits_verdicts(self, now: float) -> bool:
+        """Whether it may already have cost as many servers as one step is allowed."""
+        crashes = len(self.history.crashes)
+        if crashes + len(self.history.lost_on) < MAX_CRASHES:
+            return False
+        return len(self.open_losses(now)) >= max(MAX_CRASHES - crashes, 1)
 
     @property
     def votes(self) -> list[Vote]:

@@ -4,7 +4,11 @@ from keelhaul.routing.interface import Failure, Fault, Probe
 from keelhaul.routing.pool.breaker import WITNESSES
 from keelhaul.routing.pool.crashes import (
     CRASH_WINDOW_S,
+    ERROR_WINDOW_S,
     ISOLATING_CRASHES,
+    MAX_CRASHES,
+    REFUSAL_WINDOW_S,
+    SILENCE_WINDOW_S,
     Loss,
     is_past,
     suspected_s,
@@ -15,7 +19,9 @@ from keelhaul.routing.state import RouterState
 
 LOST_PROBE_S = 6.0
 LONGEST_RETRY_AFTER_S = 300.0
-# After these faults the server may be crashing, perhaps because of this very request.
+# How long a slot is left empty after a full server has refused its request. A tenant that has none
+# running there may be refused for its own sake, and must not idle the others' slots.
+FULL_S = 1.0
 _LOSSES = (Fault.BROKEN, Fault.DISCONNECTED)
 
 
@@ -29,8 +35,8 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
     if failure.is_blameless:
         return
     step, server, fault = run.step, run.host, failure.fault
-    if fault in _LOSSES and server.down_at is None:
-        _note_loss(state, now, run)
+    if (window_s := _window_s(failure)) is not None:
+        _note_loss(state, now, run, _loss(run, now, window_s))
     elif fault is Fault.UNREACHABLE and server.probed_at is None:
         server.probe_at = now
     if fault is Fault.OVERLOADED and failure.retry_after_s:
@@ -41,11 +47,18 @@ def note_failure(state: RouterState, now: float, run: Run, failure: Failure) -> 
         if not step.history.refused_until or len(server.waits) >= WITNESSES:
             server.throttle(now, until, failure, Refused((step.job.tenant,), step.billed_tokens))
         step.history.refused_until[server] = until
+    if fault is Fault.OVERLOADED and not failure.retry_after_s and _is_full(run):
+        # Other clients have some of its places, which is no fault.
+        if any(other.step.job.tenant == step.job.tenant for other in server.runs):
+            state.rest_slot(server, now + FULL_S)
+        return
     has_served_since = server.breaker.worked_at > step.history.first_setback_at
     if fault is Fault.OVERLOADED and has_served_since:
         # A hosted model always says this to a request that is larger than its limit for a minute.
         return
-    if fault in (Fault.OVERLOADED, Fault.UNREACHABLE, Fault.WRONG_MODEL):
+    # The server has taken this key and model before, and takes nobody's now.
+    has_withdrawn = fault is Fault.DENIED and bool(server.breaker.served) and not has_served_since
+    if has_withdrawn or fault in (Fault.OVERLOADED, Fault.UNREACHABLE, Fault.WRONG_MODEL):
         # These faults are seldom the request's doing, so each one counts, even from the same job.
         server.strike(now, run, failure, state.rng, witness=object())
     elif has_served_since and not run.has_crashed:
@@ -78,7 +91,7 @@ def note_answer(state: RouterState, now: float, run: Run) -> None:
 
 def note_crash(now: float, server: Server, probed_at: float) -> list[Step]:
     """The server has gone down. Returns the steps that are suspected of causing that."""
-    losses = {s: loss for s, loss in server.lost.items() if probed_at - loss.at < CRASH_WINDOW_S}
+    losses = {s: loss for s, loss in server.lost.items() if loss.stands(probed_at)}
     server.lost.clear()
     for run in server.runs:
         if not run.has_crashed:
@@ -108,17 +121,44 @@ def silence(now: float, run: Run) -> Failure:
     return Failure(Fault.BROKEN, f"nothing, for {run.silent_s(now):.0f} s")
 
 
-def _note_loss(state: RouterState, now: float, run: Run) -> None:
+def note_silence(state: RouterState, now: float, run: Run) -> None:
+    """The request has stalled, and so has all else on its server, which it may have hung."""
+    heard_at = max(run.last_heard_at or run.started_at, run.host.heard_at)
+    _note_loss(state, now, run, _loss(run, heard_at, SILENCE_WINDOW_S))
+    if run.step.awaits_verdicts(now):
+        run.task.obstacle = f"{MAX_CRASHES} servers hung or crashed under it, so no other gets it."
+
+
+def _window_s(failure: Failure) -> float | None:
+    """For a failure after which the server may be crashing, perhaps of this very request."""
+    if failure.fault is Fault.BROKEN:
+        return ERROR_WINDOW_S
+    if failure.fault is Fault.DISCONNECTED:
+        return CRASH_WINDOW_S
+    return REFUSAL_WINDOW_S if failure.status == 503 and not failure.retry_after_s else None
+
+
+def _note_loss(state: RouterState, now: float, run: Run, loss: Loss) -> None:
     # A side request carries its step's prompt, and can crash a server just as well.
     step, server = run.step.original or run.step, run.host
-    if run.has_crashed or server.url not in state.servers:
+    if run.has_crashed or server.down_at is not None or server.url not in state.servers:
         return
-    if not server.lost and server.probed_at is None:
+    if run.last_heard_at is None and any(
+        other is not step and earlier.window_s == loss.window_s and earlier.at < run.started_at
+        for other, earlier in server.lost.items()
+    ):
+        return  # It came to a server that was in this state already.
+    if not (loss.is_silence or server.may_be_crashing) and server.probed_at is None:
         probe(state, now, server)
-    server.lost[step] = _loss(run, now)
+    server.lost[step] = step.history.lost_on[server] = loss
     step.history.avoided.setdefault(server, now)
     step.history.suspected_until = max(step.history.suspected_until, now + CRASH_WINDOW_S)
 
 
-def _loss(run: Run, at: float) -> Loss:
-    return Loss(at, at - run.started_at, run.streamed_chars)
+def _is_full(run: Run) -> bool:
+    """Whether the server that refused this request is working on ones that it took earlier."""
+    return any(other.started_at <= run.started_at and not other.stalled for other in run.host.runs)
+
+
+def _loss(run: Run, at: float, window_s: float = CRASH_WINDOW_S) -> Loss:
+    return Loss(at, at - run.started_at, run.streamed_chars, window_s=window_s)

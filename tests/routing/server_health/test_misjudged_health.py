@@ -1,0 +1,131 @@
+"""A server is judged by the work that it does, whatever its front end or a caller says."""
+
+from collections import Counter
+
+import pytest
+from support.scripted_pool import ScriptedPool, models
+
+from keelhaul.routing.interface import TICK_S, Failure, Fault
+
+UNAVAILABLE = Failure(Fault.OVERLOADED, "HTTP 503", 503)
+ENGINE_DEAD = Failure(Fault.BROKEN, "HTTP 500", 500)
+
+
+def one_model(servers, slots=8, seed=1):
+    return ScriptedPool(models(servers, slots, names=("only",)), seed)
+
+
+def states(pool):
+    return Counter(load.state for load in pool.router.server_loads(pool.now))
+
+
+def poisoned(pool, seconds, jobs_per_s, fuse_s, ruin):
+    """The job, and when it ruined each server. `ruin` is called at every tick from then on."""
+    pool.run(5, 10)
+    poison, ruined = pool.submit(text="poison"), {}
+    for _ in range(round(seconds / TICK_S)):
+        for url, server in pool.servers.items():
+            if any(a.task is poison and s.worked_s >= fuse_s for a, s in server.streams.items()):
+                ruined.setdefault(url, pool.now)
+            if url in ruined:
+                ruin(server, pool.now - ruined[url])
+        pool.run(TICK_S, jobs_per_s, deadline_s=600)
+    return poison, ruined
+
+
+def fail_all(pool, server, failure):
+    server.fault = failure
+    for attempt in list(server.streams):
+        del server.streams[attempt]
+        pool.router.failed(pool.now, attempt, failure)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("jobs_per_s", [0, 10])
+@pytest.mark.parametrize(
+    ("failure", "lingers_s"), [(UNAVAILABLE, 0), (ENGINE_DEAD, 4), (ENGINE_DEAD, 6)]
+)
+def test_a_crash_counts_though_a_front_end_hides_it(failure, lingers_s, jobs_per_s, seed):
+    def ruin(server, since_s):
+        fail_all(pool, server, failure)
+        if since_s >= lingers_s:
+            server.ignores_probes, server.dead = failure is UNAVAILABLE, failure is ENGINE_DEAD
+
+    pool = one_model(12, seed=seed)
+    poison, ruined = poisoned(pool, 60, jobs_per_s, 0.2, ruin)
+    assert (pool.failures, len(ruined)) == ({poison: "attempts_exhausted"}, 4)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("jobs_per_s", [0, 10])
+@pytest.mark.parametrize("fuse_s", [0, 0.5])
+def test_one_job_hangs_at_most_four_servers(fuse_s, jobs_per_s, seed):
+    pool = one_model(12, seed=seed)
+    poison, ruined = poisoned(
+        pool, 300, jobs_per_s, fuse_s, lambda server, _: setattr(server, "stuck", True)
+    )
+    pool.run(60)
+    assert len(ruined) == 4
+    assert list(pool.router.state.backlog.jobs) == [poison] and not pool.failures
+
+
+def test_a_model_that_thinks_unseen_for_minutes_still_answers():
+    pool = one_model(12)
+    pool.run(5, 10)
+    pool.run(5)
+    for server in pool.servers.values():
+        server.prefill_s = 450
+    task = pool.submit()
+    pool.run(460)
+    assert task in pool.completed
+
+
+def test_a_lone_job_gets_past_four_broken_servers():
+    pool = one_model(12)
+    pool.fault = lambda attempt: ENGINE_DEAD if len(pool.sent) <= 4 else None
+    task = pool.submit()
+    pool.run(13)
+    assert task in pool.completed
+
+
+@pytest.mark.parametrize("status", [429, 503])
+@pytest.mark.parametrize("places", [4, 12])
+def test_a_server_that_others_partly_fill_is_not_failing(places, status):
+    pool, seen = one_model(2, slots=16), Counter()
+    full = Failure(Fault.OVERLOADED, "full", status)
+    pool.fault = lambda a: full if len(pool.servers[a.server].streams) >= places else None
+    pool.run(5, 2)
+    pool.run(1.6, 100, deadline_s=600)
+    for _ in range(round(1.3 * 160 * 1.1 / (2 * places) / TICK_S)):
+        pool.run(TICK_S)
+        seen += states(pool)
+    assert (set(seen), pool.refusals, len(pool.completed)) == ({"up"}, [], 170)
+
+
+def test_a_lone_job_outlasts_its_models_short_absence():
+    pool = one_model(1)
+    pool.run(5, 1)
+    pool.run(2)
+    pool.servers["only-0"].fault = Failure(Fault.DENIED, "HTTP 404", 404)
+    task = pool.submit()
+    pool.run(20)
+    pool.servers["only-0"].fault = None
+    pool.run(8)
+    assert task in pool.completed
+
+
+@pytest.mark.parametrize("kind", ["is_blameless", "misses_demand"])
+def test_what_a_step_itself_demands_says_nothing_against_a_server(kind):
+    pool = one_model(4)
+    pool.run(5, 2)
+    pool.run(2)
+    pool.fault = lambda attempt: Failure(Fault.UNUSABLE, "no answer", **{kind: True})
+    pool.run(10, 1)
+    assert states(pool) == {"up": 4}
+
+
+def test_a_server_that_alone_misses_the_format_is_failing():
+    pool = one_model(4)
+    pool.servers["only-0"].fault = Failure(Fault.UNUSABLE, "invalid", misses_demand=True)
+    pool.run(10, 10)
+    assert states(pool) == {"up": 3, "failing": 1} and not pool.failures
