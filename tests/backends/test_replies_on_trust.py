@@ -28,6 +28,7 @@ from keelhaul.backends import checks
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
+from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Completion, Fault, Task
@@ -81,7 +82,8 @@ async def test_a_stored_call_that_does_not_parse_is_sent_back_in_a_form_that_doe
         StepResult("Unreadable.", "", None, 0, "stop", 0),
     ]
     async with ScriptedServer(answering("Sorry.")) as server:
-        await harness.run(server.url, Task("job_1", JobRequest("Ship.", steps), 0.0, results))
+        request = JobRequest("Ship.", steps)
+        await harness.run(server.url, Task("job_1", request, 0.0, JobProgress(request, results)))
     (sent,) = server.requests[0].body["messages"][1]["tool_calls"]
     assert list(json.loads(sent["function"]["arguments"]).values()) == ['{"to": "Ber']
 
