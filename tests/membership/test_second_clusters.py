@@ -96,7 +96,8 @@ def test_an_emptied_node_does_not_join_an_old_disk_and_a_peer_that_missed_the_gr
 ):
     five = *NODES, "n4", "n5"
     with machines_in(tmp_path, founders) as m:
-        change_to(m, NODES, "n1")
+        if founders > 3:
+            change_to(m, NODES, "n1")
         for machine in m.founders[3:]:
             assert within(30, lambda machine=machine: not m.alive(machine))
             shutil.rmtree(m.folder(machine))
