@@ -28,17 +28,12 @@ HARM = "ONLY_VISIBLE_HARM"
 LEAN = "UNSYNCED=0 READS=0"
 THREE_CRASHES = f"N=4 TERMS=1 CRASHES=3 ELECTED=1 OLD_DISKS=0 {LEAN}"
 FORGOTTEN = "recovered_node_holds_what_it_acked"
-TWIN = "M=4 ENTRIES=4 RESTORES=2"
 BESIDE = f"N=4 TERMS=1 CRASHES=2 {LEAN} OLD_BESIDE_EMPTY"
 # Within their bounds, two safeguards are needed only once this third one is gone too.
 UNWARY = "EMPTY_TRUSTS_RECOVERING"
 STOP = f"N=3 TERMS=1 ENTRIES=2 ELECTED=2 STOPS=1 {LEAN}"
-STRAYED = "cluster_takes_nothing_unwanted"
 MISREADS = "old_release_reads_nothing_new"
 SERVES_OLD = "old_disk_serves_nothing"
-# Only the machines that the restore left out lose their disks, or only the live ones.
-SAW_A_STOP = "STOPS LOSERS=24"
-REHEARSAL = "REHEARSAL LOSERS=7"
 
 
 def bits(nodes):
@@ -71,16 +66,16 @@ def late(name, switches, breaks=None, *, large=False):
     return Case(name, switches + bounds, breaks, large, "late_tries.pml", depth=1_000_000)
 
 
-def epochs(name, switches, breaks=None, *, large=False):
-    return Case(name, switches, breaks, large, "epochs.pml", depth=200_000)
+
+
+def lineage(name, switches, breaks=None, *, large=False):
+    return Case(name, switches, breaks, large, "lineage.pml", depth=200_000)
 
 
 def restarts(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "restarts.pml", 20_000_000 if large else 1_000_000)
 
 
-def strays(name, switches, breaks=None):
-    return Case(name, switches, breaks, model="strays.pml", depth=1_000_000)
 
 
 def copies(name, switches, breaks=None, *, large=False):
@@ -95,8 +90,6 @@ def growth(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "growth.pml")
 
 
-def abandonment(name, switches, breaks=None):
-    return Case(name, switches, breaks, model="abandonment.pml")
 
 
 MUST_HOLD = [
@@ -141,15 +134,8 @@ MUST_HOLD = [
     late("late tries, a plain caller", "PLAIN"),
     late("late tries, 4 calls", "", large=True),
     late("late tries, plain, 4 calls", "PLAIN", large=True),
-    epochs("one restore", "ENTRIES=3 RESTORES=1"),
-    epochs("a machine restored twice over", "M=4 ENTRIES=3 RESTORES=1", large=True),
-    epochs("two restores", "ENTRIES=4 RESTORES=2", large=True),
-    strays("a stray of 3", "N=3"),
-    strays("strays of 5", "N=5"),
-    strays("strays with a higher epoch", "N=5 OLD_IS_HIGHER"),
-    strays("strays that saw a stop", f"N=5 {SAW_A_STOP}"),
-    strays("a rehearsal", REHEARSAL),
-    strays("an id that is used again", "REUSED_ID"),
+    lineage("disks that are put back", ""),
+    lineage("the same, 6 entries", "ENTRIES=6", large=True),
     restarts("restarts of 3", "N=3 THAWS"),
     restarts("restarts of 4", "N=4", large=True),
     restarts("restarts of 5", "N=5 STOPPERS=1", large=True),
@@ -158,7 +144,6 @@ MUST_HOLD = [
     growth("a disk from before a growth", ""),
     growth("its later partitions", "PARTITIONS"),
     versions("an upgrade", ""),
-    abandonment("an abandoned job", ""),
 ]
 
 # Each removes one safeguard, but for those that show a stated limit.
@@ -218,21 +203,8 @@ MUST_FAIL = [
     large("an empty disk trusts an old one", f"EMPTY_TRUSTS_RECOVERING {BESIDE}", THIN),
     restarts("too few witnesses", "FEW_WITNESSES N=5 STOPPERS=1", FORGOTTEN, large=True),
     restarts("one witness speaks for all", "ANY_RELAY N=5 STOPPERS=1", FORGOTTEN, large=True),
-    epochs("no epochs", f"NO_EPOCH {TWIN}", "", large=True),
-    epochs("the higher epoch wins", f"HIGHER_WINS {TWIN}", "", large=True),
-    epochs("epochs count up", f"COUNTED_EPOCH {TWIN}", "", large=True),
-    epochs("the vouched node draws", f"VOUCHER_DRAWS {TWIN}", "", large=True),
-    epochs("archives are not compared", f"NO_ARCHIVE_CHECK {TWIN}", "", large=True),
-    epochs("no skip past the archive", "NO_SKIP ENTRIES=3", ""),
-    epochs("reporters are judged once", "NO_RECHECK ENTRIES=3", "", large=True),
-    epochs("a reporter's vouch is ignored", "ONLY_OWN_VOUCH ENTRIES=3", "", large=True),
-    strays("a lost disk copies anybody", "LOST_COPIES_AT_ONCE", STRAYED),
-    strays("an intact disk copies anybody", "INTACT_COPIES_AT_ONCE", STRAYED),
-    strays("reporters may differ", "REPORTERS_MAY_DIFFER OLD_IS_HIGHER", STRAYED),
-    strays("a stray speaks for the stopped", f"ANY_STOP_COUNTS {SAW_A_STOP}", STRAYED),
-    strays("any caller brings an epoch", f"ANY_CALLER {REHEARSAL}", STRAYED),
-    strays("any stranger brings an epoch", f"ANY_STRANGER {REHEARSAL}", STRAYED),
-    strays("an id is enough", "NO_NAME_CHECK REUSED_ID", "entry_is_on_the_members"),
+    lineage("terms only count up", "COUNTED_TERMS", ""),
+    lineage("an unknown term passes", "ANY_EARLIER_TERM", ""),
     copies("a needed node skips anything", "SOURCE_IS_ENOUGH", "ended_job_is_on_enough_disks"),
     copies("a word outlives a start", "WORD_OUTLIVES_A_START", "ended_job_is_on_enough_disks"),
     restarts("a vouch lasts", "VOUCH_LASTS N=3 THAWS", FORGOTTEN),
@@ -247,7 +219,6 @@ MUST_FAIL = [
     growth("an empty member does not ask", "EMPTY_DOES_NOT_ASK", SERVES_OLD, large=True),
     growth("a log overrules the file", "LOG_OVERRULES PARTITIONS", SERVES_OLD),
     growth("learners are not asked", "LEARNERS_NOT_ASKED PARTITIONS", SERVES_OLD, large=True),
-    abandonment("a holder joins", "HOLDER_JOINS", "nodes_that_meet_answer_alike"),
     late("doubt is forgotten", "FORGET_DOUBT", "refusal_did_nothing"),
     late("any 404 is a deletion", "ANY_404", "confirmed_deletion"),
     late("a submit names no deletion", "NO_FOLLOWS", ACTS_LATE),
@@ -259,7 +230,6 @@ MUST_FAIL = [
     late("reached: a key is used again", "NO_REUSE", "no_key_is_used_again"),
     late("limit: a late hang-up", "PLAIN LATE_HANG_UP", ACTS_LATE),
     late("limit: later than retention", "EXPIRY", ACTS_LATE),
-    strays("limit: strays that saw a stop", "STOPS ONLY_FORKS", "unwanted_history_stays_idle"),
     growth("limit: an old disk and file", "OLD_FILE", SERVES_OLD, large=True),
     restarts("limit: a bare majority", "BARE_MAJORITY N=3", FORGOTTEN),
     restarts("limit: a planned stop of all", "STOP_OF_ALL N=3", FORGOTTEN),

@@ -22,23 +22,14 @@ from keelhaul.cli._process import foreground, worker_option, workers_option
     help="Run `keelhaul init` first. Only for the first start of the file's first node: "
     "a used folder refuses it.",
 )
-# Lets a cluster go on that would otherwise wait for disks that are gone. That gain has no figure.
-# It is off because a wrong vouch loses jobs: use it only when the missing disks cannot return. See
-# journal/membership.md.
+# Lets a bare majority go on that would otherwise wait for an absent node. That gain has no figure.
+# It is off because a wrong vouch loses jobs: use it only for a disk that nobody has touched. See
+# journal/recover.md.
 @click.option(
     "--vouch",
     is_flag=True,
-    help="Trust this disk as current, for this start. If it is not, jobs can be lost. "
+    help="Trust this intact disk as current, for this start. If it is not, jobs can be lost. "
     "Older copies of it must never be started again.",
-)
-# Ends the 503s for whatever may be among the missing jobs. It is off because it gives them up: use
-# it only when no disk that holds them can return. See journal/bug-L10-missing-jobs-given-up.md.
-@click.option(
-    "--abandon-missing-jobs",
-    "abandon",
-    is_flag=True,
-    help="Go on without the ended jobs that this node lacks and no node in reach has. "
-    "They are lost, and so are any deletions among them.",
 )
 @worker_option
 @workers_option
@@ -48,7 +39,6 @@ def command(
     data: Path,
     new_cluster: bool,
     vouch: bool,
-    abandon: bool,
     worker: int,
     workers: int | None,
 ) -> None:
@@ -67,7 +57,6 @@ def command(
                 data,
                 new_cluster=new_cluster,
                 vouch=vouch,
-                abandon=abandon,
                 worker=worker,
                 workers=workers,
             ).run()

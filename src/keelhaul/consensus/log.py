@@ -4,7 +4,7 @@ from array import array
 from bisect import bisect_left
 from operator import attrgetter
 
-from keelhaul.consensus.epochs import Position
+from keelhaul.consensus.lineage import Position
 from keelhaul.jobs.records import Entry
 
 

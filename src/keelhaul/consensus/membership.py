@@ -15,13 +15,15 @@ protocol is one more such entry, between two changes.
 import enum
 from collections.abc import Collection, Iterable, Mapping
 from collections.abc import Set as AbstractSet
+from random import Random
 from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-# A term is a counter above the id of its candidate, so no two candidates ever share one.
-_ID_BITS = 12
+# From the top, a term holds a count of elections, random bits and the id of its candidate. The id
+# keeps two candidates from sharing one. The random bits do that for a disk that was put back.
+_ID_BITS, _COUNT_SHIFT = 12, 32
 MAX_IDS = 1 << _ID_BITS
 # An incarnation has this much room for a version.
 MAX_VERSIONS = 1 << 14
@@ -35,8 +37,17 @@ def leader_of_term(term: int) -> int:
     return term % MAX_IDS
 
 
-def next_term(after: int, node: int) -> int:
-    return (after // MAX_IDS + 1) * MAX_IDS + node
+def count_of_term(term: int) -> int:
+    return term >> _COUNT_SHIFT
+
+
+def first_term_of(count: int) -> int:
+    return count << _COUNT_SHIFT
+
+
+def next_term(after: int, node: int, random: Random) -> int:
+    drawn = random.getrandbits(_COUNT_SHIFT - _ID_BITS) << _ID_BITS
+    return first_term_of(count_of_term(after) + 1) | drawn | node
 
 
 class Stage(enum.IntEnum):

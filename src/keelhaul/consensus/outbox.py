@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from keelhaul.consensus.epochs import Position
+from keelhaul.consensus.lineage import Position
 from keelhaul.consensus.messages import Extend, Message, Page, Transfer
 from keelhaul.jobs.records import Entry
 
@@ -59,17 +59,9 @@ class StorePage:
     page: Page
 
 
-@dataclass(slots=True)
-class LookUp:
-    """Find the newest archived row of each key hash, then call `Replica.looked_up`."""
-
-    shard: int
-    key_hashes: list[bytes]
-    # The answer holds while the log's position, the commit index and the archive's end are these.
-    state: tuple[Position, int, int]
 
 
-Event = Applied | Replaced | Gained | Lost | SendTo | ReadPage | StorePage | LookUp
+Event = Applied | Replaced | Gained | Lost | SendTo | ReadPage | StorePage
 
 
 @dataclass(slots=True)

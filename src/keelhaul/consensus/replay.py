@@ -1,10 +1,11 @@
 """Rebuilding the shards from the write-ahead log."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from keelhaul.consensus import format_1
+from keelhaul.consensus import old_formats
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.messages import Batch, DurableState, Transfer
 from keelhaul.consensus.outbox import Outbox
@@ -13,11 +14,15 @@ from keelhaul.consensus.shard import Shard
 _decode = msgspec.msgpack.Decoder(Batch).decode
 
 
-def founding_batch(shards: int) -> bytes:
-    """The first record of a disk that is empty because its cluster is new, not through loss."""
-    zeros = [0] * shards
-    durable = DurableState(True, False, (0, 1), {}, {}, zeros, zeros, zeros)
-    return msgspec.msgpack.encode(Batch([], durable, zeros, [0.0] * shards, ""))
+def founding_batch(shards: int, checkpoints: Sequence[Transfer] = ()) -> bytes:
+    """The first record of a new cluster's disk, which has lost nothing.
+
+    A cluster that `keelhaul recover` makes begins with a checkpoint of each shard.
+    """
+    terms = [checkpoint.index_term for checkpoint in checkpoints] or [0] * shards
+    indexes = [checkpoint.index for checkpoint in checkpoints] or [0] * shards
+    durable = DurableState(True, False, (0, 1), {}, {}, terms, terms, indexes)
+    return msgspec.msgpack.encode(Batch([*checkpoints], durable, indexes, [0.0] * shards, ""))
 
 
 def replay(
@@ -30,7 +35,8 @@ def replay(
         for change in batch.changes:
             shard = shards[change.shard]
             if isinstance(change, Transfer):
-                shard.install(change)
+                lineage = change.lineage or old_formats.lineage_of(change)
+                shard.install(replace(change, lineage=lineage))
             # The oldest segment may begin with changes that its checkpoints later supersede.
             elif shard.commit <= change.index <= shard.log.last_index:
                 shard.splice(change.index, change.entries)
@@ -46,4 +52,4 @@ def read_batch(payload: bytes) -> Batch:
     try:
         return _decode(payload)
     except msgspec.ValidationError:
-        return format_1.read_batch(payload)
+        return old_formats.read_format_1(payload)

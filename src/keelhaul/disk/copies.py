@@ -12,7 +12,7 @@ from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.identity import Identity, read_identity, worker_folder
 from keelhaul.storage.archive.copying import check_copy
 from keelhaul.storage.errors import Damaged, StorageError, WrongFolder
-from keelhaul.storage.log import read_copy
+from keelhaul.storage.log import read_intact
 
 _CHANGING = "A change of membership is under way, or this node has not caught up with one"
 
@@ -75,7 +75,7 @@ def _check_worker(worker: Path, identity: Identity) -> list[int]:
         Shard(number, identity.founding, archived.get(number, Coverage()), outbox)
         for number in range(identity.shards)
     ]
-    last = replay(read_copy(worker / "log"), shards, outbox, Limits())
+    last = replay(read_intact(worker / "log"), shards, outbox, Limits())
     if (
         last is None
         or last.durable.serial == NO_SERIAL

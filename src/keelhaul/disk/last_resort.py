@@ -1,4 +1,4 @@
-"""Closes a lone node's gap, which no peer could fill, with what its damaged archives still hold."""
+"""Closes a gap that no peer could fill, with what damaged archives still hold."""
 
 import errno
 import fcntl
@@ -12,12 +12,11 @@ from itertools import accumulate, groupby
 from operator import attrgetter
 from pathlib import Path
 
-from keelhaul.consensus.epochs import Forks, History
+from keelhaul.consensus.shard import Shard
 from keelhaul.disk.salvage import is_sound, left_to_copy
 from keelhaul.disk.space import reserve_bytes
 from keelhaul.jobs.coverage import Coverage, RowRange
 from keelhaul.jobs.row import Row
-from keelhaul.membership.identity import CannotStart
 from keelhaul.storage import files
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.catalog import LAST_INDEX
@@ -33,56 +32,72 @@ _ROW_BYTES = 200
 _index = attrgetter("index")
 
 
-def keep_what_is_left(
-    folder: Path, archive: Archive, gap: RowRange, forks: Forks = (), *, abandons: bool = False
-) -> None:
-    """Fills the gap with the rows that can still be read, and gives up the others.
+def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange, shard: Shard) -> None:
+    """Fills a lone node's gap with the rows that can still be read, and gives up the others.
 
-    If the disk refuses to read something, that may pass, so the others stay missing unless the
-    operator `abandons` them. If a row cannot be stored, the rest of the gap stays for the next try.
+    If the disk refuses to read something, that may pass, so the others stay missing. If a row
+    cannot be stored, the rest of the gap stays for the next try.
     """
-    room = _share_of_room(folder)
-    too_large = [source for source in _sources(folder) if left_to_copy(source, folder) > room]
-    is_final = abandons or (can_copies_be_read(folder) and not any(map(is_sound, too_large)))
+    room, sources = _share_of_room(folder), copies_of(folder)
+    too_large = [source for source in sources if left_to_copy(source, folder) > room]
+    is_final = can_copies_be_read(sources) and not any(map(is_sound, too_large))
     with ExitStack() as opened:
-        copies = {source: _open(source, opened) for source in _sources(folder)}
+        copies = {source: _open(source, opened) for source in sources}
         if is_final:
             if too_large:
                 opened.enter_context(_alone_on_the_disk(folder))
-                _require_room(folder, _merged(copies, gap, forks), too_large)
-            for run in _covering(gap, _merged(copies, gap, forks)):
-                archive.store([run])
+                _require_room(folder, _merged(copies, gap, shard))
+            give_up(sources, archive, gap, shard)
             _log.warning("gave up the ended jobs that cannot be read", extra={"shard": gap.shard})
             return
         # One that is too large is left to the running node, which copies it or puts it back.
         for remains in () if too_large else filter(None, copies.values()):
             # Unless it is the only one, a copy that cannot say what it lacks would hide others.
             held = _held(remains, gap.shard) or Coverage(gap.through if len(copies) == 1 else 0)
-            own, end = archive.archived().get(gap.shard, Coverage()), _end(held, gap, forks)
+            own, end = archive.archived().get(gap.shard, Coverage()), min(gap.through, end_of(held, shard))
             for after, through in own.plus(end, end).gaps_held_by(held):
                 for run in remains.readable(gap.shard, after, min(through, end)):
                     archive.store([run._replace(term=gap.term)])
     archive.store([gap._replace(after=gap.through)])
 
 
-def can_copies_be_read(folder: Path) -> bool:
+def give_up(sources: list[Path], archive: Archive, gap: RowRange, shard: Shard) -> int:
+    """Closes the gap with whatever these archives have of it. Returns how many jobs that saved."""
+    saved = 0
+    with ExitStack() as opened:
+        copies = {source: _open(source, opened) for source in sources}
+        for run in _covering(gap, _merged(copies, gap, shard)):
+            archive.store([run])
+            saved += sum(bool(row.job_id) and not row.is_lost for row in run.rows)
+    return saved
+
+
+def copies_of(folder: Path) -> list[Path]:
+    """The archives that were set aside before this one, but for any that a failed start left."""
+    return [source for source in copies_set_aside(folder) if _had_jobs(source)]
+
+
+def can_copies_be_read(sources: list[Path]) -> bool:
     patterns = "catalog*", "rows/*"
-    return can_be_read(path for each in _sources(folder) for p in patterns for path in each.glob(p))
+    return can_be_read(path for each in sources for p in patterns for path in each.glob(p))
 
 
-def furthest_copied(folder: Path, shard: int, after: int, forks: Forks) -> RowRange:
-    """The range past `after` that some copy has rows of, which may be empty."""
-    furthest, rest = RowRange(shard, [], after, after), RowRange(shard, [], LAST_INDEX, after)
-    for source in _sources(folder):
+def furthest_copied(sources: list[Path], shard: Shard) -> Coverage:
+    """How far these archives have rows of the shard's history, and the latest term of those."""
+    through = term = 0
+    for source in sources:
         with ExitStack() as opened:
-            held = _held(_open(source, opened), shard)
+            held = _held(_open(source, opened), shard.number)
         if held is None:
-            held = Coverage(
-                max(map(_index, loose_rows(source, shard, after, LAST_INDEX)), default=0)
-            )
-        if (through := min(held.through, _end(held, rest, forks))) > furthest.through:
-            furthest = furthest._replace(through=through, term=held.term)
-    return furthest
+            loose = loose_rows(source, shard.number, shard.commit, LAST_INDEX)
+            held = Coverage(max(map(_index, loose), default=0))
+        through, term = max(through, min(held.through, end_of(held, shard))), max(term, held.term)
+    return Coverage(through, term=term)
+
+
+def end_of(held: Coverage | None, shard: Shard) -> int:
+    """Past this index, an archive's rows are of a history that was given up."""
+    return min(LAST_INDEX, shard.shared_through(held.term)) if held and held.term else LAST_INDEX
 
 
 def _share_of_room(folder: Path) -> float:
@@ -100,22 +115,11 @@ def _alone_on_the_disk(folder: Path) -> Iterator[None]:
         yield
 
 
-def _require_room(folder: Path, rows: Iterable[Row], sources: list[Path]) -> None:
+def _require_room(folder: Path, rows: Iterable[Row]) -> None:
     """A part of a copy would fill the disk, and then nothing could be put back."""
     free = shutil.disk_usage(folder).free
-    if all(size <= free for size in accumulate(len(row.records) + _ROW_BYTES for row in rows)):
-        return
-    if any(map(is_sound, sources)):
-        raise CannotStart(
-            f"{folder}: the archive that was set aside reads again, and there is no room to copy "
-            "it. Start without --abandon-missing-jobs, and it is put back whole"
-        )
-    raise OSError(errno.ENOSPC, "No room to copy the jobs that can be read", str(folder))
-
-
-def _sources(folder: Path) -> list[Path]:
-    # A start that failed may have set an empty one aside.
-    return [source for source in copies_set_aside(folder) if _had_jobs(source)]
+    if any(size > free for size in accumulate(len(row.records) + _ROW_BYTES for row in rows)):
+        raise OSError(errno.ENOSPC, "No room to copy the jobs that can be read", str(folder))
 
 
 def _had_jobs(source: Path) -> bool:
@@ -143,26 +147,22 @@ def _held(remains: Remains | None, shard: int) -> Coverage | None:
     return None
 
 
-def _end(held: Coverage | None, gap: RowRange, forks: Forks) -> int:
-    """Past this index, the copy's rows are not wanted, or are of a history that was given up."""
-    history = History(rows=(held.term, held.through)) if held and held.term else History()
-    return min([gap.through, *(fork.index - 1 for fork in forks if history.is_cut_by((fork,)))])
 
 
 def _rows_of(
-    source: Path, remains: Remains | None, gap: RowRange, forks: Forks
+    source: Path, remains: Remains | None, gap: RowRange, shard: Shard
 ) -> Iterator[Iterator[Row]]:
     """Each way of finding a copy's rows. Only the catalog knows of those that are damaged."""
     after = max(gap.after, remains.expired(gap.shard) if remains else 0)
-    place = gap.shard, after, _end(_held(remains, gap.shard), gap, forks)
+    place = gap.shard, after, min(gap.through, end_of(_held(remains, gap.shard), shard))
     if remains is not None:
         yield (row for run in remains.all_that_is_left(*place) for row in run.rows)
     yield loose_rows(source, *place)
 
 
-def _merged(copies: dict[Path, Remains | None], gap: RowRange, forks: Forks) -> Iterator[Row]:
+def _merged(copies: dict[Path, Remains | None], gap: RowRange, shard: Shard) -> Iterator[Row]:
     """No copy is believed about what is absent, since the part that says so may be the damage."""
-    found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, forks)]
+    found = [rows for copy in copies.items() for rows in _rows_of(*copy, gap, shard)]
     for _, versions in groupby(heapq.merge(*found, key=_index), _index):
         yield min(versions, key=attrgetter("is_lost"))
 

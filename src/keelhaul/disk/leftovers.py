@@ -7,7 +7,6 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from keelhaul.consensus.epochs import epoch_of, newest_epoch
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.salvage import is_of_history
 from keelhaul.disk.thread import DiskThread
@@ -34,7 +33,6 @@ class Leftovers:
     def __init__(self, disk: WorkerDisk, thread: DiskThread) -> None:
         self._disk = disk
         self._thread = thread
-        self._epoch_at_start = max(epoch_of(shard.term) for shard in disk.replica.shards)
         folder = disk.folder
         paths = [*folder.parent.glob(f"{folder.name}.damaged-*"), *folder.glob("*.damaged-*")]
         paths += folder.glob("log/*.damaged-*")
@@ -82,18 +80,9 @@ class Leftovers:
         return all(is_of_history(held[s.number], s) for s in shards if s.number in held)
 
     def _may_hold_more(self, path: Path) -> bool:
-        """Whether it could be of another history, in a part that its last jobs say nothing of."""
-        is_silent = not self._signs[path].last_jobs
-        if path.parent == self._disk.folder.parent:
-            # It had lost its identity, and holds a log too.
-            return is_silent or self._was_restored_since(path)
-        return is_silent and self._was_restored_since(path)
-
-    def _was_restored_since(self, path: Path) -> bool:
-        signs = self._signs[path]
-        epoch = max(newest_epoch(shard.forks) for shard in self._disk.replica.shards)
-        own = max((epoch_of(held.term) for held in signs.held.values()), default=0)
-        return epoch > (own if signs.last_jobs else self._epoch_at_start)
+        """Whether it had lost its identity, and nothing shows it to be of this history."""
+        is_whole_folder = path.parent == self._disk.folder.parent
+        return is_whole_folder and (self._disk.was_recovered or not self._signs[path].last_jobs)
 
     async def _holds_more(self, path: Path) -> bool:
         """Whether its newest jobs show it to be of another cluster, or from before a restore."""

@@ -9,7 +9,6 @@ from operator import attrgetter
 
 import msgspec
 
-from keelhaul.consensus.epochs import Forks
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver, Deletions
 from keelhaul.jobs.coverage import Coverage
@@ -21,10 +20,6 @@ _decode = msgspec.msgpack.Decoder(Deletions).decode
 AskPeers = Callable[[CopyDeletions], Awaitable[list[msgspec.Raw]]]
 
 
-def goes_on_from(shard: Shard, forks: Forks) -> bool:
-    """Whether a log with these forks is of the shard's own history."""
-    ours, theirs = ([fork.term for fork in each] for each in (shard.forks, forks))
-    return theirs[: len(ours)] == ours and not shard.history.is_cut_by(forks)
 
 
 class MissedDeletions:
@@ -63,10 +58,5 @@ class MissedDeletions:
         self._done[shard.number] = held, after
 
     async def _furthest(self, shard: Shard, after: int) -> Deletions | None:
-        # In another history, the same key and index may stand for another job.
-        believed = [
-            news
-            for news in map(_decode, await self._ask_peers(CopyDeletions(shard.number, after)))
-            if goes_on_from(shard, news.history.forks) and not news.history.is_cut_by(shard.forks)
-        ]
-        return max(believed, key=attrgetter("through"), default=None)
+        replies = await self._ask_peers(CopyDeletions(shard.number, after))
+        return max(map(_decode, replies), key=attrgetter("through"), default=None)

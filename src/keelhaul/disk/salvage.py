@@ -11,8 +11,6 @@ from functools import partial
 from os.path import samestat
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.disk.thread import DiskThread
@@ -145,9 +143,8 @@ def put_back(source: Path, folder: Path) -> None:
 
 
 def is_of_history(held: Coverage, shard: Shard) -> bool:
-    """False if a restore has given up some of those rows since."""
-    history = replace(shard.history, commit=(0, 0), rows=(held.term, held.through))
-    return not history.is_cut_by(history.forks)
+    """False if the cluster has gone on without some of those rows."""
+    return not shard.contradicts((held.term, held.through))
 
 
 def _size(folder: Path) -> int:

@@ -7,14 +7,13 @@ that the old one lacks, so the old one can be put back.
 from pathlib import Path
 
 from keelhaul.storage import files
-from keelhaul.storage.log import can_be_read, copy_readable
+from keelhaul.storage.log import can_be_read
 
 
 class UnreadLog:
     def __init__(self, folder: Path) -> None:
         """`folder` is the worker's."""
         self._log, self._unread = folder / "log", folder / "log.unread"
-        self._draft = folder / "log.new"
 
     def exists(self) -> bool:
         return self._unread.exists()
@@ -35,18 +34,10 @@ class UnreadLog:
         self._unread.rename(self._log)
         files.sync(self._log.parent)
 
-    def put_back_what_reads(self) -> None:
-        try:
-            copy_readable(self._unread, self._draft)
-            files.set_aside(self._log)
-            self._draft.rename(self._log)
-        finally:
-            files.remove(self._draft)
-        self.retire()
 
     def retire(self) -> list[Path]:
         """Returns all the unread logs that have been set aside."""
-        # A crash may have left it, with the text of jobs.
-        files.remove(self._draft)
+        # A crash under disk format 3 may have left it, with the text of jobs.
+        files.remove(self._log.with_suffix(".new"))
         files.set_aside(self._unread)
         return files.copies_set_aside(self._unread)

@@ -49,6 +49,8 @@ def read_cursor(layout: ClusterLayout, tenant: str | None, cursor: str) -> list[
         places = []
     if not places or layout.partitions % len(places):
         detail = "`cursor` is not one that this cluster made for this `tenant`."
+        if layout.former_ids:
+            detail += " The cluster has been recovered, so a reader from before must start again."
         raise Problem(400, "invalid_request", detail)
     # A partition that was split since has passed its indexes on to each of its parts.
     return places * (layout.partitions // len(places))

@@ -53,6 +53,6 @@ class FallingBehind:
             node
             for node, heartbeat in detector.up_peers().items()
             if detector.peers[node].round_trip_s < _PROMPT_S
-            and all(heartbeat.copies[s.number].history.commit[1] <= s.commit for s in shards)
+            and all(heartbeat.copies[s.number].commit[1] <= s.commit for s in shards)
         }
         return detector.membership.is_quorum({detector.me, *level})

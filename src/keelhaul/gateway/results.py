@@ -4,7 +4,6 @@ import asyncio
 
 import msgspec
 
-from keelhaul.consensus.epochs import epoch_of, shared_through
 from keelhaul.consensus.replica import Replica
 from keelhaul.consensus.shard import Shard
 from keelhaul.eventloop.room import Room
@@ -69,18 +68,15 @@ class Results:
             await self._read_barrier.catch_up_all()
             part.terms = list(map(_term, shards))
             for shard, then, now in zip(shards, read.terms, part.terms, strict=False):
-                # A vouch uses the indexes of lost entries again.
-                if epoch_of(then) != epoch_of(now):
+                # A cluster that went on from an old disk has used the lost entries' indexes again.
+                if then != now:
                     position = part.positions[shard.number]
-                    part.positions[shard.number] = min(position, shared_through(shard.forks, then))
+                    part.positions[shard.number] = min(position, shard.lineage.shared_through(then))
             # Starting with the one that is furthest behind, so that none is starved.
             for shard in sorted(shards, key=lambda s: part.positions[s.number] - s.commit):
                 end = shard.commit
                 if part.positions[shard.number] < end:
                     await self._read_on(shard, read, part)
-                    if epoch_of(_term(shard)) != epoch_of(part.terms[shard.number]):
-                        # The position may be past the fork, where the next page would go back.
-                        return await self.feed(read)
                     # The position may be in a term that began meanwhile.
                     part.terms[shard.number] = _term(shard)
                 part.is_at_end &= part.positions[shard.number] >= end

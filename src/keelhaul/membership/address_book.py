@@ -12,8 +12,8 @@ from keelhaul.membership.identity import Identity
 class AddressBook(msgspec.Struct, frozen=True, array_like=True):
     """The members of one membership, as one node knows them."""
 
-    # As `Identity.age`.
-    age: tuple[int, int] = (-1, -1)
+    # That of the membership.
+    version: int = -1
     # Peer addresses by name. They are empty where none is known.
     peers: dict[str, str] = {}
     # The names that have left the cluster and been added again, perhaps on another machine.
@@ -26,11 +26,8 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
             name: recorded if name in returned else listed.get(name, recorded)
             for name, recorded in identity.peers.items()
         }
-        return cls(identity.age, peers, returned)
+        return cls(identity.current.version, peers, returned)
 
-    @property
-    def epoch(self) -> int:
-        return self.age[0]
 
     def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
         """For each member that has any, the peer addresses to try, best first.

@@ -45,16 +45,10 @@ class Introductions:
 
     @property
     def believed(self) -> dict[str, Identity]:
-        """Those of `heard` that cannot be a backup which was restored elsewhere.
-
-        Such a copy calls the addresses that it has saved, with an epoch that no member has.
-        """
+        """As `heard`, but one that answers at a name's address outweighs a caller of that name."""
         since = asyncio.get_running_loop().time() - _FRESH_S
         answers = {n: self.answered[n][0] for n, at in self._answered_at.items() if at > since}
-        epochs = {0, *(peer.age[0] for peer in answers.values())}
-        # A new node's file need not list any of the live members that are adding it.
-        epochs |= {peer.age[0] for peer in self.heard.values() if peer.is_adding(self._own().name)}
-        return {name: peer for name, peer in self.heard.items() if peer.age[0] in epochs} | answers
+        return self.heard | answers
 
     @property
     def has_heard_all(self) -> bool:

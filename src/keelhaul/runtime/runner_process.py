@@ -10,7 +10,8 @@ from keelhaul.config.schema import Config, Node
 from keelhaul.config.tls import renew_certificates
 from keelhaul.leader.protocol import Profile
 from keelhaul.leader.sizing import default_workers
-from keelhaul.membership.identity import ClusterLayout
+from keelhaul.membership.identity import ClusterLayout, current_layouts
+from keelhaul.membership.waiting import LISTEN_S
 from keelhaul.runtime.guests import Guest
 from keelhaul.runtime.process import Process, cores_for
 from keelhaul.runtime.siblings import inherited_settings
@@ -37,15 +38,22 @@ class RunnerProcess(Process):
     async def join(self) -> ClusterLayout:
         """Any node of a formed cluster can say what was fixed when it formed."""
         _log.info("waiting for a node of the cluster")
+        now = asyncio.get_running_loop().time
         guest = Guest(self._profile, 0, has_executor=False, layout=None)
         uplink = Uplink(guest, lambda: self.service.config, None, _no_report)
         async with asyncio.TaskGroup() as tasks:
             dialling = tasks.create_task(uplink.mesh.dial())
-            while uplink.layout is None:
+            while not uplink.layouts:
+                await asyncio.sleep(_POLL_S)
+            # The first to answer may be a machine that a recovery left out.
+            until, listed = now() + LISTEN_S, {node.name for node in self.service.config.nodes}
+            while not (current := current_layouts(uplink.layouts.values())) or (
+                now() < until and not listed <= uplink.layouts.keys()
+            ):
                 await asyncio.sleep(_POLL_S)
             dialling.cancel()
         _log.info("joined the cluster")
-        return uplink.layout
+        return current[0]
 
 
 async def _no_report() -> list[object]:

@@ -40,8 +40,8 @@ class Uplink:
         is_kept_here: bool = False,
     ) -> None:
         """`report` answers the only call that a node makes."""
-        # The cluster's layout, as the nodes gave it.
-        self.layout: ClusterLayout | None = None
+        # The cluster's layout, as each node gave it.
+        self.layouts: dict[str, ClusterLayout] = {}
         self.mesh = Mesh(self._addresses, lambda: _encode(guest), peer_security(config), self)
         self._calls = Calls(lambda _: report())
         self._guest = guest
@@ -52,7 +52,6 @@ class Uplink:
         # What each node in reach last said, this process's own included, and the newest ever heard.
         self._told: dict[str, Members] = {}
         self._newest = AddressBook()
-        self._strays: set[str] = set()
         # Each node's latest invitation or its end, until this process's own node has had a leader.
         self._held: dict[str, list[Order]] | None = None if guest.profile.is_runner else {}
         # The nodes that it may ask. It dials the rest of its file too, in case of a restore.
@@ -110,21 +109,17 @@ class Uplink:
         self._told[node] = members
         # Nodes may know one member by different addresses, and this process's own node knows best.
         wins_ties = node == self._machine or self.own is None
-        if members.book.age > self._newest.age or (
-            wins_ties and members.book.age == self._newest.age
+        if members.book.version > self._newest.version or (
+            wins_ties and members.book.version == self._newest.version
         ):
             self._newest = members.book
         if self._guest.profile.is_runner:
             self._keep_to_members()
-        elif self.own is not None:
+        elif self._held is not None and self.own is not None and self.own.has_leader:
             # A backup that is restored elsewhere calls the live nodes, and must not run their jobs.
-            epoch = self.own.book.epoch
-            self._ignore({name for name, told in self._told.items() if told.book.epoch != epoch})
-            # Until it has begun its own epoch, it has the same as theirs.
-            if self._held is not None and self.own.has_leader:
-                held, self._held = self._held, None
-                for name, orders in held.items():
-                    self._take_orders(name, orders)
+            held, self._held = self._held, None
+            for name, orders in held.items():
+                self._take_orders(name, orders)
 
     def identify(self, link: Link) -> int:
         hello = read_greeting(link.greeting)
@@ -136,7 +131,7 @@ class Uplink:
             raise Unwelcome("it is not of the cluster that cluster.id names")
         if name not in self._names or hello.partition != self._guest.partition:
             raise Unwelcome(hello.describe())
-        self.layout = layout
+        self.layouts[name] = layout
         return self._names.index(name)
 
     def connected(self, number: int, link: Link) -> None:
@@ -169,7 +164,7 @@ class Uplink:
     def _take_orders(self, node: str, orders: list[Order]) -> None:
         if self._held is not None:
             self._held[node] = orders
-        elif self._executor is not None and node not in self._strays:
+        elif self._executor is not None:
             self._executor.receive(node, orders)
 
     def _keep_to_members(self) -> None:
@@ -177,13 +172,6 @@ class Uplink:
         # A removed node's calls then go to another.
         self._hang_up_on(members - self._members)
 
-    def _ignore(self, names: set[str]) -> None:
-        before, self._strays = self._strays, names
-        for name in self._strays - before:
-            if self._executor is not None:
-                self._executor.disconnected(name)
-        # A leader invites again on a new connection.
-        self._hang_up_on(before - self._strays)
 
     def _hang_up_on(self, names: set[str]) -> None:
         for name in names & self._told.keys():
@@ -223,7 +211,7 @@ class Uplink:
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
                 nodes |= listed
             # The newest ever heard may be of a history that the operator has since given up.
-            in_reach = max((m.book for m in self._told.values()), key=lambda b: b.age, default=None)
+            in_reach = max((m.book for m in self._told.values()), key=lambda b: b.version, default=None)
             nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:

@@ -122,13 +122,13 @@ class Worker:
                 await next_tick(1.0)
 
     async def keep(
-        self, number: int, data: Path, own: OwnIdentity, *, vouched: bool, abandons_gaps: bool
+        self, number: int, data: Path, own: OwnIdentity, *, vouched: bool
     ) -> None:
         """Keep this node's copy of a partition until cancelled."""
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
             disk = await open_once_there_is_room(
-                folder, own.identity, number, vouched=vouched, abandons=abandons_gaps
+                folder, own.identity, number, vouched=vouched
             )
             self.partitions[number] = partition = Partition(
                 own,
@@ -153,7 +153,7 @@ class Worker:
             except* Reopen:
                 _log.info("opening a partition afresh", extra={"partition": number})
             del self.partitions[number]
-            vouched = abandons_gaps = False
+            vouched = False
 
     def front(self, number: int) -> Front | None:
         partition = self.partitions.get(number)
