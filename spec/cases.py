@@ -66,16 +66,12 @@ def late(name, switches, breaks=None, *, large=False):
     return Case(name, switches + bounds, breaks, large, "late_tries.pml", depth=1_000_000)
 
 
-
-
 def lineage(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "lineage.pml", depth=200_000)
 
 
 def restarts(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "restarts.pml", 20_000_000 if large else 1_000_000)
-
-
 
 
 def copies(name, switches, breaks=None, *, large=False):
@@ -88,8 +84,6 @@ def versions(name, switches, breaks=None):
 
 def growth(name, switches, breaks=None, *, large=False):
     return Case(name, switches, breaks, large, "growth.pml")
-
-
 
 
 MUST_HOLD = [

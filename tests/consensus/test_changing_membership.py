@@ -7,7 +7,7 @@ from simulation.script import Script
 
 from keelhaul.consensus.changes import UnsafeChange
 from keelhaul.consensus.limits import Limits
-from keelhaul.consensus.membership import Member, Stage
+from keelhaul.consensus.membership import Stage
 
 
 def begin(cluster, names):
@@ -140,18 +140,6 @@ def test_a_change_is_called_off_if_its_new_node_reaches_too_few_to_recover():
     stays_as_it_was(cluster, "d to reach b, c")
 
 
-def test_a_change_that_a_restore_gave_up_is_forgotten_by_a_node_that_had_heard_of_it():
-    cluster = Script(3)
-    given_up = cluster.founding.with_learners(map(Member, "ac"))
-    cluster.restart(0, vouched=True)
-    cluster.wait(4)
-    cluster.wipe(2)
-    cluster.replica(2).hear_of(given_up, ())
-    assert cluster.replica(2).membership == given_up
-    assert cluster.within(3, lambda: cluster.nodes[2].up)
-    assert [p.replica.membership for p in cluster.running()] == [cluster.founding] * 3
-
-
 def test_an_absent_learner_keeps_no_emptied_voter_from_recovering():
     cluster = Script(3)
     begin(cluster, "abcd")
@@ -164,13 +152,10 @@ def test_an_absent_learner_keeps_no_emptied_voter_from_recovering():
     assert cluster.within(8, cluster.is_led)
 
 
-@pytest.mark.parametrize("was_restored", [False, True])
-def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone(was_restored):
+def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone():
     """Its old disk is from the learning stage, and a peer has told it only of the next one."""
     cluster = Script(1, shards=1)
     first = cluster.nodes[0]
-    if was_restored:
-        cluster.restart(0, vouched=True)
     begin(cluster, "abc")
     cluster.commit(0, count=2)
     learning, joint = copy(first.disk), cluster.membership.advanced()
@@ -183,8 +168,7 @@ def test_a_sole_voter_that_knows_of_the_joint_stage_does_not_recover_alone(was_r
         cluster.kill(node)
     mend()
     cluster.restore_disk(first, learning)
-    # The identity file has no forks for a later partition.
-    first.disk.membership, first.disk.membership_forks = joint, ()
+    first.disk.membership = joint
     cluster.start(first)
     assert not cluster.within(5, lambda: first.up)
     assert "2 other nodes" in cluster.replica(0).recovery.waiting_for

@@ -1,6 +1,7 @@
 """What no protocol can do, since the nodes in reach see just what a harmless fault would show.
 
-The switches named "limit" in spec/cases.py show why the first three must wait.
+These are the fault model of docs/guarantees.md. The switches named "limit" in spec/cases.py show why
+the first three must wait.
 """
 
 from copy import copy, deepcopy
@@ -10,9 +11,6 @@ from simulation.checks import Violation
 from simulation.planted import Bug, planted
 from simulation.script import Script
 
-loses_a_commit = pytest.mark.xfail(strict=True, raises=Violation, reason="no node in reach knows")
-waits = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="going on could lose a commit")
-
 
 def go_on(cluster, *numbers, vouched=False):
     """Starts those nodes. The simulator raises `Violation` if a commit is then found missing."""
@@ -21,6 +19,18 @@ def go_on(cluster, *numbers, vouched=False):
     if not cluster.within(15, cluster.is_led):
         raise TimeoutError
     cluster.commit(0)
+
+
+def waits_until(cluster, numbers, absent):
+    with pytest.raises(TimeoutError):
+        go_on(cluster, *numbers)
+    go_on(cluster, absent)
+
+
+def loses_a_commit(cluster, *numbers):
+    """No node in reach knows of it, and these must serve in the run in which it was never sent."""
+    with pytest.raises(Violation):
+        go_on(cluster, *numbers)
 
 
 def committed_without(cluster, number):
@@ -37,30 +47,27 @@ def join(cluster, *numbers):
             cluster.network.mend(link)
 
 
-@waits
-def test_a_bare_majority_of_three_goes_on_after_two_crashes():
+def test_a_bare_majority_of_three_waits_after_two_crashes():
     cluster = Script(3, shards=1)
     for node in cluster.pick(0, 1):
         cluster.kill(node)
-    go_on(cluster, 1)
+    waits_until(cluster, [1], 0)
 
 
-@waits
-def test_two_of_three_go_on_after_all_were_stopped():
+def test_two_of_three_wait_after_all_were_stopped():
     cluster = Script(3, shards=1)
     for number in range(3):
         cluster.stop(number)
-    go_on(cluster, 0, 1)
+    waits_until(cluster, [0, 1], 2)
 
 
-@waits
-def test_three_intact_disks_and_an_empty_one_of_five_go_on_after_a_power_loss():
+def test_three_intact_disks_and_an_empty_one_of_five_wait_after_a_power_loss():
     """One of the three may be old, with an entry that it shared with the empty and the absent."""
     cluster = Script(5, shards=1)
     for node in cluster.nodes:
         cluster.cut_power(node)
     cluster.empty_disk(cluster.nodes[3])
-    go_on(cluster, 0, 1, 2, 3)
+    waits_until(cluster, [0, 1, 2, 3], 4)
 
 
 def old_beside_empty(size):
@@ -139,41 +146,27 @@ def test_a_vouch_for_the_three_intact_disks_ends_that_wait():
     assert cluster.within(15, lambda: cluster.nodes[0].up)
 
 
-@loses_a_commit
-def test_two_old_disks_of_four_lose_nothing():
+def test_two_old_disks_of_four_can_lose_a_commit():
     cluster = Script(4, shards=1)
     backups = committed_without(cluster, 3)
     cluster.kill(cluster.nodes[0])
     for number in 1, 2:
         cluster.restore_disk(cluster.nodes[number], backups[number])
     join(cluster, 1, 2, 3)
-    go_on(cluster, 1, 2)
+    loses_a_commit(cluster, 1, 2)
 
 
-@loses_a_commit
-def test_an_old_disk_and_an_empty_one_of_three_lose_nothing():
+def test_an_old_disk_and_an_empty_one_of_three_can_lose_a_commit():
     cluster = Script(3, shards=1)
     cluster.wait(1)
     backups = committed_without(cluster, 2)
     cluster.restore_disk(cluster.nodes[0], backups[0])
     cluster.empty_disk(cluster.nodes[1])
     join(cluster, 0, 1, 2)
-    go_on(cluster, 0, 1)
+    loses_a_commit(cluster, 0, 1)
 
 
-@loses_a_commit
-def test_two_empty_disks_of_three_lose_nothing():
-    cluster = Script(3, shards=1)
-    committed_without(cluster, 2)
-    for node in cluster.pick(0, 1):
-        cluster.empty_disk(node)
-    cluster.kill(cluster.nodes[2])
-    join(cluster, 0, 1, 2)
-    go_on(cluster, 1, 2, vouched=True)
-
-
-@loses_a_commit
-def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_loses_nothing():
+def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_can_lose_a_commit():
     cluster = Script(3, shards=1)
     process = cluster.nodes[1].process
     snapshot = deepcopy(process.replica)
@@ -181,4 +174,4 @@ def test_a_machine_that_is_resumed_from_a_snapshot_with_its_memory_loses_nothing
     cluster.kill(cluster.nodes[0])
     process.replica = snapshot
     join(cluster, 1, 2)
-    go_on(cluster)
+    loses_a_commit(cluster)

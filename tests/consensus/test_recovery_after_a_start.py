@@ -119,23 +119,6 @@ def test_a_process_resumed_from_a_snapshot_of_its_machine_recovers_again():
     assert snapshot.shards[0].commit == 4
 
 
-def test_vouching_for_a_bare_majority_saves_what_its_one_surviving_disk_holds():
-    cluster = Script(5)
-    cluster.commit(0)
-    cluster.wait(0.3)
-    for node in cluster.pick(0, 1, 2, 3):
-        cluster.empty_disk(node)
-    cluster.kill(cluster.nodes[4])
-    for node in cluster.pick(0, 1, 4):
-        cluster.start(node, vouched=True)
-        cluster.wait(2)
-    for node in cluster.pick(2, 3):
-        cluster.start(node)
-    assert cluster.within(5, lambda: all(node.up for node in cluster.nodes))
-    cluster.commit(0)
-    assert len(cluster.checks.committed[0]) > 3
-
-
 def test_an_empty_disk_does_not_recover_from_an_old_one_that_is_itself_recovering():
     """Of four nodes, only the one that is away still has the entry."""
     cluster = Script(4, shards=1)
@@ -170,17 +153,6 @@ def test_a_node_that_copies_a_log_and_wins_does_not_set_its_clock_back():
     assert leader.me in (0, 2)
     clock_s = leader.replica.shards[0].clock(leader.now)
     assert clock_s - cluster.timeline.now == pytest.approx(lead_s, abs=0.1)
-
-
-def test_news_of_a_start_that_a_restore_gave_up_does_not_undo_the_vouch():
-    cluster = Script(3, shards=1)
-    cluster.kill(cluster.nodes[2])
-    cluster.restart(1, vouched=True)
-    assert cluster.within(4, lambda: cluster.nodes[1].up and cluster.is_led())
-    given_up = cluster.replica(1).detector.incarnations[1] + (5 << 32)
-    cluster.replica(0)._life.merge_incarnations({1: given_up})
-    assert cluster.within(1, lambda: not cluster.nodes[1].up)
-    assert cluster.within(5, lambda: cluster.nodes[1].up and cluster.is_led())
 
 
 def test_a_vouch_does_not_cover_a_machine_that_thaws_after_it_was_replaced():

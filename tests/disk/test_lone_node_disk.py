@@ -6,24 +6,24 @@ from contextlib import closing
 import msgspec
 import pytest
 from support.archive_rows import all_rows, deletion_row, job_row
-from support.disk_faults import files_limited_to, flip_bit
+from support.disk_faults import flip_bit
 
 from keelhaul.consensus.messages import NO_SERIAL, Batch, DurableState, Transfer
 from keelhaul.disk.opening import open_worker_disk
-from keelhaul.disk.unread_log import UnreadLog
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.ledger import LedgerImage
 from keelhaul.jobs.records import Accepted, Entry
-from keelhaul.membership.identity import DISK_FORMAT, CannotStart, Identity
+from keelhaul.membership.identity import DISK_FORMAT, CannotStart, ClusterLayout, Identity
+from keelhaul.recover.recovery import recover
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.files import set_aside
 
-ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk")
+ALONE = Identity(DISK_FORMAT, "a", ("a",), b"disk", ClusterLayout(b"cluster", 1, ()))
 LIVE = {b"slot": [Entry(1, 0.0, Accepted(b"slot", "job_live", "tenant", 0.0, b""))]}
 
 
-def open_disk(folder, *, vouched=False, **flags):
-    return open_worker_disk(folder, ALONE, 0, 0.0, vouched=vouched, **flags)
+def open_disk(folder, *, vouched=False):
+    return open_worker_disk(folder, ALONE, 0, 0.0, vouched=vouched)
 
 
 def live_jobs(folder, *, vouched=False):
@@ -36,15 +36,16 @@ def live_jobs(folder, *, vouched=False):
 @pytest.fixture
 def folder(tmp_path):
     """With one ended job that only the archive has, and one live job that only the log has."""
-    disk = open_disk(tmp_path)
+    ALONE.save(tmp_path)
+    disk = open_disk(folder := tmp_path / "worker-0")
     disk.archive.store([RowRange(0, [job_row(0, 4)], 4)])
     checkpoint = Transfer(0, 5, 1, 0.0, [], LedgerImage(LIVE, [], 4, -1.0, 0.0))
     durable = DurableState(False, False, (1, 1), {0: 1}, {0: NO_SERIAL}, [1], [1], [5])
     disk.log.append(msgspec.msgpack.encode(Batch([checkpoint], durable, [5], [0.0], "")))
     disk.archive.close()
     disk.log.close()
-    assert live_jobs(tmp_path) == LIVE
-    return tmp_path
+    assert live_jobs(folder) == LIVE
+    return folder
 
 
 def test_it_needs_no_vouch_if_a_sound_copy_that_was_set_aside_has_what_is_missing(folder):
@@ -58,7 +59,7 @@ def test_without_its_archive_it_waits_for_the_operator_and_then_keeps_its_live_j
         shutil.rmtree(folder / "archive")
     else:
         (folder / "archive" / "progress").write_bytes(b"spoilt")
-    with pytest.raises(CannotStart, match="restore a backup"):
+    with pytest.raises(CannotStart, match="with a backup"):
         open_disk(folder)
     assert live_jobs(folder, vouched=True) == LIVE
     assert live_jobs(folder) == LIVE
@@ -72,7 +73,7 @@ def ended_jobs(folder, **flags):
 
 
 @pytest.mark.parametrize("log", ["damaged", "missing", "behind"])
-def test_a_vouch_keeps_the_ended_jobs_that_its_log_knows_nothing_of(folder, log):
+def test_only_a_recovery_keeps_the_ended_jobs_that_its_log_knows_nothing_of(folder, log):
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, [job_row(0, 9)], 9, after=4, term=1)])
     flip_bit(folder / "archive" / "progress", 14)
@@ -80,29 +81,25 @@ def test_a_vouch_keeps_the_ended_jobs_that_its_log_knows_nothing_of(folder, log)
         flip_bit(folder / "log" / "manifest", 20)
     elif log == "missing":
         shutil.rmtree(folder / "log")
-    assert ended_jobs(folder, vouched=True) == [job_row(0, 4), job_row(0, 9)]
+    with pytest.raises(CannotStart, match="keelhaul recover"):
+        open_disk(folder, vouched=True)
+    recover(folder.parent)
+    assert ended_jobs(folder) == [job_row(0, 4), job_row(0, 9)]
 
 
-def test_abandoning_missing_jobs_keeps_those_that_can_be_found(folder):
+def test_a_recovery_closes_a_gap_with_the_jobs_that_can_be_found(folder):
     set_aside(folder / "archive")
     flip_bit(folder / "archive.damaged-1" / "progress", 14)
     with closing(Archive(folder / "archive")) as archive:
         archive.store([RowRange(0, [], 4, after=4)])
-    assert ended_jobs(folder, abandons=True) == [job_row(0, 4)]
+    assert recover(folder.parent).partitions[0].ended[0].gaps == ((0, 4),)
+    assert ended_jobs(folder) == [job_row(0, 4)]
 
 
 def test_a_draft_of_the_log_that_a_crash_left_is_removed(folder):
     shutil.copytree(folder / "log", folder / "log.new")
     assert live_jobs(folder) == LIVE
     assert not (folder / "log.new").exists()
-
-
-def test_a_full_disk_does_not_cut_an_unread_log_short(folder):
-    (unread := UnreadLog(folder)).take()
-    with files_limited_to(1000), pytest.raises(OSError, match="too large"):
-        unread.put_back_what_reads()
-    unread.put_back_what_reads()
-    assert live_jobs(folder, vouched=True) == LIVE
 
 
 @pytest.mark.parametrize("other_files", [0, 1])
@@ -115,7 +112,8 @@ def test_the_jobs_of_a_missing_file_stay_known_as_lost(folder, monkeypatch, othe
         archive.store([RowRange(0, later, 9, after=8, term=1)])
     for path in sorted(folder.glob("archive/rows/*"))[:2]:
         path.unlink()
-    first, deletion, last, *rest = ended_jobs(folder, vouched=True)
+    recover(folder.parent)
+    first, deletion, last, *rest = ended_jobs(folder)
     assert [(row.job_id, row.is_lost) for row in (first, last)] == [
         ("job_0-4", True),
         ("job_0-8", True),

@@ -13,18 +13,13 @@ from msgspec.structs import replace
 from support.archive_rows import all_rows, deletion_row, job_row, slot_of
 from support.stored_jobs import files_holding
 
-from keelhaul.consensus.epochs import Fork, History
-from keelhaul.consensus.membership import Membership
-from keelhaul.consensus.outbox import Outbox
-from keelhaul.consensus.shard import Shard
 from keelhaul.disk.archiver import Archiver
 from keelhaul.disk.missed_deletions import MissedDeletions
 from keelhaul.jobs.coverage import RowRange
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.records import Accepted, Entry, Verdict
+from keelhaul.jobs.records import Verdict
 from keelhaul.storage.archive import Archive
 
-RESTORED = 5 << 32
 ROWS = [job_row(0, 1, key="gone"), job_row(0, 2), job_row(0, 3), deletion_row(4, "gone")]
 
 
@@ -32,18 +27,13 @@ class Node:
     def __init__(self, folder):
         self.folder, self.archive = folder, Archive(folder)
         ledger = SimpleNamespace(expired_through_s=-1.0)
-        self.shard = SimpleNamespace(number=0, forks=(), ledger=ledger)
+        self.shard = SimpleNamespace(number=0, ledger=ledger)
         self.replica = Mock(electing=False, shards=[self.shard])
         self.archiver = Archiver(self.archive, self.replica, pump=list, ask_peers=None)
 
     def store(self, rows, after=0):
         self.archive.store([RowRange(0, rows, rows[-1].index, after, 1)])
         self.shard.archived = self.archive.archived()[0]
-        self.shard.history = History(rows=(1, self.shard.archived.through))
-
-    def fork(self, after):
-        self.shard.forks = (Fork(RESTORED, after + 1, (1, after)),)
-        self.shard.history = History(self.shard.forks, (RESTORED, 9), (RESTORED, 9))
 
 
 @asynccontextmanager
@@ -98,22 +88,11 @@ async def test_it_erases_only_deleted_jobs_and_ends_up_as_its_peer(tmp_path, mon
         assert all(archive.find(key_hash) == row for key_hash, row in newest.items())
 
 
-@pytest.mark.parametrize("peer_is", ["restored", "given up", "recovering"])
-async def test_it_believes_no_deletion_of_another_history(tmp_path, peer_is):
+async def test_it_believes_no_deletion_of_a_node_that_is_recovering(tmp_path):
     async with pair(tmp_path, ROWS, 2) as (full, peer, ask):
-        if peer_is == "recovering":
-            peer.replica.up = False
-        else:
-            (peer if peer_is == "restored" else full).fork(after=1)
+        peer.replica.up = False
         await ask()
         assert all_rows(full.archive, 0) == ROWS[:2]
-
-
-async def test_it_believes_a_later_epoch_that_took_over_all_of_its_jobs(tmp_path):
-    async with pair(tmp_path, ROWS, 2) as (full, peer, ask):
-        peer.fork(after=3)
-        await ask()
-        assert all_rows(full.archive, 0) == ROWS[1:2]
 
 
 async def test_a_commit_that_finds_no_room_is_tried_again(tmp_path, monkeypatch):
@@ -142,27 +121,3 @@ async def test_it_hears_of_an_expiry_that_has_taken_the_deletion(tmp_path):
         peer.shard.ledger.expired_through_s = 1.0
         await ask()
         assert full.archiver._heard_s == {0: 1.0}
-
-
-@pytest.mark.xfail(strict=True, reason="nothing records how far ahead an archive has erased")
-async def test_a_restore_that_gives_up_a_deletion_is_noticed_by_a_node_that_applied_it(tmp_path):
-    async with pair(tmp_path, ROWS, 2) as (full, peer, ask):
-        await ask()
-        peer.fork(after=3)
-        held = full.archive.archived()[0]
-        is_apart = History(rows=(held.term, held.through)).is_cut_by(peer.shard.forks)
-        assert is_apart or full.archive.find(slot_of("gone")) == ROWS[0]
-
-
-@pytest.mark.xfail(strict=True, reason="only the log's own entries may change a ledger")
-async def test_a_job_that_was_unfinished_leaves_the_next_checkpoint(tmp_path):
-    async with pair(tmp_path, ROWS, 2) as (full, peer, _):
-        shard = Shard(0, Membership.founding(("a", "b", "c")), full.shard.archived, Outbox())
-        shard.extend(0, [Entry(1, 0.0, Accepted(slot_of("gone"), "job_0-1", "t", 0.0, b"secret"))])
-        shard.commit_through(1)
-
-        async def ask_peers(request):
-            return [msgspec.msgpack.encode(await peer.archiver.copy_deletions(request))]
-
-        await MissedDeletions([shard], full.archiver, ask_peers, lambda: True).apply(shard)
-        assert b"secret" not in msgspec.msgpack.encode(shard.checkpoint(1))

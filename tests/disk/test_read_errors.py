@@ -39,6 +39,11 @@ def catalogs(machines):
     return [archive_of(machines, node) / "catalog.sqlite" for node in THREE]
 
 
+def recover(machines, disk, *flags):
+    machines.spawn("command", ["recover", "--data", machines.folder("n1"), *flags], env=disk.env)
+    return machines.children["command"].wait(60)
+
+
 def all_logged(machines, nodes, words):
     return within(30, lambda: all(words in machines.log(node) for node in nodes))
 
@@ -140,7 +145,7 @@ def test_a_node_starts_despite_one_bad_sector(tmp_path, nodes, pattern):
         assert within(20, lambda: not [*worker.glob("*.damaged-*"), *worker.glob("*.unread")])
 
 
-def test_a_lone_node_that_is_vouched_for_keeps_its_log_up_to_a_bad_sector(tmp_path):
+def test_a_recovery_keeps_a_log_up_to_a_bad_sector(tmp_path):
     with worn(tmp_path, ["n1"]) as (machines, disk):
         jobs = {"open": {"id": machines.submit("n1", open=True)}}
         later = machines.submit("n1", open=True)
@@ -148,7 +153,8 @@ def test_a_lone_node_that_is_vouched_for_keeps_its_log_up_to_a_bad_sector(tmp_pa
         segment = min(machines.folder("n1").glob("worker-0/log/*.segment"))
         at = segment.read_bytes().index(later.encode())
         disk.fail_reads(segment, start=at, end=at + 1)
-        machines.start("n1", vouch=True, env=disk.env)
+        assert recover(machines, disk) == 0 and "gives read errors" in machines.log("command")
+        machines.start("n1", env=disk.env)
         machines.wait_ready("n1")
         assert statuses(machines, "n1", jobs) == {200}
 
@@ -167,16 +173,14 @@ def test_a_vouch_gives_up_no_job_for_a_read_error_that_passes_afterwards(tmp_pat
         assert statuses(machines, "n1", jobs) == {200}
 
 
-def test_a_vouch_is_refused_while_neither_the_log_nor_the_archive_reads(tmp_path):
+def test_a_recovery_is_refused_while_neither_the_log_nor_the_archive_reads(tmp_path):
     with worn(tmp_path, ["n1"]) as (machines, disk):
         jobs = machines.completed("n1", 3) | {"open": {"id": machines.submit("n1", open=True)}}
         place_of(machines, "n1", jobs["job-2"]["id"])
         machines.kill("n1")
         worker = machines.folder("n1") / "worker-0"
         disk.fail_reads(*worker.glob("log/*"), *worker.glob("archive/catalog*"))
-        machines.start("n1", vouch=True, env=disk.env)
-        assert within(30, lambda: not machines.alive("n1"))
-        assert "once the disk reads" in machines.log("n1")
+        assert recover(machines, disk) == 1 and "once the disk reads" in machines.log("command")
         machines.start("n1")
         machines.wait_ready("n1")
         assert statuses(machines, "n1", jobs) == {200}

@@ -9,23 +9,30 @@ import pytest
 from support.archive_rows import all_rows, deletion_row, job_row
 from support.disk_faults import PAGE, flip_bit, overwrite
 
-from keelhaul.consensus.epochs import Fork, History
 from keelhaul.consensus.membership import Membership
 from keelhaul.consensus.messages import Means
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.shard import Shard
 from keelhaul.disk.last_resort import keep_what_is_left
 from keelhaul.disk.leftovers import Leftovers
 from keelhaul.disk.opening import WorkerDisk
 from keelhaul.disk.salvage import ReadsAgain, Salvage, put_back
 from keelhaul.disk.thread import DiskThread
 from keelhaul.jobs.coverage import Coverage, RowRange
-from keelhaul.jobs.ledger import Ledger
-from keelhaul.membership.identity import CannotStart
+from keelhaul.jobs.records import Entry
 from keelhaul.storage.archive import Archive
 from keelhaul.storage.archive.remains import open_remains
 from keelhaul.storage.files import copies_set_aside, set_aside
 
 ROWS = [job_row(0, index) for index in range(1, 21)]
-RESTORE = Fork(7 << 32, 1, (0, 0))
+
+
+def shard_that_kept(entries=30, archived=None):
+    """It has that many entries of term 5, in which the rows were archived, and then a later one."""
+    shard = Shard(0, Membership.founding("a"), archived or Coverage(), Outbox())
+    shard.splice(0, [Entry(5, 0.0)] * entries + [Entry(7, 0.0)])
+    shard.commit_through(entries + 1)
+    return shard
 
 
 @pytest.fixture
@@ -36,9 +43,9 @@ def folder(tmp_path):
     return tmp_path / "archive"
 
 
-async def salvaged(folder, history):
+async def salvaged(folder, kept=30):
     """The rows that one round takes for the gap (2, 30], and the gaps that are left."""
-    shard = SimpleNamespace(number=0, archived=Coverage(30, ((2, 30),)), history=history)
+    shard = shard_that_kept(kept, Coverage(30, ((2, 30),)))
     rows = []
 
     async def store(run):
@@ -55,14 +62,14 @@ async def salvaged(folder, history):
 async def test_a_damaged_row_stays_a_gap_and_the_rows_after_it_are_taken(folder):
     (path,) = folder.parent.glob("*/rows/*")
     flip_bit(path, path.read_bytes().index(b"<text 0-7>"))
-    assert await salvaged(folder, History()) == (ROWS[2:6] + ROWS[7:], ((6, 7), (20, 30)))
+    assert await salvaged(folder) == (ROWS[2:6] + ROWS[7:], ((6, 7), (20, 30)))
 
 
 def without_room(folder, peers):
     """The salvage of the first of three nodes."""
     Archive(folder).close()
     replica = SimpleNamespace(
-        shards=[SimpleNamespace(number=0, archived=Coverage(30, ((0, 30),)), history=History())],
+        shards=[shard_that_kept(30, Coverage(30, ((0, 30),)))],
         me=0,
         membership=Membership.founding(("a", "b", "c")),
         detector=SimpleNamespace(up_peers=lambda: dict.fromkeys(peers)),
@@ -88,24 +95,22 @@ def test_a_vouch_begins_no_copy_that_cannot_fit_of_an_archive_that_may_be_put_ba
     monkeypatch.setattr("keelhaul.disk.last_resort.can_be_read", lambda _: reads)
     monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     with closing(Archive(folder)) as archive:
-        keep_what_is_left(folder, archive, RowRange(0, [], 25))
+        keep_what_is_left(folder, archive, RowRange(0, [], 25), shard_that_kept())
         assert archive.archived() == {0: Coverage(25, ((0, 25),))}
 
 
-@pytest.mark.parametrize("is_sound", [False, True])
-def test_abandoning_jobs_begins_no_copy_that_cannot_fit(tmp_path, monkeypatch, is_sound):
+def test_giving_jobs_up_begins_no_copy_that_cannot_fit(tmp_path, monkeypatch):
     rows = [job_row(0, index, size=100_000) for index in range(1, 21)]
     copy = set_aside_with(folder := tmp_path / "worker-0" / "archive", RowRange(0, rows, 20))
-    if not is_sound:
-        flip_bit(copy / "progress", 14)
+    flip_bit(copy / "progress", 14)
     usage = SimpleNamespace(free=1.9e6, total=5e6)
     monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
     with closing(Archive(folder)) as archive:
-        with pytest.raises(CannotStart if is_sound else OSError, match="room"):
-            keep_what_is_left(folder, archive, RowRange(0, [], 25), abandons=True)
+        with pytest.raises(OSError, match="room"):
+            keep_what_is_left(folder, archive, RowRange(0, [], 25), shard_that_kept())
         assert not archive.archived()
         usage.free = 2.2e6
-        keep_what_is_left(folder, archive, RowRange(0, [], 25), abandons=True)
+        keep_what_is_left(folder, archive, RowRange(0, [], 25), shard_that_kept())
         assert all_rows(archive, 0) == rows
 
 
@@ -116,7 +121,7 @@ def test_a_vouch_brings_back_no_expired_job(tmp_path):
         archive.expire(0, ROWS[9].ended_s)
     set_aside(folder)
     with closing(Archive(folder)) as archive:
-        keep_what_is_left(folder, archive, RowRange(0, [], 20))
+        keep_what_is_left(folder, archive, RowRange(0, [], 20), shard_that_kept())
         assert all_rows(archive, 0) == ROWS[10:]
 
 
@@ -126,17 +131,16 @@ def test_one_that_has_been_removed_meanwhile_is_not_put_back(folder):
 
 
 async def look_for_leftovers(
-    folder, rows, *later, is_only_copy=False, up=True, forks=(), term=0, is_short=False
+    folder, rows, *later, is_only_copy=False, up=True, kept=30, recovered=False, is_short=False
 ):
     """As a start does whose archive holds these rows."""
-    shard = SimpleNamespace(ledger=Ledger(), gaps=(), forks=forks, term=term)
-    shard.number, shard.history = 0, History(forks)
+    shard = shard_that_kept(kept)
     replica = SimpleNamespace(up=up, backfilling=False, means=Means(100), shards=[shard])
     thread = DiskThread("test")
     replica.backfilling = replica.can_spare_archive = is_short
     with closing(Archive(folder)) as archive:
         archive.store([RowRange(0, rows, 30)])
-        disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1)
+        disk = WorkerDisk(folder.parent, archive, None, replica, None, is_only_copy, 1, recovered)
         archive.store(later)
         await Leftovers(disk, thread).review(short_of_space=is_short)
     await thread.close()
@@ -157,33 +161,30 @@ async def test_a_deletion_still_counts_against_such_a_copy_after_a_restart(folde
     assert not copies_set_aside(folder)
 
 
-@pytest.mark.parametrize(
-    ("name", "forks", "stays"),
-    [("worker-0", (), True), ("worker-0/log", (), False), ("worker-0/log", [RESTORE], True)],
-)
+@pytest.mark.parametrize(("name", "stays"), [("worker-0", True), ("worker-0/log", False)])
 async def test_a_copy_that_gives_no_sign_goes_only_if_it_must_be_of_this_history(
-    tmp_path, name, forks, stays
+    tmp_path, name, stays
 ):
     (tmp_path / "worker-0" / "log").mkdir(parents=True)
     set_aside(tmp_path / name)
-    await look_for_leftovers(tmp_path / "worker-0" / "archive", ROWS, forks=forks)
+    await look_for_leftovers(tmp_path / "worker-0" / "archive", ROWS)
     assert len(list(tmp_path.rglob("*.damaged-1"))) == stays
 
 
-@pytest.mark.parametrize("name", ["worker-0", "worker-0/log"])
-async def test_a_restore_from_before_a_copy_is_no_reason_to_keep_it(tmp_path, name):
+@pytest.mark.parametrize("recovered", [False, True])
+async def test_a_folder_that_lost_its_identity_stays_if_a_recovery_may_have_left_it_out(
+    tmp_path, recovered
+):
     with closing(Archive(folder := tmp_path / "worker-0" / "archive")) as archive:
-        archive.store([RowRange(0, ROWS, 20, term=RESTORE.term)])
-    (tmp_path / "worker-0" / "log").mkdir()
-    set_aside(tmp_path / name)
-    await look_for_leftovers(folder, ROWS, forks=[RESTORE], term=RESTORE.term)
-    assert not list(tmp_path.rglob("*.damaged-1"))
+        archive.store([RowRange(0, ROWS, 20, term=5)])
+    set_aside(folder.parent)
+    await look_for_leftovers(folder, ROWS, recovered=recovered)
+    assert len(list(tmp_path.rglob("*.damaged-1"))) == recovered
 
 
 @pytest.mark.parametrize("kept", [20, 19])
 async def test_a_vouch_that_gave_nothing_up_keeps_no_copy_in_the_way_of_a_refill(folder, kept):
-    forks = (Fork(7 << 32, kept + 1, (5, kept)),)
-    await look_for_leftovers(folder, ROWS, is_only_copy=True, forks=forks, is_short=True)
+    await look_for_leftovers(folder, ROWS, is_only_copy=True, kept=kept, is_short=True)
     assert len(copies_set_aside(folder)) == 20 - kept
 
 
@@ -220,9 +221,9 @@ def spoil_root(source, table):
     flip_bit(source / "catalog.sqlite", page * PAGE - 20)
 
 
-def kept(folder, through, *forks):
+def kept(folder, through, entries=30):
     with closing(Archive(folder)) as archive:
-        keep_what_is_left(folder, archive, RowRange(0, [], through), forks)
+        keep_what_is_left(folder, archive, RowRange(0, [], through), shard_that_kept(entries))
         assert archive.archived() == {0: Coverage(through)}
         return all_rows(archive, 0)
 
@@ -271,7 +272,7 @@ def test_a_row_that_is_damaged_in_one_copy_is_taken_from_another(folder):
 
 
 def test_a_lone_node_takes_no_row_of_a_history_that_it_has_given_up(folder):
-    assert kept(folder, 25, Fork(7 << 32, 11, (5, 10))) == ROWS[:10]
+    assert kept(folder, 25, 10) == ROWS[:10]
 
 
 @pytest.mark.parametrize("missing", [1, 2, 3])
@@ -296,12 +297,11 @@ def test_a_lone_node_looks_past_newer_copies_that_are_empty_or_half_made(folder)
     folder.mkdir()
     set_aside(folder)
     with closing(Archive(folder)) as archive:
-        keep_what_is_left(folder, archive, RowRange(0, [], 25))
+        keep_what_is_left(folder, archive, RowRange(0, [], 25), shard_that_kept())
         assert (all_rows(archive, 0), archive.archived()) == (ROWS, {0: Coverage(25)})
 
 
 @pytest.mark.parametrize(("kept_through", "taken"), [(20, ROWS[2:]), (19, [])])
-async def test_nothing_is_taken_from_a_history_that_a_restore_gave_up(folder, kept_through, taken):
-    fork = Fork(7 << 32, kept_through + 1, (5, kept_through))
-    rows, _ = await salvaged(folder, History((fork,), (7 << 32, 30)))
+async def test_nothing_is_taken_from_a_history_that_was_given_up(folder, kept_through, taken):
+    rows, _ = await salvaged(folder, kept_through)
     assert rows == taken

@@ -6,14 +6,14 @@ from unittest.mock import AsyncMock, Mock
 
 from support.scripted_partition import ScriptedPartition
 
-from keelhaul.consensus.epochs import drawn_term
+from keelhaul.consensus.membership import next_term
 from keelhaul.gateway.local_jobs import LocalJobs
 from keelhaul.gateway.results import PAGE_BYTES, Results
 from keelhaul.jobs.records import Entry, Failed
 from keelhaul.peers.requests import ReadFeed
 
 
-async def test_a_page_that_waits_its_turn_through_a_harmless_vouch_repeats_no_job():
+async def test_a_page_that_waits_its_turn_through_an_election_repeats_no_job():
     def end_a_job(term):
         job = partition.record()
         records = job, Failed(job.key_hash, "cancelled", "", job.nonce)
@@ -28,7 +28,7 @@ async def test_a_page_that_waits_its_turn_through_a_harmless_vouch_repeats_no_jo
     async with results._pages.holding("another", 2 * PAGE_BYTES):
         reading = asyncio.create_task(results.feed(ReadFeed(None, [], 100, None, [])))
         await asyncio.sleep(0.01)
-        jobs.append(end_a_job(drawn_term(shard.term, Random(0))))
+        jobs.append(end_a_job(next_term(shard.term, 0, Random(0))))
     first = await reading
     second = await results.feed(ReadFeed(None, first.positions, 100, None, first.terms))
     assert [job.id for job in first.jobs + second.jobs] == jobs

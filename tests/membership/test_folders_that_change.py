@@ -97,7 +97,7 @@ async def test_an_identity_that_reads_again_as_its_node_joins_ends_nothing(tmp_p
     config = Config((Node("n1", "a:1", "a:2"), Node("n2", "b:1", "b:2")), ())
     blank = Identity.blank("n1", config)
     member = replace(blank, layout=ClusterLayout(b"cluster", 1, ()))
-    formation = Formation(tmp_path, replace(blank, orphaned=True), lambda: config, vouched=False)
+    formation = Formation(tmp_path, replace(blank, orphaned=True), lambda: config)
     formation._wait = AsyncMock(return_value=replace(member, disk_id=b"new"))
     member.save(tmp_path)
     with pytest.raises(TimeoutError):

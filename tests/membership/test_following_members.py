@@ -144,12 +144,8 @@ def test_a_replaced_machine_is_found_once_the_file_leaves_its_node_out(tmp_path,
         m.wait_ready("n1", timeout_s=20)
 
 
-def test_a_replacement_displaces_a_machine_that_still_runs_in_a_restored_cluster(tmp_path):
-    """Its later partitions accept a caller of an unknown epoch only after their own call."""
+def test_a_replacement_displaces_a_machine_that_still_runs(tmp_path):
     with machines_in(tmp_path, 3, cluster=Cluster(workers=1, partitions=2)) as m:
-        m.kill(*NODES)
-        m.start(*NODES, vouch=True)
-        m.wait_ready(*NODES)
         file = m.file({"n1": "n1", "n2": "n2", "n3": "spare"})
         m.reload("n1", "n2")
         m.start("spare", file=file, name="n3")

@@ -7,15 +7,12 @@ import time
 import pytest
 from msgspec.structs import replace
 from support.machines import Machines, machines_in
-from support.reconfiguring import change_to, statuses, voters, why_unready
-from support.waiting import repeating, within
+from support.reconfiguring import change_to, statuses, why_unready
+from support.waiting import within
 
 from keelhaul.config.schema import Cluster, Workflow
-from keelhaul.consensus.epochs import Fork, History
-from keelhaul.consensus.membership import Member, Membership
 from keelhaul.jobs.request import StepRequest
-from keelhaul.membership.formation import _best_supported
-from keelhaul.membership.identity import DISK_FORMAT, Identity, read_identity
+from keelhaul.membership.identity import ClusterLayout, current_layouts, read_identity
 
 NODES = ["n1", "n2", "n3"]
 # While the file `slow` exists, each fsync takes 0.8 s longer.
@@ -28,19 +25,6 @@ def fsync(descriptor):
     real(descriptor)
 os.fsync = fsync
 """
-
-
-@pytest.mark.parametrize("count", [4, 5])
-def test_one_surviving_disk_and_vouched_empty_nodes_bring_the_cluster_back(tmp_path, count):
-    with machines_in(tmp_path, count) as m:
-        jobs = m.completed("n1", 1)
-        m.kill(*m.founders)
-        for node in m.founders[1:]:
-            shutil.rmtree(m.folder(node))
-        majority = m.founders[: count // 2 + 1]
-        m.start(*majority, vouch=True)
-        m.wait_ready(*majority, timeout_s=25)
-        assert statuses(m, "n2", jobs) == {200}
 
 
 @pytest.mark.heavy
@@ -71,15 +55,12 @@ def test_a_wiped_node_that_took_a_removed_id_from_a_stale_peer_joins_again(tmp_p
         assert statuses(m, "n3", jobs) == {200}
 
 
-def test_an_empty_node_takes_no_membership_that_a_restore_gave_up():
-    founding, fork = Membership.founding(NODES), Fork(5 << 32, 11, (1, 10))
-    changed = founding.with_learners([Member("n2"), Member("n3")])
-    member = Identity(DISK_FORMAT, "n1", tuple(NODES), b"")
-    restored = replace(member, forks=(fork,), history=History((fork,), (fork.term, 12)))
-    given_up = replace(member, membership=changed, history=History((), (1, 20)))
-    assert _best_supported([member, given_up]) is given_up
-    assert _best_supported([given_up, restored, restored]) is restored
-    assert _best_supported([given_up, restored]) is None
+def test_a_machine_that_a_recovery_or_an_earlier_restore_left_out_is_not_joined():
+    old = ClusterLayout(b"old", 1, ())
+    new, restored = replace(old, id=b"new", former_ids=(b"old",)), replace(old, epoch=5)
+    assert current_layouts([old, old, new]) == [new]
+    assert current_layouts([old, restored, restored]) == [restored]
+    assert current_layouts([old, restored]) == []
 
 
 def test_nodes_keep_their_data_while_their_identity_files_cannot_be_read(tmp_path):
@@ -166,100 +147,3 @@ def test_a_node_that_missed_its_removal_and_a_repartition_learns_of_the_removal(
         m.start("n3")
         assert m.children["n3"].wait(60) == 0
         assert "was removed" in m.log("n3")
-
-
-def back_up(m, *nodes):
-    for node in nodes:
-        done = m.run("backup", "--data", m.folder(node), "--to", m.root / f"backup-{node}")
-        assert done.returncode == 0, done.stderr
-
-
-def restore(m, *nodes):
-    for node in nodes:
-        shutil.rmtree(m.folder(node))
-        done = m.run("restore", "--from", m.root / f"backup-{node}", "--data", m.folder(node))
-        assert done.returncode == 0, done.stderr
-    m.start(*nodes, vouch=True)
-    m.wait_ready(*nodes)
-
-
-def test_a_change_of_nodes_that_a_restore_gave_up_removes_nobody(tmp_path):
-    with machines_in(tmp_path, 3) as m:
-        back_up(m, "n1", "n2")
-        rest = change_to(m, ["n2", "n3"], "n3")
-        assert within(10, lambda: read_identity(m.folder("n3")).current.version == 4)
-        m.kill(*NODES)
-        restore(m, "n1", "n2")
-        jobs = m.completed("n1", 5)
-
-        m.start("n3", file=rest)
-        assert within(60, lambda: "recovering" in why_unready(m, "n3"))
-        time.sleep(3)
-        assert statuses(m, "n1", jobs) == {200}
-        # With a file that differs, a node asks around before it has opened its log.
-        assert m.stop("n1") == [0]
-        m.start("n1", file=m.file([*NODES, "n4"], "edited"))
-        m.wait_ready("n1")
-        assert statuses(m, "n1", jobs) == {200}
-
-
-@pytest.mark.heavy
-@pytest.mark.parametrize("cluster", [Cluster(workers=1), Cluster(workers=2)])
-def test_a_machine_of_an_abandoned_change_misleads_no_empty_node(tmp_path, cluster):
-    with machines_in(tmp_path, 3, cluster=cluster) as m:
-        back_up(m, "n1", "n2")
-        change_to(m, [*NODES, "n4"], "n1")
-        m.kill(*NODES, "n4")
-        restore(m, "n1", "n2")
-        jobs = m.completed("n1", 10)
-
-        m.start("n4")
-        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
-        shutil.rmtree(m.folder("n3"))
-        m.start("n3")
-        m.wait_ready("n3", timeout_s=30)
-        assert statuses(m, "n3", jobs) == {200}
-        assert voters(m, "n3") == NODES
-
-
-@pytest.mark.heavy
-def test_a_node_on_a_backup_is_not_removed_by_a_change_that_the_others_gave_up(tmp_path):
-    with machines_in(tmp_path, 3) as m:
-        back_up(m, *NODES)
-        change_to(m, ["n1", "n2", "n4"], "n1")
-        m.kill(*NODES, "n4")
-        restore(m, "n1", "n2")
-        jobs = m.completed("n1", 5)
-        m.start("n4", file=m.file([*NODES, "n4"], "all"))
-        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
-
-        shutil.rmtree(m.folder("n3"))
-        done = m.run("restore", "--from", tmp_path / "backup-n3", "--data", m.folder("n3"))
-        assert done.returncode == 0, done.stderr
-        m.start("n3", file=tmp_path / "all.toml")
-        m.wait_ready("n3")
-        assert statuses(m, "n3", jobs) == {200}
-
-
-@pytest.mark.heavy
-def test_no_partition_of_an_empty_node_recovers_from_an_abandoned_machine(tmp_path):
-    with machines_in(tmp_path, 3, relays=True, cluster=Cluster(workers=2)) as m:
-        back_up(m, "n1", "n2")
-        change_to(m, ["n3", "n4"], "n1")
-        m.kill(*NODES, "n4")
-        restore(m, "n1", "n2")
-        jobs = m.completed("n1", 10)
-        m.start("n4")
-        assert within(60, lambda: "recovering" in why_unready(m, "n4"))
-
-        # It joins on the word of n1 and n2, but its second worker hears only n4 at first.
-        shutil.rmtree(m.folder("n3"))
-        m.start("n3")
-        assert within(60, lambda: (own := read_identity(m.folder("n3"))) and own.layout)
-        m.cut(("n3", "n1"), ("n3", "n2"))
-        with repeating(lambda: statuses(m, "n3", jobs)) as reads:
-            time.sleep(8)
-        assert not any(404 in seen for *_, seen in reads)
-        m.mend()
-        m.wait_ready("n3", timeout_s=30)
-        assert statuses(m, "n3", jobs) == {200}

@@ -90,7 +90,8 @@ def test_a_runner_that_outlives_a_restore_commits_nothing_from_before_it(tmp_pat
         )
         m.kill("n1")
         assert m.run("restore", "--from", backup, "--data", folder).returncode == 0
-        m.start("n1", data=folder, vouch=True)
+        assert m.run("recover", "--data", folder).returncode == 0
+        m.start("n1", data=folder)
         m.wait_ready("n1")
         for path in paths:
             append(path, "dogs", close=True)

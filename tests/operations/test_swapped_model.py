@@ -104,7 +104,8 @@ def test_after_a_restore(machines, tmp_path):
     assert machines.run("backup", "--data", machines.folder("n1"), "--to", backup).returncode == 0
     machines.kill("n1")
     assert machines.run("restore", "--from", backup, "--data", folder).returncode == 0
-    machines.start("n1", data=folder, vouch=True)
+    assert machines.run("recover", "--data", folder).returncode == 0
+    machines.start("n1", data=folder)
     machines.wait_ready("n1")
     assert pool.authors() == {"big"}
 

@@ -57,8 +57,9 @@ def test_a_node_that_runs_as_root_in_another_users_folder_starts_on_what_root_re
     (data := m.root / "restored").mkdir()
     os.chown(data, SERVICE, SERVICE)
     assert m.run("restore", "--from", m.root / "saved", "--data", data).returncode == 0
+    assert m.run("recover", "--data", data).returncode == 0
     for _ in range(2):
-        m.start("n1", data=data, vouch=True)
+        m.start("n1", data=data)
         assert within(30, lambda: m.is_ready("n1") or not m.alive("n1"))
         assert m.stop("n1") == [0]
     assert m.run("repartition", "--data", data, "--partitions", 2).returncode == 0

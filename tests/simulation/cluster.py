@@ -25,8 +25,6 @@ class Node:
             self.disk.segments[0].append(founding_batch(shards))
         # Set from the loss of its disk until it has recovered.
         self.loss = None
-        # Whether the operator vouches for it at every start.
-        self.is_vouched_for = False
         self.disk_delay_s = 0.0
         self.disk_failures = 0
         self.boots = 0
@@ -123,7 +121,6 @@ class Cluster:
 
     def start(self, node, *, vouched=False):
         if node.process is None and node in self.nodes:
-            vouched = vouched or node.is_vouched_for
             self.note("start", node.number, "vouched" if vouched else "")
             node.process = Process(self, node, vouched=vouched)
             node.process.settle()

@@ -9,7 +9,7 @@ from simulation.cluster import Cluster
 from simulation.production import ProductionWorkload
 from simulation.reconfiguring import Operator
 from simulation.records import RecordWorkload
-from simulation.restoring import most_disks_are_restored
+from simulation.restoring import what_is_left_is_recovered
 from simulation.storm import Storm
 from simulation.tuning import draw_setup
 
@@ -37,7 +37,7 @@ _ENDINGS = {
 
 
 _OWN_ENDINGS = {
-    "restores": most_disks_are_restored,
+    "restores": what_is_left_is_recovered,
     "late": endings.late_requests_arrive,
     "links": endings.a_leader_has_poor_links,
 }

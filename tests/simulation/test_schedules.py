@@ -68,7 +68,7 @@ def test_a_seed_replays_exactly_in_another_process(workload):
     [
         ("no recovery", "commits are on a majority"),
         ("one copy of an ended job is enough", "ended jobs are on enough disks"),
-        ("a skip keeps jobs that have ended", "a job ends once"),
+        ("a recovery keeps jobs that have ended", "a job ends once"),
         ("a late request ignores a deletion", "a late request brings no erased job back"),
         ("ack before fsync", "commits are on a majority"),
         ("a clock outlives its term", "the shard clock is never early"),

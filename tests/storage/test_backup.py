@@ -91,7 +91,7 @@ def test_a_restored_folder_holds_what_the_node_held(data, tmp_path):
     backup, restored = tmp_path / "back ups" / "é?1", tmp_path / "restored"
     (data / "worker-0.damaged-1").mkdir()
     assert "100 archived jobs" in keelhaul("backup", "--data", data, "--to", backup).output
-    assert "--vouch" in keelhaul("restore", "--from", backup, "--data", restored).output
+    assert "keelhaul recover" in keelhaul("restore", "--from", backup, "--data", restored).output
     for folder in (backup, restored):
         modes = {(path.is_dir(), path.stat().st_mode & 0o777) for path in folder.rglob("*")}
         assert modes == {(True, 0o700), (False, 0o600)}

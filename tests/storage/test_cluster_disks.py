@@ -1,13 +1,11 @@
 """Real nodes whose folders are damaged, backed up and restored."""
 
 import json
-import shutil
 
 from support.disk_faults import flip_bit
 from support.local_cluster import eventually, running_cluster
 
 from keelhaul.local.fetch import fetch
-from keelhaul.storage.backup import back_up, restore
 
 JOB = json.dumps({"input": "Why?", "steps": [{"instruction": "Think.", "max_tokens": 20}]}).encode()
 
@@ -39,28 +37,6 @@ def archived_jobs(cluster):
     for path in (rows_file(cluster, name) for name in cluster.names):
         eventually(lambda p=path: p.exists() and all(i.encode() in p.read_bytes() for i in ids))
     return jobs
-
-
-def test_a_cluster_restored_from_backups_of_running_nodes_has_their_jobs(tmp_path):
-    with running_cluster(tmp_path) as (cluster, _):
-        jobs = archived_jobs(cluster)
-        majority = cluster.names[1:]
-        jobs[submit(cluster.urls[0])] = None
-        for name in majority:
-            back_up(cluster.folder(name), tmp_path / "backups" / name)
-        cluster.kill()
-        for name in cluster.names:
-            shutil.rmtree(cluster.folder(name))
-        for name in majority:
-            restore(tmp_path / "backups" / name, cluster.folder(name))
-        cluster.start(*majority, vouch=True)
-        cluster.start(cluster.names[0])
-        cluster.wait_ready()
-        for job_id, before in jobs.items():
-            answers = [read(url, job_id) for url in cluster.urls]
-            assert answers[0][1]["status"] == "completed"
-            assert answers == [before or answers[0]] * 3
-        assert read(cluster.urls[1], submit(cluster.urls[2]))[1]["status"] == "completed"
 
 
 def test_nodes_that_each_have_other_rows_damaged_mend_them_from_each_other(tmp_path):

@@ -7,6 +7,7 @@
 
 import json
 import shutil
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -20,6 +21,7 @@ from support.local_cluster import eventually, running_cluster
 from keelhaul.config.schema import Cluster, Workflow
 from keelhaul.jobs.request import StepRequest
 from keelhaul.local.fetch import fetch
+from keelhaul.local.processes import KEELHAUL
 from keelhaul.sim.servers.condition import Condition
 from keelhaul.storage.backup import back_up, restore
 from keelhaul.storage.files import FORMAT_VERSION
@@ -104,23 +106,36 @@ def check(packed, folder, *, from_backups, prepare=lambda data: None):
     told = json.loads((stored / "told.json").read_text())
     with started(folder, told["nodes"], told["workers"]) as (cluster, _):
         cluster.kill()
-        majority = cluster.names[: told["nodes"] // 2 + 1]
+        first, *others = cluster.names
         for name in cluster.names:
             shutil.rmtree(cluster.folder(name))
             if not from_backups:
                 shutil.move(stored / name, cluster.folder(name))
-            elif name in majority:
+            elif name == first:
                 restore(stored / "backups" / name, cluster.folder(name))
             if cluster.folder(name).exists():
                 prepare(cluster.folder(name))
         if from_backups:
-            cluster.start(*majority, vouch=True)
-            cluster.wait_ready(*majority)
-        cluster.start(*(name for name in cluster.names if name not in cluster.running()))
+            _recover(cluster, first, [stored / "backups" / name for name in others[:1]], prepare)
+        cluster.start()
+        if from_backups and others:
+            words = ["--config", cluster.config_path, "--url", cluster.url(first)]
+            eventually(lambda: not subprocess.run([*KEELHAUL, "reconfigure", *words]).returncode)
         cluster.wait_ready()
         for name in cluster.names:
-            is_refilled = from_backups and name not in majority
-            _check_node(f"{cluster.url(name)}/v1", told, is_refilled)
+            _check_node(f"{cluster.url(name)}/v1", told, is_refilled=from_backups and name != first)
+
+
+def _recover(cluster, name, backups, prepare):
+    # The release that runs `write` may have no such module.
+    from keelhaul.recover.recovery import recover
+
+    others = [backup.with_name(f"restored-{backup.name}") for backup in backups]
+    for backup, other in zip(backups, others, strict=True):
+        restore(backup, other)
+        prepare(other)
+    # The addresses that the folders have saved are no longer theirs.
+    recover(cluster.folder(name), others, force=True)
 
 
 def _check_node(api, told, is_refilled):

@@ -69,9 +69,9 @@ def statuses(machines, node, jobs):
     return {patiently(machines, node, f"/v1/jobs/{job['id']}")[0] for job in jobs.values()}
 
 
-def feed(machines, node):
-    """The ids of all its jobs."""
-    ids, cursor = [], ""
+def feed(machines, node, cursor=""):
+    """The ids of all its jobs from there on."""
+    ids = []
     while True:
         status, page = patiently(machines, node, f"/v1/ended?cursor={cursor}")
         assert status == 200, page

@@ -1,13 +1,13 @@
 """`keelhaul restore`: make a node's folder from a backup."""
 
 import os
-from datetime import UTC, datetime
 from pathlib import Path
 
 import click
 
 from keelhaul.cli._copying import all_or_nothing
 from keelhaul.disk.copies import check_restored
+from keelhaul.disk.dating import as_of
 from keelhaul.storage.backup import restore
 from keelhaul.storage.files import LOCK_NAME
 
@@ -31,12 +31,10 @@ def command(backup: Path, data: Path) -> None:
     with all_or_nothing("Nothing was restored."):
         contents = restore(backup, data, check_restored)
         _give_to_owner(data)
-    made_at = datetime.fromtimestamp(contents.made_at, UTC)
     click.echo(
-        f"Restored the backup of {made_at:%F %T} UTC to {data}.\n"
-        "If the rest of the cluster has its data, start the node as usual and it catches up.\n"
-        "If all disks were lost, restore just a majority of the nodes, from the newest backups.\n"
-        "Start those once with --vouch, and the others on empty folders. Later jobs are lost."
+        f"Restored the backup to {data}. {as_of(contents.last_entry_at)}.\n"
+        "If most of the other nodes have their disks, start this one as usual and it catches up.\n"
+        "Otherwise run `keelhaul recover` on it, with --from for each other folder or backup."
     )
 
 

@@ -67,7 +67,9 @@ def read_format_1(payload: bytes) -> Batch:
 
 def lineage_of(checkpoint: Transfer) -> Lineage:
     """For a checkpoint from before format 4, which does not say where each term ended."""
-    forks = [f for f in msgspec.convert(checkpoint.forks, list[Fork]) if f.index <= checkpoint.index]
+    forks = [
+        f for f in msgspec.convert(checkpoint.forks, list[Fork]) if f.index <= checkpoint.index
+    ]
     term = checkpoint.index_term
     since_the_last = first_term_of(count_of_term(term)), term - 1, checkpoint.index
     spans = (*(span for fork in forks for span in _taken_over(fork)), since_the_last)

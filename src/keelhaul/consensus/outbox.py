@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field
 
-from keelhaul.consensus.lineage import Position
 from keelhaul.consensus.messages import Extend, Message, Page, Transfer
 from keelhaul.jobs.records import Entry
 
@@ -57,8 +56,6 @@ class StorePage:
     """Put the rows in the archive, then call `Replica.archived`."""
 
     page: Page
-
-
 
 
 Event = Applied | Replaced | Gained | Lost | SendTo | ReadPage | StorePage

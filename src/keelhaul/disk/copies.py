@@ -1,6 +1,7 @@
 """Checks that a copy of a node's folder is one from which a cluster can be restored."""
 
 from pathlib import Path
+from typing import NamedTuple
 
 from keelhaul.consensus.limits import Limits
 from keelhaul.consensus.membership import Stage
@@ -8,13 +9,21 @@ from keelhaul.consensus.messages import NO_SERIAL
 from keelhaul.consensus.outbox import Outbox
 from keelhaul.consensus.replay import replay
 from keelhaul.consensus.shard import Shard
+from keelhaul.disk.dating import last_entry_at
 from keelhaul.jobs.coverage import Coverage
 from keelhaul.membership.identity import Identity, read_identity, worker_folder
 from keelhaul.storage.archive.copying import check_copy
+from keelhaul.storage.archive.database import remove_idle_files
 from keelhaul.storage.errors import Damaged, StorageError, WrongFolder
 from keelhaul.storage.log import read_intact
 
 _CHANGING = "A change of membership is under way, or this node has not caught up with one"
+
+
+class _Checked(NamedTuple):
+    # By partition: the version of the membership in each of its logs.
+    versions: list[list[int]]
+    last_entry_at: float
 
 
 def require_fit_to_copy(data: Path) -> None:
@@ -27,18 +36,21 @@ def require_fit_to_copy(data: Path) -> None:
         _workers(data, identity)
 
 
-def check_backup(data: Path, copy: Path) -> None:
+def check_backup(data: Path, copy: Path) -> float:
+    """Returns the time of its last entry."""
     identity, now = _joined(copy), _joined(data)
     if now.layout != identity.layout:
         raise StorageError(f"{data} was repartitioned or replaced meanwhile")
-    versions = {version for each in _check_workers(copy, identity) for version in each}
+    checked = _check_workers(copy, identity)
+    versions = {version for each in checked.versions for version in each}
     if versions != {identity.current.version} or identity.current.stage is not Stage.STABLE:
         raise StorageError(_CHANGING)
+    return checked.last_entry_at
 
 
-def check_restored(copy: Path) -> None:
-    """Earlier releases made some backups that are of no use, and reported success."""
-    by_partition = _check_workers(copy, _joined(copy))
+def check_restored(copy: Path) -> float:
+    """As `check_backup`. Earlier releases made some that are of no use, and reported success."""
+    by_partition, at = _check_workers(copy, _joined(copy))
     # The first partition leads each change, and the others follow one stage behind at most.
     first = max(by_partition[0])
     if not all(first - 1 <= version <= first for each in by_partition for version in each):
@@ -46,6 +58,7 @@ def check_restored(copy: Path) -> None:
             "This backup overlapped a change of membership, so its partitions disagree on who "
             "the members are; use another"
         )
+    return at
 
 
 def _joined(folder: Path) -> Identity:
@@ -64,12 +77,17 @@ def _workers(folder: Path, identity: Identity) -> list[Path]:
     return workers
 
 
-def _check_workers(folder: Path, identity: Identity) -> list[list[int]]:
-    """For each partition, the version of the membership in each of its logs."""
-    return [_check_worker(worker, identity) for worker in _workers(folder, identity)]
+def _check_workers(folder: Path, identity: Identity) -> _Checked:
+    versions, at = [], 0.0
+    for worker in _workers(folder, identity):
+        shards = _checked_shards(worker, identity)
+        versions.append([shard.membership.version for shard in shards])
+        at = max(at, *(last_entry_at(shard, worker / "archive") for shard in shards))
+        remove_idle_files(worker / "archive")
+    return _Checked(versions, at)
 
 
-def _check_worker(worker: Path, identity: Identity) -> list[int]:
+def _checked_shards(worker: Path, identity: Identity) -> list[Shard]:
     archived, outbox = check_copy(worker / "archive"), Outbox()
     shards = [
         Shard(number, identity.founding, archived.get(number, Coverage()), outbox)
@@ -90,4 +108,4 @@ def _check_worker(worker: Path, identity: Identity) -> list[int]:
             f"The node had yet to copy ended jobs of {worker.name} from other nodes, so this copy "
             "lacks them"
         )
-    return [shard.membership.version for shard in shards]
+    return shards

@@ -54,7 +54,10 @@ def keep_what_is_left(folder: Path, archive: Archive, gap: RowRange, shard: Shar
         for remains in () if too_large else filter(None, copies.values()):
             # Unless it is the only one, a copy that cannot say what it lacks would hide others.
             held = _held(remains, gap.shard) or Coverage(gap.through if len(copies) == 1 else 0)
-            own, end = archive.archived().get(gap.shard, Coverage()), min(gap.through, end_of(held, shard))
+            own, end = (
+                archive.archived().get(gap.shard, Coverage()),
+                min(gap.through, end_of(held, shard)),
+            )
             for after, through in own.plus(end, end).gaps_held_by(held):
                 for run in remains.readable(gap.shard, after, min(through, end)):
                     archive.store([run._replace(term=gap.term)])
@@ -145,8 +148,6 @@ def _held(remains: Remains | None, shard: int) -> Coverage | None:
         with suppress(Damaged):
             return remains.archived().get(shard, Coverage())
     return None
-
-
 
 
 def _rows_of(

@@ -20,8 +20,6 @@ _decode = msgspec.msgpack.Decoder(Deletions).decode
 AskPeers = Callable[[CopyDeletions], Awaitable[list[msgspec.Raw]]]
 
 
-
-
 class MissedDeletions:
     def __init__(
         self,

@@ -34,7 +34,6 @@ class UnreadLog:
         self._unread.rename(self._log)
         files.sync(self._log.parent)
 
-
     def retire(self) -> list[Path]:
         """Returns all the unread logs that have been set aside."""
         # A crash under disk format 3 may have left it, with the text of jobs.

@@ -80,7 +80,7 @@ class NodeService(Generic[_Worker]):
             request = msgspec.structs.replace(request, trial=draw_trial(self.config.trials))
         if models := models_named_by(request.steps, self.config.models):
             request = msgspec.structs.replace(request, model_lists=((0, models),))
-        key_hash = random_key_hash() if key is None else hash_key(worker.layout.id, tenant, key)
+        key_hash = random_key_hash() if key is None else hash_key(worker.layout.key_id, tenant, key)
         partition = partition_of(key_hash, worker.layout.partitions)
         keyed = key is not None
 

@@ -28,7 +28,6 @@ class AddressBook(msgspec.Struct, frozen=True, array_like=True):
         }
         return cls(identity.current.version, peers, returned)
 
-
     def addresses(self, config: Config) -> dict[str, tuple[str, ...]]:
         """For each member that has any, the peer addresses to try, best first.
 

@@ -30,6 +30,8 @@ _DRAFT = re.compile(r"split-[0-9]+")
 # What an empty folder may hold: what file systems put there, and what a waiting node writes.
 _NO_DATA = {*files.SYSTEM_NAMES, files.LOCK_NAME, "identity", "identity.new", MARK_NAME}
 _NAMES_SHOWN = 3
+# What `keelhaul recover` has found: while it is under way, and then until the node starts.
+RECOVERING_NOTE, RECOVERED_NOTE = "recovering", "recovered"
 
 
 def readable_identity(data: Path) -> Identity | None:
@@ -93,8 +95,7 @@ def _has_run(data: Path) -> bool:
 
 def _require_nothing_foreign(data: Path) -> None:
     names = sorted(path.name for path in data.iterdir()) if data.is_dir() else []
-    # Once a node has run there, it has left SQLite's log, and there is no backup left to spoil.
-    if (data / CONTENTS_FILE).is_file() and not any(data.glob("worker-*/archive/*-wal")):
+    if is_unused_backup(data):
         raise CannotStart(
             f"{data} has a file `{CONTENTS_FILE}`, and so is a backup, which a node would spoil. "
             "Use `keelhaul restore`, and start on the restored folder"
@@ -134,6 +135,11 @@ def _require_same_user(data: Path) -> None:
                 )
 
 
+def is_unused_backup(data: Path) -> bool:
+    """Once a node has run there, it has left SQLite's log, and there is no backup left to spoil."""
+    return (data / CONTENTS_FILE).is_file() and not any(data.glob("worker-*/archive/*-wal"))
+
+
 def is_a_members(data: Path) -> bool:
     identity = readable_identity(data)
     return identity is not None and identity.layout is not None
@@ -147,6 +153,8 @@ def signs_of_data(data: Path) -> set[str]:
 
 def open_identity(data: Path, name: str, config: Config) -> Identity:
     """The folder's identity, checked against the file; a new one if the folder is empty."""
+    if (data / RECOVERING_NOTE).exists():
+        raise CannotStart(f"`keelhaul recover` was interrupted on {data}. Run it again")
     saved, fault = None, ""
     try:
         saved = read_identity(data)
@@ -156,7 +164,9 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
         fault = "is missing"
     if fault:
         if len(config.nodes) == 1:
-            raise CannotStart(f"{data / 'identity'} {fault}; restore a backup")
+            raise CannotStart(
+                f"{data / 'identity'} {fault}; restore a backup, and see `keelhaul recover`"
+            )
         _log.error("the identity file %s", fault)
         # Nothing is written over the file yet, since it may read again.
         return replace(Identity.blank(name, config), orphaned=True)
@@ -165,6 +175,9 @@ def open_identity(data: Path, name: str, config: Config) -> Identity:
     if saved.name != name:
         raise CannotStart(f"{data} belongs to node {saved.name!r}, not {name!r}")
     check_settings(saved, config)
+    if (data / RECOVERED_NOTE).exists():
+        (data / RECOVERED_NOTE).unlink()
+        files.sync(data)
     opened = replace(saved, format=DISK_FORMAT, addresses=saved.addresses | _listed(config))
     if saved.format != DISK_FORMAT:
         # This makes an earlier release refuse the folder before it reads any more.

@@ -40,7 +40,7 @@ class Inquiry(Waiting):
         elif not (saved.is_sole_voter or self._may_have_outgrown_two()):
             return
         newest = await self._wait()
-        self._own.learn(newest.current, newest.forks, saved.history)
+        self._own.learn(newest.current)
         # The other workers read the file.
         await self._own.save()
 
@@ -50,18 +50,15 @@ class Inquiry(Waiting):
 
     def _greeted(self, peer: Identity, link: Link) -> None:
         own = self._identity
-        if peer.layout is None:
+        assert own.layout is not None
+        if peer.layout is None or peer.layout.id in own.layout.former_ids:
             self._heard.add(peer.name)
-        elif own.layout is not None and peer.layout.id == own.layout.id:
-            # If this disk's history is one that a restore gave up, a sole voter must not serve it.
-            if not own.history.is_apart_from(peer.history):
-                self._heard.add(peer.name)
-                # A learner may have missed the rest of a change. Of two voters, neither can have.
-                self._has_answer |= not peer.is_provisional and peer.number in own.current.voters
-            # A caller may be a backup that was restored elsewhere, as for a rehearsal.
-            is_believed = link.dialled or own.is_sole_voter or peer.age[0] == own.age[0]
-            if is_believed and own.would_take(peer):
-                self._identity = replace(own, membership=peer.current, forks=peer.forks)
+        elif own.layout.shares_history_with(peer.layout):
+            self._heard.add(peer.name)
+            # A learner may have missed the rest of a change. Of two voters, neither can have.
+            self._has_answer |= not peer.is_provisional and peer.number in own.current.voters
+            if own.would_take(peer):
+                self._identity = replace(own, membership=peer.current)
 
     def _choose(self) -> Identity | None:
         own = self._identity

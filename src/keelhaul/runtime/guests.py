@@ -34,8 +34,8 @@ class Members(msgspec.Struct, array_like=True, tag=33):
     book: AddressBook
     # The rest are about that node, for its own workers.
     is_leaving: bool
-    # Whether it hears a leader. A leader calls only the members' own addresses, so no backup that is
-    # restored elsewhere hears the live one.
+    # Whether it hears a leader. A leader calls only the members' own addresses, so no backup that
+    # is restored elsewhere hears the live one.
     has_leader: bool = False
 
 

@@ -172,7 +172,6 @@ class Uplink:
         # A removed node's calls then go to another.
         self._hang_up_on(members - self._members)
 
-
     def _hang_up_on(self, names: set[str]) -> None:
         for name in names & self._told.keys():
             if (link := self.mesh.outgoing.get(self._names.index(name))) is not None:
@@ -211,7 +210,9 @@ class Uplink:
             if 2 * len(newest.peers.keys() & self._told.keys()) <= len(newest.peers):
                 nodes |= listed
             # The newest ever heard may be of a history that the operator has since given up.
-            in_reach = max((m.book for m in self._told.values()), key=lambda b: b.version, default=None)
+            in_reach = max(
+                (m.book for m in self._told.values()), key=lambda b: b.version, default=None
+            )
             nodes |= (in_reach or newest).addresses(config) | newest.addresses(config)
         nodes.pop(self._machine, None)
         if not self._guest.profile.is_runner and not self._is_kept_here:

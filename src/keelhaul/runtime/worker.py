@@ -121,15 +121,11 @@ class Worker:
                 self._vitals.observe(self._now(), self._config())
                 await next_tick(1.0)
 
-    async def keep(
-        self, number: int, data: Path, own: OwnIdentity, *, vouched: bool
-    ) -> None:
+    async def keep(self, number: int, data: Path, own: OwnIdentity, *, vouched: bool) -> None:
         """Keep this node's copy of a partition until cancelled."""
         folder, executor = worker_folder(data, number), self.executors[number]
         while True:
-            disk = await open_once_there_is_room(
-                folder, own.identity, number, vouched=vouched
-            )
+            disk = await open_once_there_is_room(folder, own.identity, number, vouched=vouched)
             self.partitions[number] = partition = Partition(
                 own,
                 self.layout,

@@ -1,0 +1,82 @@
+"""`keelhaul recover`: go on from what is left after most disks are lost."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from keelhaul.cli._copying import all_or_nothing, become_owner
+from keelhaul.disk.dating import as_of
+from keelhaul.recover.recovery import Findings, Recovery, recover
+from keelhaul.recover.survivors import read_survivor
+from keelhaul.runtime.repartition import finish_repartition
+from keelhaul.storage.files import lock_folder
+
+_FOLDER = click.Path(exists=True, file_okay=False, path_type=Path)
+_JOBS_SHOWN = 10
+
+
+@click.command()
+@click.option("--data", required=True, type=_FOLDER, help="A stopped node's or a restored folder.")
+@click.option(
+    "--from",
+    "sources",
+    multiple=True,
+    type=_FOLDER,
+    help="Another such folder of the same cluster, or a backup. It is only read. Give all that "
+    "there are.",
+)
+@click.option(
+    "--force",
+    is_flag=True,
+    help="Go on although most of the old nodes answer, or read errors may hide jobs.",
+)
+def command(data: Path, sources: tuple[Path, ...], force: bool) -> None:
+    """After most disks are lost, make one folder the only node of a cluster with a new id.
+
+    It takes the newest log and every ended job that the given folders hold. Jobs keep their ids and
+    keys. It may be interrupted and repeated.
+    """
+    with all_or_nothing("The folder has not been recovered."):
+        become_owner(data)
+        # Before the lock, which would leave a file in a folder that is not a node's.
+        read_survivor(data)
+        lock = lock_folder(data)
+        try:
+            finish_repartition(data, read_survivor(data).identity)
+            recovery = recover(data, sources, force=force)
+        finally:
+            os.close(lock)
+    click.echo("\n".join(_report(data, recovery)))
+
+
+def _report(data: Path, recovery: Recovery) -> Iterator[str]:
+    name, cluster_id = recovery.name, recovery.cluster_id.hex()
+    yield f"{data} is now node {name} of a new cluster, whose id is {cluster_id}."
+    yield f"{as_of(max(found.last_entry_at for found in recovery.partitions))}."
+    yield "Any later jobs are lost, and any later deletions are undone."
+    for number, found in enumerate(recovery.partitions):
+        yield from (f"Partition {number}: {line}" for line in _findings(found))
+    yield ""
+    yield f'1. Start {name} with a file that lists it alone, and has cluster.id = "{cluster_id}".'
+    yield "   Its keys come from that file."
+    yield "2. Start the other nodes on empty folders, and add them with `keelhaul reconfigure`."
+    yield "3. Run `keelhaul apply`, restart the runners, and have feed readers drop their cursors."
+
+
+def _findings(found: Findings) -> Iterator[str]:
+    if found.logs:
+        yield f"took the log of {', '.join(found.logs)}."
+    else:
+        yield "no folder has an entry of its log, so any unfinished jobs are lost."
+    for log in found.unreadable_logs:
+        yield f"{log} gives read errors, so only what came before those was looked at."
+    for after, through in (gap for ended in found.ended for gap in ended.gaps):
+        yield (
+            f"there is a gap from entry {after + 1:,} to {through:,}, which no folder has intact. "
+            "The endings and deletions in it are lost, unless a damaged file still showed them."
+        )
+    if jobs := found.unreadable_jobs:
+        shown = ", ".join(jobs[:_JOBS_SHOWN]) + " and more" * (len(jobs) > _JOBS_SHOWN)
+        yield f"no folder can read {shown}. Each answers 503 until it reads or is deleted."

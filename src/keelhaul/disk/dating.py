@@ -1,0 +1,44 @@
+"""When a folder's last entry was made. That of a stopped node may be long before its backup."""
+
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.facts import readable_history
+from keelhaul.jobs.records import Accepted
+from keelhaul.jobs.row import Row
+from keelhaul.storage.archive.remains import open_remains
+from keelhaul.storage.errors import Damaged
+
+
+def last_entry_at(shard: Shard, archive: Path) -> float:
+    """In Unix seconds, or 0 if it holds no job.
+
+    Entries have only the shard's clock, but an acceptance has the wall's too. The shard's can lose
+    time since then and not gain it, so this is never too late.
+    """
+    ledger, log = shard.ledger, shard.log
+    rows = [row for row in ledger.rows_since(0) if row.job_id][-1:] + _last_job(shard, archive)
+    histories = [*ledger.live.values(), *map(readable_history, rows)]
+    entries = [*(history[0] for history in histories if history), *log.after(shard.commit)]
+    last_s = max([log.last.time_s, *(row.ended_s for row in rows)])
+    estimates = [
+        entry.record.created_at + last_s - entry.time_s
+        for entry in entries
+        if isinstance(entry.record, Accepted)
+    ]
+    return max([ledger.last_created_at, *estimates])
+
+
+def as_of(at: float) -> str:
+    if not at:
+        return "It holds no job"
+    return f"Its last entry is of {datetime.fromtimestamp(at, UTC):%F %T} UTC"
+
+
+def _last_job(shard: Shard, archive: Path) -> list[Row]:
+    with suppress(OSError, Damaged), open_remains(archive, checked=False) as remains:
+        if (job := remains.last_jobs().get(shard.number)) is not None:
+            return list(remains.page(shard.number, job.index - 1, job.index).rows)
+    return []

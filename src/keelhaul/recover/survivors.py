@@ -1,0 +1,155 @@
+"""The folders that are left of a cluster, and the logs that they hold."""
+
+import os
+import socket
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from keelhaul.config.schema import split_address
+from keelhaul.consensus.limits import Limits
+from keelhaul.consensus.membership import Membership
+from keelhaul.consensus.outbox import Outbox
+from keelhaul.consensus.replay import replay
+from keelhaul.consensus.shard import Shard
+from keelhaul.jobs.coverage import Coverage
+from keelhaul.membership.data_folder import is_unused_backup, repartition_drafts
+from keelhaul.membership.identity import ClusterLayout, Identity, read_identity, worker_folder
+from keelhaul.storage import files
+from keelhaul.storage.archive.database import remove_idle_files
+from keelhaul.storage.errors import WrongFolder
+from keelhaul.storage.log import can_be_read, read_intact
+
+_ANSWER_S = 2.0
+
+
+class Survivor(NamedTuple):
+    folder: Path
+    identity: Identity
+    layout: ClusterLayout
+
+
+class LogCopy(NamedTuple):
+    folder: Path
+    shard: Shard
+
+
+def read_survivor(folder: Path) -> Survivor:
+    identity = read_identity(folder)
+    if identity is None or identity.layout is None:
+        hint = "; `keelhaul up` keeps one for each node inside it" * any(folder.glob("*/identity"))
+        raise WrongFolder(f"{folder} is not the folder of a node that has joined a cluster{hint}")
+    return Survivor(folder, identity, identity.layout)
+
+
+@contextmanager
+def held_still(others: Sequence[Survivor]) -> Iterator[None]:
+    """Keeps nodes off these folders, and leaves a backup among them as it was."""
+    with ExitStack() as stack:
+        for other in others:
+            stack.callback(os.close, files.lock_folder(other.folder))
+            for archive in other.folder.glob("worker-*/archive"):
+                if is_unused_backup(other.folder):
+                    stack.callback(remove_idle_files, archive)
+        yield
+
+
+def require_same_cluster(own: Survivor, other: Survivor) -> None:
+    if other.layout.id != own.layout.id:
+        raise WrongFolder(
+            f"{other.folder} belongs to cluster {other.layout.id.hex()}, and {own.folder} to "
+            f"{own.layout.id.hex()}"
+        )
+    if other.layout.partitions != own.layout.partitions or repartition_drafts(other.folder):
+        most = max(own.layout.partitions, other.layout.partitions)
+        raise WrongFolder(
+            f"{other.folder} and {own.folder} are not split alike. First run `keelhaul repartition "
+            f"--partitions {most}` on each"
+        )
+
+
+def answering_majority(survivors: Sequence[Survivor]) -> list[str]:
+    """The old voters whose peer ports take a connection, if they are a majority.
+
+    Only the cluster's secret could tell more of them, and the folders do not hold it.
+    """
+    identities = sorted((each.identity for each in survivors), key=lambda i: i.current.version)
+    membership = identities[-1].current
+    peers = {name: peer for each in identities for name, peer in each.peers.items() if peer}
+    voters = {n: peers.get(membership.members[n].name) for n in membership.voters}
+    with ThreadPoolExecutor(len(voters)) as threads:
+        answers = zip(voters, threads.map(_answers, voters.values()), strict=True)
+    answering = {node for node, does_answer in answers if does_answer}
+    return membership.names(answering) if membership.is_quorum(answering) else []
+
+
+def logs_of(survivors: Sequence[Survivor], partition: int) -> list[list[LogCopy]]:
+    """By shard: every copy, as far as it is intact, with the newest first."""
+    by_folder = [
+        [LogCopy(each.folder, shard) for shard in _read_log(each.identity, log)]
+        for each in survivors
+        for log in _log_folders(each, partition)
+    ]
+    return list(map(newest_first, zip(*by_folder, strict=True)))
+
+
+def newest_first(copies: Iterable[LogCopy]) -> list[LogCopy]:
+    """The first has all that the others know to be committed, or this raises."""
+    ordered = sorted(copies, key=lambda c: (c.shard.log.position, c.shard.commit), reverse=True)
+    for other in ordered:
+        if not _holds_commits_of(ordered[0].shard, other.shard):
+            raise differing(ordered[0].folder, other.folder)
+    return ordered
+
+
+def replayed(founding: Membership, count: int, payloads: Iterable[bytes]) -> list[Shard]:
+    """A shard whose records were cut off from their checkpoint is empty."""
+    outbox = Outbox()
+    shards = [Shard(number, founding, Coverage(), outbox) for number in range(count)]
+    last = replay(payloads, shards, outbox, Limits())
+    return [
+        shard
+        if last and shard.log.position == last.durable.position(shard.number)
+        else Shard(shard.number, founding, Coverage(), outbox)
+        for shard in shards
+    ]
+
+
+def unreadable_logs(survivors: Sequence[Survivor], partition: int) -> list[Path]:
+    logs = [log for each in survivors for log in _log_folders(each, partition)]
+    return [log for log in logs if not can_be_read(log)]
+
+
+def differing(one: Path, other: Path) -> WrongFolder:
+    return WrongFolder(
+        f"{one} and {other} hold different histories, since the cluster once went on from an old "
+        "disk. Give only the folders of the one that you want"
+    )
+
+
+def _log_folders(survivor: Survivor, partition: int) -> list[Path]:
+    worker = worker_folder(survivor.folder, partition)
+    return [worker / "log", *worker.glob("log.unread")]
+
+
+def _read_log(identity: Identity, log: Path) -> list[Shard]:
+    return replayed(identity.founding, identity.shards, read_intact(log))
+
+
+def _holds_commits_of(newest: Shard, other: Shard) -> bool:
+    term, index = other.committed
+    if index <= newest.commit:
+        return term <= newest.committed[0] and not newest.contradicts(other.committed)
+    return index <= newest.log.last_index and newest.log.at(index).term == term
+
+
+def _answers(peer: str | None) -> bool:
+    if peer is None:
+        return False
+    try:
+        socket.create_connection(split_address(peer), _ANSWER_S).close()
+    except OSError:
+        return False
+    return True
