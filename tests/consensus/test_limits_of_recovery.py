@@ -1,7 +1,7 @@
 """What no protocol can do, since the nodes in reach see just what a harmless fault would show.
 
-These are the fault model of docs/guarantees.md. The switches named "limit" in spec/cases.py show why
-the first three must wait.
+These are the fault model of docs/guarantees.md. The switches named "limit" in spec/cases.py show
+why the first three must wait.
 """
 
 from copy import copy, deepcopy

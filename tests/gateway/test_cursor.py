@@ -8,8 +8,8 @@ import pytest
 from keelhaul.gateway.cursor import Place, read_cursor, write_cursor
 from keelhaul.jobs.problem import Problem
 
-LAYOUT = SimpleNamespace(id=b"one cluster's id", partitions=2)
-ANOTHER = SimpleNamespace(id=b"another cluster", partitions=2)
+LAYOUT = SimpleNamespace(former_ids=(), id=b"one cluster's id", partitions=2)
+ANOTHER = SimpleNamespace(former_ids=(), id=b"another cluster", partitions=2)
 POSITIONS = [[70_000, 3], [0, 12]]
 # A partition's terms are unknown in the first sealed cursors.
 PLACES = [Place(POSITIONS[0], [0, 1 << 30]), Place(POSITIONS[1], [])]
