@@ -9,8 +9,8 @@ from support.releases import release
 from support.scripted_api import JOB, Api, assert_problem
 
 from keelhaul.config.schema import Workflow
-from keelhaul.jobs.history import digest_overrides, same_request
 from keelhaul.jobs.packing import pack_request, unpack_request
+from keelhaul.jobs.repeated_requests import digest_overrides, is_repeat
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.local.fetch import fetch
 from keelhaul.local.layout import write_config
@@ -149,8 +149,8 @@ def test_requests_with_and_without_a_digest_are_stored_and_compared():
     old = JobRequest("Why?", BEFORE.steps, "review")
     new = replace(old, overrides_digest=digest_overrides({}))
     assert [unpack_request(pack_request(each)) for each in (old, new)] == [old, new]
-    assert same_request(old, new) and same_request(new, old)
-    assert not same_request(old, replace(new, steps=AFTER.steps))
+    assert is_repeat(old, new) and is_repeat(new, old)
+    assert not is_repeat(old, replace(new, steps=AFTER.steps))
 
 
 async def test_a_client_cannot_send_the_digest(api):

@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from keelhaul.gateway.naming import hash_key, key_hash_of_id, new_job_id
-from keelhaul.jobs.history import JobState, history_of, same_request
+from keelhaul.jobs.history import JobState, history_of
 from keelhaul.jobs.ledger import Ledger, setbacks
 from keelhaul.jobs.packing import pack_request, pack_result
 from keelhaul.jobs.records import Accepted, Deleted, Entry, Failed, RetrySpent, StepDone
+from keelhaul.jobs.repeated_requests import is_repeat
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 
@@ -97,8 +98,8 @@ def test_bodies_are_the_same_whatever_the_order_of_keys_but_not_across_types():
     def with_metadata(metadata):
         return JobRequest("x", REQUEST.steps, metadata=metadata)
 
-    assert same_request(with_metadata({"a": 1, "b": 2}), with_metadata({"b": 2, "a": 1}))
-    assert not same_request(with_metadata({"a": 1}), with_metadata({"a": True}))
+    assert is_repeat(with_metadata({"a": 1, "b": 2}), with_metadata({"b": 2, "a": 1}))
+    assert not is_repeat(with_metadata({"a": 1}), with_metadata({"a": True}))
 
 
 def test_a_key_is_scoped_to_its_tenant_and_a_reused_key_gets_a_new_id():

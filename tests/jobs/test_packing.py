@@ -128,3 +128,18 @@ def test_the_dictionary_never_changes():
 )
 def test_fields_that_are_stored_by_position_keep_their_places(struct, stored):
     assert " ".join(struct.__struct_fields__).startswith(stored)
+
+
+def test_a_stored_request_opens_with_unknown_fields_and_past_the_limits_of_a_new_one():
+    later = {"later": 1}
+    part = {"type": "text", "text": "Why?"} | later
+    call = {"id": "c", "type": "function", "function": {"name": "f", "arguments": ""} | later}
+    step = {"kind": "k" * 999, "skip_if": {"step": "a", "use": "a"} | later} | later
+    stored = {
+        "messages": [{"role": "user", "content": [part], "tool_calls": [call | later]} | later],
+        "steps": [step] * 40,
+        "trial": {"name": "t", "share": 1, "split": {}} | later,
+    }
+    request = unpack_request(msgspec.json.encode(stored | later))
+    assert (request.input_text, len(request.steps), request.trial.name) == ("Why?", 40, "t")
+    assert unpack_steps(msgspec.json.encode([step])) == request.steps[:1]

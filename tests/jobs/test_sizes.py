@@ -14,6 +14,7 @@ from support.waiting import within
 from keelhaul.jobs import packing
 from keelhaul.jobs.ledger import Ledger
 from keelhaul.jobs.progress import JobProgress
+from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, StepDone
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
@@ -158,7 +159,10 @@ def test_a_jobs_messages_are_counted_once_for_all_its_steps(monkeypatch):
     monkeypatch.setattr(
         type(request.messages[0]), "chars", property(lambda _: counted.append(1) or 2)
     )
-    assert ({request.prompt_chars(index) for index in range(32)}, len(counted)) == ({6}, 3)
+    assert ({PromptSize.of(request, step).own_chars for step in request.steps}, len(counted)) == (
+        {6},
+        3,
+    )
 
 
 def test_a_skipped_step_leaves_the_input_alone_unless_it_names_it(monkeypatch):

@@ -49,7 +49,8 @@ def sent(request, *results):
 def test_only_identifiers_in_double_braces_are_special(text, expanded):
     texts, expanded = {"a": "{{input}}", "input": "\\1"}, expanded or text
     assert template.expand(text, texts) == expanded
-    assert template.expanded_chars(text, texts) == len(expanded)
+    chars, quotes = template.measure(text)
+    assert chars + sum(len(texts[name]) for name in quotes.elements()) == len(expanded)
 
 
 def test_an_enormous_prompt_is_measured_without_being_built():

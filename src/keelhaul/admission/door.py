@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from keelhaul.admission.refusal import Refusal
 from keelhaul.jobs.problem import Problem
+from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.sampling import extra_options
 
@@ -39,7 +40,7 @@ def likeness(request: JobRequest) -> Hashable:
     )
     most_tokens = max((step.max_tokens or 0 for step in request.steps), default=0)
     chars = max(
-        (request.prompt_chars(n) + len(step.prompt or "") for n, step in enumerate(request.steps)),
+        (PromptSize.of(request, step).own_chars for step in request.steps),
         default=request.input_chars,
     )
     chars += sum(len(step.output or "") for step in request.steps)

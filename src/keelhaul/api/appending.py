@@ -8,8 +8,8 @@ from keelhaul.api.call import Call
 from keelhaul.api.jobs import check_models
 from keelhaul.api.parsing import decode_body
 from keelhaul.api.submitting import all_rounds
+from keelhaul.jobs.bodies import AppendBody
 from keelhaul.jobs.problem import Problem, invalid
-from keelhaul.jobs.request import Append
 
 
 class _Steps(msgspec.Struct):
@@ -17,7 +17,7 @@ class _Steps(msgspec.Struct):
 
 
 async def append(call: Call) -> web.Response:
-    wanted = decode_body(await call.body(), Append)
+    wanted = decode_body(await call.body(), AppendBody)
     if not wanted.steps and not wanted.close:
         raise invalid("`steps` may be empty only with `close`.")
     async with all_rounds(call.taken_s):

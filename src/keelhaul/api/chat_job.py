@@ -4,19 +4,20 @@ import asyncio
 import contextlib
 import secrets
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from keelhaul.api.access import acting_for
 from keelhaul.api.call import Call, is_proxy_in_doubt
-from keelhaul.api.chat_request import ChatRequest, decode_chat, to_job
+from keelhaul.api.chat_request import ChatRequest, decode_chat, to_earlier_job, to_job
 from keelhaul.api.jobs import check_models
 from keelhaul.api.parsing import check_steps, check_tenant
-from keelhaul.api.responses_request import as_chat
+from keelhaul.api.protocols import ClientProtocol, Fields
 from keelhaul.api.submitting import all_rounds, find, submit_keyed
 from keelhaul.api.workflows import chat_workflows, no_such_model, placeholder
 from keelhaul.jobs.problem import TURNED_AWAY, Problem, in_doubt, outcome_unknown
+from keelhaul.jobs.repeated_requests import digest_body
 from keelhaul.jobs.request import DEFAULT_TENANT, MAX_LABEL_CHARS, JobRequest
 from keelhaul.jobs.view import Rendered
 
@@ -28,8 +29,6 @@ _OWN_CLAIM_S, _TRIES_PAST_OWN_CLAIM = 5.0, 6
 # How many times a job must be found absent before its last try is taken to be lost.
 _ABSENCES = 30
 
-_Fields = dict[str, Any]
-
 
 class Submitted(NamedTuple):
     chat: ChatRequest
@@ -38,11 +37,12 @@ class Submitted(NamedTuple):
 
 
 async def submit_chat(
-    call: Call, given: _Fields, key: str | None, *, is_response: bool
+    call: Call, protocol: ClientProtocol, given: Fields, key: str | None
 ) -> Submitted:
-    fields = as_chat(given) if is_response else given
+    digest = digest_body(protocol.name, given) if key or call.proxy_key() else None
+    fields = protocol.as_chat(given)
     try:
-        chat, request = _allowed_job(call, fields)
+        chat, request = _allowed_job(call, fields, digest)
     except Problem as problem:
         if key is None:
             raise
@@ -58,11 +58,10 @@ async def submit_chat(
                 raise
             refusal = problem.with_traceback(None)
     call.need_room_to_wait()
-    forms = [fields, as_chat(given, reorders=False)] if is_response else [fields]
     async with all_rounds(call.taken_s):
-        for chat, request in _earlier_jobs(call, forms):
+        for chat, request in _earlier_jobs(call, [fields, *protocol.as_earlier_chats(given)]):
             try:
-                if (job := await find(call, request, key)) is None:
+                if (job := await find(call, replace(request, body_digest=digest), key)) is None:
                     break
                 return Submitted(chat, request, job)
             except Problem as problem:
@@ -114,7 +113,9 @@ async def _cancel(call: Call, job_id: str, *, unless_awaited: bool) -> None:
         await asyncio.sleep(_AGAIN_S)
 
 
-def _allowed_job(call: Call, fields: _Fields) -> tuple[ChatRequest, JobRequest]:
+def _allowed_job(
+    call: Call, fields: Fields, digest: bytes | None
+) -> tuple[ChatRequest, JobRequest]:
     config = call.service.config
     extra_sampling = [name for model in config.models for name in model.extra_sampling]
     chat, sampling = decode_chat(fields, extra_sampling)
@@ -122,14 +123,15 @@ def _allowed_job(call: Call, fields: _Fields) -> tuple[ChatRequest, JobRequest]:
     tenant = acting_for(call.tenant, chat.tenant) or DEFAULT_TENANT
     if (workflow := chat_workflows(config).get(chat.model)) is None:
         raise no_such_model(config)
-    request = replace(to_job(chat, sampling, workflow, tenant), traceparent=call.traceparent())
+    request = to_job(chat, sampling, workflow, tenant)
+    request = replace(request, body_digest=digest, traceparent=call.traceparent())
     check_steps(request)
     check_models(request.steps, config)
     return chat, request
 
 
-def _earlier_jobs(call: Call, forms: list[_Fields]) -> Iterator[tuple[ChatRequest, JobRequest]]:
-    """What other settings, or 0.4.0, would have made of the same body."""
+def _earlier_jobs(call: Call, forms: list[Fields]) -> Iterator[tuple[ChatRequest, JobRequest]]:
+    """What releases up to 0.5.0, which kept no digest of a body, may have made of it."""
     seen = []
     for fields in forms:
         with contextlib.suppress(Problem):
@@ -144,7 +146,7 @@ def _earlier_jobs(call: Call, forms: list[_Fields]) -> Iterator[tuple[ChatReques
             needs_tools = chat.demands_a_call or bool(current and current.steps[-1].tools)
             for asked, has_tools in (chat, True), (dropped, True), (chat, needs_tools):
                 workflow = placeholder(chat.model, has_tools=has_tools)
-                request = to_job(asked, sampling, workflow, tenant)
+                request = to_earlier_job(asked, sampling, workflow, tenant)
                 if (likeness := (request.overrides_digest, request.messages)) not in seen:
                     seen.append(likeness)
                     yield chat, request

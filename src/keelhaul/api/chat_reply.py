@@ -1,6 +1,5 @@
 """A job's outcome in the shape of OpenAI's chat completions."""
 
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain, repeat
@@ -8,11 +7,10 @@ from typing import Any, Literal, Protocol
 
 import msgspec
 
-from keelhaul.backends.answer import estimate_tokens
-from keelhaul.jobs import template
 from keelhaul.jobs.messages import ToolCall
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.prompt_size import PromptSize, estimate_tokens
+from keelhaul.jobs.request import StepRequest
 from keelhaul.jobs.steps import stand_ins
 from keelhaul.jobs.view import CompletedStep, Job, SkippedStep
 
@@ -91,25 +89,6 @@ class Heading:
 
 
 @dataclass(frozen=True, slots=True)
-class PromptSize:
-    """For an estimate of a step's prompt, if its server counts no tokens."""
-
-    # Without the earlier outputs.
-    chars: int
-    # How often a template names each earlier step. None for a prompt that holds them all.
-    quotes: Counter[str] | None
-
-    @classmethod
-    def of(cls, request: JobRequest, index: int) -> "PromptSize":
-        chars, prompt = request.prompt_chars(index), request.steps[index].prompt
-        if prompt is None:
-            return cls(chars, None)
-        quotes = Counter(template.names_in(prompt))
-        inputs = quotes.pop(template.INPUT, 0)
-        return cls(chars + len(prompt) + (inputs - 1) * len(request.input_text), quotes)
-
-
-@dataclass(frozen=True, slots=True)
 class Outcome:
     text: str
     tool_calls: tuple[ToolCall, ...]
@@ -146,7 +125,7 @@ def _answering_step(job: Job) -> CompletedStep | None:
 
 def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
     read = written = cached = reasoned = 0
-    named = {step.name: len(getattr(step, "output", "")) for step in job.steps}
+    named = {step.name or "": len(getattr(step, "output", "")) for step in job.steps}
     # A repeat may get a job with more steps than the workflow has now.
     for step, prompt in zip(job.steps, chain(prompts, repeat(prompts[-1])), strict=False):
         if not isinstance(step, CompletedStep) or step.model is None:
@@ -154,10 +133,9 @@ def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
         if step.prompt_tokens:
             read += step.prompt_tokens
         elif prompt.quotes is None:
-            read += estimate_tokens(prompt.chars) + written
+            read += estimate_tokens(prompt.own_chars) + written
         else:
-            quoted = sum(named.get(name, 0) * times for name, times in prompt.quotes.items())
-            read += estimate_tokens(prompt.chars + quoted)
+            read += estimate_tokens(prompt.chars(0, named))
         written += step.output_tokens
         cached, reasoned = cached + step.cached_tokens, reasoned + step.reasoning_tokens
     return Usage(
@@ -170,7 +148,7 @@ def _usage(job: Job, prompts: Sequence[PromptSize]) -> Usage:
 
 
 class ReplyFormat(Protocol):
-    """One of OpenAI's two ways to answer. All but `whole` give the bytes of a stream's events."""
+    """A protocol's way to answer. All but `whole` give the bytes of a stream's events."""
 
     def whole(self, outcome: Outcome) -> Any: ...
 

@@ -10,14 +10,13 @@ from msgspec.structs import replace
 from keelhaul.api.parsing import explain
 from keelhaul.api.workflows import job_fields
 from keelhaul.config.schema import Workflow
-from keelhaul.jobs.history import digest_overrides
-from keelhaul.jobs.messages import Ignored
+from keelhaul.jobs.bodies import Ignored, Messages
 from keelhaul.jobs.problem import invalid
+from keelhaul.jobs.repeated_requests import digest_overrides
 from keelhaul.jobs.request import (
     MAX_LABEL_CHARS,
     JobRequest,
     Label,
-    Messages,
     Preference,
     Seconds,
     StepRequest,
@@ -115,24 +114,12 @@ def decode_chat(
 def to_job(
     chat: ChatRequest, more_sampling: dict[str, Any], workflow: Workflow, tenant: str
 ) -> JobRequest:
-    typed = _given(chat, _TYPED_OPTIONS)
-    sampling = typed | more_sampling
-    options: dict[str, Any] = {
-        "max_tokens": chat.max_completion_tokens or chat.max_tokens,
-        "response_format": chat.response_format,
-    }
-    step_fields = {name: value for name, value in options.items() if value}
-    if chat.tools:
-        step_fields |= _given(chat, ("tools", *_TOOL_OPTIONS))
-    elif workflow.steps[-1].tools:
-        step_fields |= _given(chat, _TOOL_OPTIONS)
-    elif chat.demands_a_call:
-        raise invalid("`tool_choice` needs `tools`.")
-    overrides = _given(chat, _JOB_FIELDS)
-    *steps, last = workflow.steps
+    sampling = _given(chat, _TYPED_OPTIONS) | more_sampling
+    step_fields = _step_fields(chat, workflow)
+    *steps, last = list[StepRequest](workflow.steps)
     for index in stand_ins(workflow.steps, len(steps)):
         steps[index] = _as_stand_in(steps[index], last, chat, step_fields, sampling)
-    fields = job_fields(workflow) | overrides
+    fields = job_fields(workflow) | _given(chat, _JOB_FIELDS)
     fields["steps"] = (*steps, _with_options(last, step_fields, sampling))
     return JobRequest(
         **fields,
@@ -141,9 +128,35 @@ def to_job(
         live=bool(chat.stream) and (workflow.live if chat.live is None else chat.live),
         metadata=chat.metadata or {},
         prompt_cache_key=(chat.prompt_cache_key or chat.user or "")[:MAX_LABEL_CHARS] or None,
-        overrides_digest=digest_overrides(step_fields | overrides | {"sampling": sampling}),
+    )
+
+
+def to_earlier_job(
+    chat: ChatRequest, more_sampling: dict[str, Any], workflow: Workflow, tenant: str
+) -> JobRequest:
+    """With the digests by which releases up to 0.5.0 knew a repeat."""
+    typed, step_fields = _given(chat, _TYPED_OPTIONS), _step_fields(chat, workflow)
+    overrides = step_fields | _given(chat, _JOB_FIELDS) | {"sampling": typed | more_sampling}
+    return replace(
+        to_job(chat, more_sampling, workflow, tenant),
+        overrides_digest=digest_overrides(overrides),
         format_1_digest=digest_overrides(step_fields | ({"sampling": typed} if typed else {})),
     )
+
+
+def _step_fields(chat: ChatRequest, workflow: Workflow) -> dict[str, Any]:
+    options: dict[str, Any] = {
+        "max_tokens": chat.max_completion_tokens or chat.max_tokens,
+        "response_format": chat.response_format,
+    }
+    fields = {name: value for name, value in options.items() if value}
+    if chat.tools:
+        fields |= _given(chat, ("tools", *_TOOL_OPTIONS))
+    elif workflow.steps[-1].tools:
+        fields |= _given(chat, _TOOL_OPTIONS)
+    elif chat.demands_a_call:
+        raise invalid("`tool_choice` needs `tools`.")
+    return fields
 
 
 def _as_stand_in(

@@ -13,7 +13,7 @@ import msgspec.inspect
 
 from keelhaul.api import limits
 from keelhaul.jobs.problem import Problem, invalid
-from keelhaul.jobs.request import JobBody
+from keelhaul.jobs.request import JobFields
 from keelhaul.jobs.sizes import without_strings
 from keelhaul.jobs.steps import Objection, first_objection, first_repeating
 
@@ -63,7 +63,7 @@ def check_tenant(tenant: str | None) -> None:
         raise invalid("`tenant` cannot be empty. Name one, or leave it out.")
 
 
-def check_steps(request: JobBody) -> None:
+def check_steps(request: JobFields) -> None:
     """The checks that need no settings."""
     if found := first_objection(request.steps) or first_repeating(
         request.steps, request.input_text

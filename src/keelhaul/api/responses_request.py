@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from keelhaul.api.parsing import explain
-from keelhaul.jobs.messages import Ignored
+from keelhaul.jobs.bodies import Ignored
 from keelhaul.jobs.problem import invalid
 from keelhaul.jobs.request import MAX_MESSAGES, Tokens
 

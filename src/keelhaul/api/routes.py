@@ -44,7 +44,7 @@ from keelhaul.api.shapes import (
     TagOutcome,
     TagQuery,
 )
-from keelhaul.jobs.request import Append, JobBody
+from keelhaul.jobs.bodies import AppendBody, JobBody
 from keelhaul.jobs.view import Job
 
 
@@ -73,7 +73,7 @@ ROUTES = (
     Route("GET", "/v1/jobs/{id}/events", events.stream, "tenant", "Follow a job as it changes",
           headers=("Last-Event-ID",), query=EventsQuery, media="text/event-stream"),
     Route("POST", "/v1/jobs/{id}/steps", appending.append, "tenant", "Add steps to an open job",
-          body=Append, reply=Job, refusals=(409, 429, 504)),
+          body=AppendBody, reply=Job, refusals=(409, 429, 504)),
     Route("POST", "/v1/jobs/{id}/cancel", jobs.cancel, "tenant", "Cancel a job",
           reply=Job, refusals=(504,)),
     Route("POST", "/v1/jobs/{id}/feedback", jobs.feedback, "tenant", "Say if a job was right",

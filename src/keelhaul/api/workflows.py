@@ -3,10 +3,10 @@
 from typing import Any
 
 from keelhaul.config.schema import Config, Workflow
+from keelhaul.jobs.bodies import StepBody
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import StepRequest
 
-_AUTO = Workflow("auto", (StepRequest(kind="chat"),), live=True)
+_AUTO = Workflow("auto", (StepBody(kind="chat"),), live=True)
 
 
 def find_workflow(config: Config, name: object) -> Workflow | None:
@@ -26,7 +26,7 @@ def no_such_model(config: Config) -> Problem:
 
 def placeholder(name: str, *, has_tools: bool = False) -> Workflow:
     """For a workflow that has changed or gone. A repeat is compared without the steps of one."""
-    return Workflow(name, (StepRequest(tools=({},) if has_tools else None),))
+    return Workflow(name, (StepBody(tools=({},) if has_tools else None),))
 
 
 def job_fields(workflow: Workflow) -> dict[str, Any]:

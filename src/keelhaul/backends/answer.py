@@ -23,6 +23,7 @@ from keelhaul.backends.reasoning import USUAL_TAG
 from keelhaul.backends.tool_calls import ToolCalls
 from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import ToolCall
+from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.jobs.sampling import stops_in
 from keelhaul.jobs.sizes import MAX_OUTPUT_BYTES
 from keelhaul.routing.interface import Completion, Fault
@@ -30,7 +31,6 @@ from keelhaul.routing.interface import Completion, Fault
 MAX_REASONING_CHARS = 16 << 20
 # The whole output in one event, with every byte escaped as \u00XX, still fits.
 MAX_EVENT_BYTES = 8 << 20
-CHARS_PER_TOKEN = 4
 
 # On average over an output.
 _MOST_CHARS_PER_TOKEN = 6
@@ -338,10 +338,6 @@ class Answer:
         if self._model.quality == "logprobs" and self._chance_count:
             return self._chance_sum / self._chance_count
         return None
-
-
-def estimate_tokens(chars: int) -> int:
-    return math.ceil(chars / CHARS_PER_TOKEN)
 
 
 def valid_score(value: object) -> float | None:

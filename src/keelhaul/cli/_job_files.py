@@ -9,8 +9,8 @@ from typing import Any, NoReturn
 from keelhaul.api.parsing import check_size, check_steps, decode_body
 from keelhaul.client import InvalidRequest
 from keelhaul.client._transport import encode_body
+from keelhaul.jobs.bodies import JobBody
 from keelhaul.jobs.problem import Problem
-from keelhaul.jobs.request import JobBody
 
 _NOT_SPACE = re.compile(r"\S")
 

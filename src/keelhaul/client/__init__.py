@@ -14,9 +14,9 @@ from keelhaul.client._errors import (
     Unavailable,
     WaitTimeout,
 )
-from keelhaul.jobs.messages import Message
-from keelhaul.jobs.request import SkipIf
-from keelhaul.jobs.request import StepRequest as Step
+from keelhaul.jobs.bodies import MessageBody as Message
+from keelhaul.jobs.bodies import SkipIfBody as SkipIf
+from keelhaul.jobs.bodies import StepBody as Step
 from keelhaul.jobs.view import CompletedStep, Draft, Job, PendingStep, SkippedStep
 
 __all__ = [

@@ -4,7 +4,8 @@ from typing import Literal
 
 import msgspec
 
-from keelhaul.jobs.request import Preference, StepRequest
+from keelhaul.jobs.bodies import StepBody, TrialBody
+from keelhaul.jobs.request import Preference
 from keelhaul.jobs.trials import Trial
 
 
@@ -74,7 +75,7 @@ class Model(Section, frozen=True):
 
 class Workflow(Section, frozen=True):
     name: str
-    steps: tuple[StepRequest, ...]
+    steps: tuple[StepBody, ...]
     deadline_s: float | None = None
     timeout_s: float | None = None
     prefer: Preference | None = None
@@ -104,7 +105,7 @@ class Config(Section, frozen=True):
     keys: tuple[Key, ...] = ()
     workflows: tuple[Workflow, ...] = ()
     tenants: tuple[Tenant, ...] = ()
-    trials: tuple[Trial, ...] = ()
+    trials: tuple[TrialBody, ...] = ()
     # Encrypts the API, and has peers check certificates; its cost there was not measured. It is
     # off because it needs certificates. Turn it on unless a proxy ends TLS or the network is
     # private. See journal/sharing-the-api.md.

@@ -3,10 +3,10 @@
 from typing import cast
 
 from keelhaul.executor.run import Branch
+from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.routing.interface import Attempt, Completion
 from keelhaul.telemetry.counters import Counters, add, usage_key
 
-_CHARS_PER_TOKEN = 4
 # An operator's key may name any tenant, and each pair is a series of metrics.
 _MOST_PAIRS = 2000
 _OTHER_TENANTS = "(others)"
@@ -21,10 +21,7 @@ def count_usage(counters: Counters, attempt: Attempt, completion: Completion | N
     if key not in counters.output_tokens_used and len(counters.output_tokens_used) >= _MOST_PAIRS:
         key = usage_key(attempt.model, _OTHER_TENANTS)
     if completion is None or (prompt_tokens := completion.prompt_tokens) is None:
-        chars = run.request.input_chars + sum(
-            [result.chars for result in run.progress.outputs.values()]
-        )
-        prompt_tokens = chars // _CHARS_PER_TOKEN
-    output_tokens = attempt.streamed_chars // _CHARS_PER_TOKEN
+        prompt_tokens = estimate_tokens(attempt.prompt_chars)
+    output_tokens = estimate_tokens(attempt.streamed_chars)
     add(counters.prompt_tokens_used, key, prompt_tokens)
     add(counters.output_tokens_used, key, completion.output_tokens if completion else output_tokens)

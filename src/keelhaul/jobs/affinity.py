@@ -19,7 +19,7 @@ def affinity(request: JobRequest) -> int:
     else:
         parts = []
         for message in request.messages:
-            parts.append(message.text)
+            parts.append(message.identity)
             if message.role == "user":
                 break
     return 1 + crc32("\0".join([request.tenant or "", *parts]).encode(errors="replace"))

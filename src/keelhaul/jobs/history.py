@@ -1,9 +1,7 @@
 """Reading a job back from its records."""
 
-import hashlib
 import math
 from dataclasses import dataclass, field
-from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -20,7 +18,7 @@ from keelhaul.jobs.packing import (
 from keelhaul.jobs.problem import unreadable
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.records import Accepted, Appended, Entry, Failed, Record, StepDone
-from keelhaul.jobs.request import JobBody, JobRequest, StepRequest
+from keelhaul.jobs.request import JobFields, JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.row import LOST, Row
 from keelhaul.jobs.view import (
@@ -35,47 +33,10 @@ from keelhaul.jobs.view import (
 )
 
 _to_json = msgspec.json.Encoder().encode
-_to_sorted_json = msgspec.json.Encoder(order="sorted").encode
-_DIGEST_BYTES = 16
 
 
 def unpacked_bytes(record: Record | None) -> int:
     return expanded_bytes(getattr(record, "body", b""))
-
-
-def digest_overrides(overrides: dict[str, Any]) -> bytes:
-    return hashlib.blake2b(_to_sorted_json(overrides), digest_size=_DIGEST_BYTES).digest()
-
-
-def same_request(first: JobRequest, second: JobRequest) -> bool:
-    """Whether `second` repeats the stored request `first`."""
-    if first.messages is None and second.format_1_digest is not None:
-        second = _as_in_format_1(second)
-    second_digest = second.overrides_digest
-    # These say how the job is asked for and watched, and not what it is.
-    incidental = ("overrides_digest", "traceparent", "live", "trial", "model_lists")
-    second = replace(second, **{name: getattr(first, name) for name in incidental})
-    if second_digest is not None and second_digest == first.overrides_digest:
-        # Any difference in these comes from an edit of the workflow.
-        settled = ("steps", "deadline_s", "timeout_s", "prefer")
-        second = replace(second, **{name: getattr(first, name) for name in settled})
-    # The JSON is compared, because to Python's == the values true and 1 are the same.
-    return _to_sorted_json(first) == _to_sorted_json(second)
-
-
-def _as_in_format_1(chat: JobRequest) -> JobRequest:
-    """Disk format 1 holds a chat's messages as one text, and lacks some of its fields."""
-    messages = chat.messages or ()
-    text = "\n\n".join(f"{message.role}: {message.text}" for message in messages)
-    return replace(
-        chat,
-        input=messages[0].text if len(messages) == 1 else text,
-        messages=None,
-        prefer="balanced",
-        prompt_cache_key=None,
-        overrides_digest=chat.format_1_digest,
-        format_1_digest=None,
-    )
 
 
 def history_of(row: Row) -> list[Entry]:
@@ -191,7 +152,7 @@ class JobState:
         if with_request:
             fields = msgspec.to_builtins(replace(self.submitted, steps=request.steps))
             job.request = {
-                name: fields[name] for name in JobBody.__struct_fields__ if name in fields
+                name: fields[name] for name in JobFields.__struct_fields__ if name in fields
             }
         return Rendered(job.id, job.version, ended, _to_json(job), request.live)
 

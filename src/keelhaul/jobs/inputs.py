@@ -6,6 +6,7 @@ import msgspec
 
 from keelhaul.jobs import repeats, template
 from keelhaul.jobs.conditions import holds
+from keelhaul.jobs.prompt_size import PromptSize
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.step_ids import StepId, index_of
@@ -50,11 +51,10 @@ class Inputs(msgspec.Struct, frozen=True, gc=False):
 
     def prompt_chars(self) -> int:
         """About the size of its prompt."""
-        chars = self.request.prompt_chars(index_of(self.id))
-        if (prompt := self.step.prompt) is None:
-            return chars + sum([result.chars for result in self.earlier])
-        texts = self.texts()
-        return chars - len(texts[template.INPUT]) + template.expanded_chars(prompt, texts)
+        size = PromptSize.of(self.request, self.step)
+        if size.quotes is None:
+            return size.own_chars + sum([result.chars for result in self.earlier])
+        return size.chars(0, {name: len(text) for name, text in self.named.items()})
 
     def local_result(self) -> StepResult | None:
         """None if it needs a server. Raises StepRejectedError."""

@@ -57,6 +57,8 @@ def expanded_bytes(body: bytes) -> int:
 
 
 def pack_request(request: JobRequest) -> bytes:
+    if request.body_digest is not None:
+        request = replace(request, overrides_digest=None)
     return compress(_to_json(request))
 
 

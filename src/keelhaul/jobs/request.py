@@ -1,4 +1,4 @@
-"""A job as a client submits it."""
+"""A job as it is stored and run. `bodies` has the rules for a new one."""
 
 from functools import cached_property
 from typing import Annotated, Any, Literal
@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import UNSET, Meta
 
-from keelhaul.jobs.messages import Message, last_user_text
+from keelhaul.jobs.messages import Message, last_user_message
 from keelhaul.jobs.sampling import extra_options
 from keelhaul.jobs.trials import Trial
 
@@ -27,56 +27,44 @@ Label = Annotated[str, Meta(max_length=MAX_LABEL_CHARS)]
 Tag = Annotated[str, Meta(min_length=1, max_length=MAX_TAG_CHARS)]
 Seconds = Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_S)]
 Tokens = Annotated[int, Meta(ge=1, le=10_000_000)]
-Messages = Annotated[tuple[Message, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
 Preference = Literal["balanced", "speed", "quality"]
 Priority = Literal["normal", "background"]
 # Each configured model's name and the id that it is asked for by, weakest first.
 ModelList = tuple[tuple[str, str], ...]
 
 
-class SkipIf(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """If the output of `step` passes the test, the output of `use` stands in for this step's."""
-
-    step: Label
-    use: Label
+class SkipIf(msgspec.Struct, frozen=True, omit_defaults=True):
+    step: str
+    use: str
     starts_with: str | None = None
     contains: str | None = None
     # A top-level member of a JSON object.
     field: str | None = None
     equals: Any = UNSET
 
-    def __post_init__(self) -> None:
-        tests = [self.starts_with, self.contains, self.field]
-        if tests.count(None) != 2 or (self.field is None) != (self.equals is UNSET):
-            raise ValueError("Give one of `starts_with`, `contains`, or `field` with `equals`")
 
-
-class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class StepRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     instruction: str = ""
-    kind: Label = "step"
-    max_tokens: Tokens | None = None
-    min_model: Label | None = None
+    kind: str = "step"
+    max_tokens: int | None = None
+    min_model: str | None = None
     # Passed to the model server as they are: temperature, top_p, stop, seed and the like.
     sampling: dict[str, Any] | None = None
     response_format: dict[str, Any] | None = None
-    max_model: Label | None = None
+    max_model: str | None = None
     # The start of the system message.
     system: str = ""
     # These three are OpenAI's, and go to the server as they are.
     tools: tuple[dict[str, Any], ...] | None = None
     tool_choice: Literal["auto", "none", "required"] | dict[str, Any] | None = None
     parallel_tool_calls: bool | None = None
-    name: Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_CHARS)] | None = None
+    name: str | None = None
     # A template that takes the place of the input, the earlier outputs and the instruction.
     prompt: str | None = None
     skip_if: SkipIf | None = None
     # The client's own text, and the tool call that it answers, if any.
     output: str | None = None
-    tool_call_id: Label | None = None
-
-    def __post_init__(self) -> None:
-        if not self.tools and self.tool_choice not in (None, "auto", "none"):
-            raise ValueError("`tool_choice` needs `tools`")
+    tool_call_id: str | None = None
 
     @property
     def may_be_local(self) -> bool:
@@ -93,27 +81,25 @@ class StepRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return self.is_bounded or bool(self.sampling and extra_options(self.sampling))
 
 
-class JobBody(
-    msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True
-):
+class JobFields(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """The fields that a client may send."""
 
     # Empty when the job has `messages`. `input_text` serves for both kinds of job.
     input: str = ""
-    steps: Annotated[tuple[StepRequest, ...], Meta(min_length=1, max_length=MAX_STEPS)] = ()
-    workflow: Label | None = None
-    tenant: Label | None = None
-    deadline_s: Seconds | None = None
-    timeout_s: Seconds | None = None
+    steps: tuple[StepRequest, ...] = ()
+    workflow: str | None = None
+    tenant: str | None = None
+    deadline_s: float | None = None
+    timeout_s: float | None = None
     metadata: dict[str, Any] | None = {}
-    messages: Messages | None = None
+    messages: tuple[Message, ...] | None = None
     prefer: Preference = "balanced"
     # Jobs of one tenant that share it probably share the start of their prompts.
-    prompt_cache_key: Label | None = None
+    prompt_cache_key: str | None = None
     # After its last step the job waits for more.
     open: bool = False
     # For finding, cancelling or erasing jobs together.
-    tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
+    tags: tuple[str, ...] = ()
     # A background job runs on the capacity that normal ones leave.
     priority: Priority = "normal"
 
@@ -132,7 +118,7 @@ class JobBody(
     @property
     def input_text(self) -> str:
         """The input, or the last user message's text."""
-        return self.input if self.messages is None else last_user_text(self.messages)
+        return self.input if self.messages is None else last_user_message(self.messages).text
 
     @property
     def input_chars(self) -> int:
@@ -144,18 +130,10 @@ class JobBody(
         """It is asked for again for each step, and there may be thousands of messages."""
         return sum(message.chars for message in self.messages or ())
 
-    def prompt_chars(self, step_index: int) -> int:
-        """The size of a step's prompt, apart from the earlier outputs."""
-        step = self.steps[step_index]
-        tools_chars = len(msgspec.json.encode(step.tools)) if step.tools else 0
-        return self.input_chars + len(step.system) + len(step.instruction) + tools_chars
 
-
-class Append(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """More steps for an open job that has exactly `after` of them."""
-
-    after: Annotated[int, Meta(ge=0, le=1 << 31)]
-    steps: Annotated[tuple[StepRequest, ...], Meta(max_length=MAX_STEPS_IN_ALL)] = ()
+class Append(msgspec.Struct, frozen=True):
+    after: int
+    steps: tuple[StepRequest, ...] = ()
     close: bool = False
 
 
@@ -166,13 +144,16 @@ class AllowedAppend(Append, frozen=True):
     models: ModelList = ()
 
 
-class JobRequest(JobBody, frozen=True):
+class JobRequest(JobFields, frozen=True):
     """Past the API, `steps`, `tenant` and `metadata` are set, and some model suited each step."""
 
-    # Set if a configured workflow filled the job in. It stands for what the client itself said
-    # about steps and times, so that a repeat is known as one after the workflow has changed.
+    # Of the client's own body, if that may be repeated and the job was made from it by settings or
+    # by another protocol. A repeat is then known as one after either has changed.
+    body_digest: bytes | None = None
+    # Releases up to 0.5.0 stored these in its place, so they serve only to find their jobs.
+    # The first is of what the client said about steps and times. The second is what disk format 1
+    # has there for a chat.
     overrides_digest: bytes | None = None
-    # Set for a chat: the `overrides_digest` that disk format 1 has for the same chat.
     format_1_digest: bytes | None = None
     # The caller's W3C trace context, which model servers get as a header.
     traceparent: str | None = None

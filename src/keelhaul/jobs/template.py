@@ -1,13 +1,13 @@
 """A step's `prompt`, in which `{{NAME}}` stands for the input or an earlier step's output."""
 
 import re
+from collections import Counter
 from collections.abc import Mapping
 
 INPUT = "input"
 # Each costs time whenever its prompt is checked, measured or sent.
 MAX_MARKS = 20_000
 
-_ESCAPED_BRACES = "{{{{"
 _SPECIAL = re.compile(r"\{\{\{\{|\{\{([^\W\d]\w*)\}\}")
 _BRACED = re.compile(r"\{\{\{\{|\{\{([^{}]+)\}\}")
 
@@ -27,8 +27,9 @@ def expand(template: str, texts: Mapping[str, str]) -> str:
     return _SPECIAL.sub(lambda found: texts[found[1]] if found[1] else "{{", template)
 
 
-def expanded_chars(template: str, texts: Mapping[str, str]) -> int:
-    """Measures the text without building it, since a short template can make it enormous."""
-    found = _SPECIAL.findall(template)
-    removed = sum(len(name) + len("{{}}") if name else len(_ESCAPED_BRACES) for name in found)
-    return len(template) - removed + sum(len(texts[name] if name else "{{") for name in found)
+def measure(template: str) -> tuple[int, Counter[str]]:
+    """The characters that are its own once it is expanded, and how often it has each name."""
+    found = Counter(_SPECIAL.findall(template))
+    escapes = found.pop("", 0)
+    named = sum([(len(name) + len("{{}}")) * times for name, times in found.items()])
+    return len(template) - named - escapes * len("{{"), found

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 
-class Trial(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Trial(msgspec.Struct, frozen=True):
     """A job keeps a copy of its trial, so editing the file does not change jobs under way."""
 
     name: str

@@ -123,6 +123,7 @@ class Attempt:
     is_being_judged: bool = False
     # Set by the driver for the part of that time which the check against a schema takes.
     is_being_checked: bool = field(default=False, kw_only=True)
+    prompt_chars: int = field(default=0, kw_only=True)
     started_at: float = field(default=0.0, kw_only=True)
     # The router writes these two: whether it runs beside the step's own attempts, and whether it
     # has been silent for so long that another is wanted.

@@ -24,6 +24,7 @@ def send(state: RouterState, now: float, step: Step, choice: Choice, server: Ser
         server.url,
         fitting.max_tokens_on(server, step, choice),
         # Stopping a loop early only asks for another attempt, which a live step cannot have.
+        prompt_chars=step.prompt_chars,
         stop_loops=step.history.stop_loops and not job.task.is_live,
         is_side=step.original is not None,
         config=model.config,

@@ -140,7 +140,7 @@ def _text(task: Task) -> str:
     """An approximation of the next prompt. Two begin alike exactly when the real prompts do."""
     request, step = task.request, task.inputs.step
     messages = request.messages or ()
-    parts = [step.system, *[message.role[0] + message.text for message in messages]]
+    parts = [step.system, *[message.role[0] + message.identity for message in messages]]
     if step.prompt is None:
         parts += [request.input, *[result.output for result in task.inputs.earlier]]
     else:

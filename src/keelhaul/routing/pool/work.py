@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from keelhaul.jobs.prompt_size import estimate_tokens
 from keelhaul.jobs.request import DEFAULT_DEADLINE_S, DEFAULT_TENANT, StepRequest
 from keelhaul.jobs.result import Option
 from keelhaul.jobs.step_ids import NO_STEP, StepId
@@ -171,7 +172,7 @@ class Step(msgspec.Struct, eq=False):
     @property
     def billed_tokens(self) -> float:
         """About what a hosted model counts against its limit for a minute."""
-        return self.prompt_chars / 4 + self.wanted_tokens
+        return estimate_tokens(self.prompt_chars) + self.wanted_tokens
 
 
 class Plan(msgspec.Struct, gc=False):

@@ -2,8 +2,7 @@
 
 from keelhaul.admission.fair_share import is_within_share
 from keelhaul.admission.refusal import Refusal
-from keelhaul.jobs import template
-from keelhaul.jobs.request import JobRequest
+from keelhaul.jobs.prompt_size import CHARS_PER_TOKEN, PromptSize
 from keelhaul.routing.backlog import Backlog
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.slow_checks import SLOW_CHECKS, may_be_checked
@@ -18,7 +17,6 @@ MAX_JOBS_WITHOUT_SERVERS = 256
 MAX_STRANDED_JOBS = 1000
 # While every server fails, a tenant may have this many jobs waiting, and then adds one this often.
 OUTAGE_JOBS, OUTAGE_DOUBT_S = 32, 1.0
-CHARS_PER_TOKEN = 4
 
 
 def refusal(now: float, job: RoutedJob, state: RouterState, policy: Policy) -> Refusal | None:
@@ -72,7 +70,7 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
     written, named = 0, dict[str, int]()
     for index, (asked, tokens) in enumerate(zip(request.steps, job.step_tokens, strict=True)):
         is_free = not asked.is_restricted and request.trial is None
-        chars = _prompt_chars(request, index, written, named)
+        chars = PromptSize.of(request, asked).chars(written, named)
         wanted = asked.max_tokens or DEFAULT_MAX_TOKENS
         if tokens and not (is_free and fitting.fits_all(chars, wanted, models)):
             step = Step(job, index, asked, now, chars, tokens)
@@ -85,13 +83,3 @@ def _restricted_wait_s(now: float, job: RoutedJob, state: RouterState) -> float:
             copied = named.get(asked.skip_if.use, 0) if asked.skip_if else 0
             named[asked.name] = max(output_chars, copied)
     return wait_s
-
-
-def _prompt_chars(request: JobRequest, index: int, written: int, named: dict[str, int]) -> int:
-    """Roughly, if the earlier steps write this much in all, and those with a name so much each."""
-    chars = request.prompt_chars(index)
-    if (prompt := request.steps[index].prompt) is None:
-        return chars + written
-    sizes = named | {template.INPUT: len(request.input_text)}
-    quoted = sum([sizes.get(name, 0) for name in template.names_in(prompt)])
-    return chars - sizes[template.INPUT] + len(prompt) + quoted

@@ -5,6 +5,7 @@ import random
 from dataclasses import dataclass
 from itertools import accumulate
 
+from keelhaul.jobs.bodies import StepBody
 from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.sim.world import markers
 from keelhaul.sim.world.context import Conversation, Conversations
@@ -23,10 +24,10 @@ class Job:
     truth: JobTruth
 
 
-def steps_of(kinds: tuple[str, ...], wording: int = 0) -> tuple[StepRequest, ...]:
+def steps_of(kinds: tuple[str, ...], wording: int = 0) -> tuple[StepBody, ...]:
     """Steps whose kinds a simulated server recognises from their instructions."""
     return tuple(
-        StepRequest(INSTRUCTIONS[kind][wording % len(INSTRUCTIONS[kind])], kind) for kind in kinds
+        StepBody(INSTRUCTIONS[kind][wording % len(INSTRUCTIONS[kind])], kind) for kind in kinds
     )
 
 

@@ -1,0 +1,142 @@
+"""Jobs as clients and workflows write them, with the rules for a new one.
+
+Each type here narrows one that is stored. Those have no rules and pass over unknown fields, so a
+stored job still opens after a rule is tightened or a field is added.
+"""
+
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import UNSET, Meta
+from msgspec.structs import force_setattr
+
+from keelhaul.jobs.messages import FunctionCall, Message, TextPart, ToolCall
+from keelhaul.jobs.request import (
+    MAX_LABEL_CHARS,
+    MAX_MESSAGES,
+    MAX_STEPS,
+    MAX_STEPS_IN_ALL,
+    MAX_TAGS,
+    Append,
+    JobFields,
+    Label,
+    Seconds,
+    SkipIf,
+    StepRequest,
+    Tag,
+    Tokens,
+)
+from keelhaul.jobs.trials import Trial
+
+Ignored = Annotated[Any, Meta(description="Accepted and dropped.")]
+
+
+def _drop(echoed: msgspec.Struct, *names: str) -> None:
+    """Clients send earlier replies back with bookkeeping of their own, which no model reads."""
+    for name in names:
+        force_setattr(echoed, name, None)
+
+
+class TextPartBody(TextPart, frozen=True, forbid_unknown_fields=True):
+    annotations: Ignored = None
+    cache_control: Ignored = None
+    id: Ignored = None
+    index: Ignored = None
+    prompt_cache_breakpoint: Ignored = None
+
+    def __post_init__(self) -> None:
+        _drop(self, "annotations", "cache_control", "id", "index", "prompt_cache_breakpoint")
+
+
+class FunctionCallBody(FunctionCall, frozen=True, forbid_unknown_fields=True):
+    parsed_arguments: Ignored = None
+
+    def __post_init__(self) -> None:
+        _drop(self, "parsed_arguments")
+
+
+class ToolCallBody(ToolCall, frozen=True, forbid_unknown_fields=True):
+    function: FunctionCallBody
+    index: Ignored = None
+
+    def __post_init__(self) -> None:
+        _drop(self, "index")
+
+
+class MessageBody(Message, frozen=True, forbid_unknown_fields=True):
+    content: str | tuple[TextPartBody, ...] | None = None
+    tool_calls: tuple[ToolCallBody, ...] | None = None
+    # Another name for `reasoning_content`.
+    reasoning: str | None = None
+    # These would carry meaning that cannot be passed on, so only null is taken.
+    refusal: None = None
+    audio: None = None
+    function_call: None = None
+    annotations: Ignored = None
+    cache_control: Ignored = None
+    id: Ignored = None
+    parsed: Ignored = None
+    status: Ignored = None
+
+    def __post_init__(self) -> None:
+        if self.reasoning is not None:
+            force_setattr(self, "reasoning_content", self.reasoning_content or self.reasoning)
+        _drop(self, "reasoning", "annotations", "cache_control", "id", "parsed", "status")
+        if not self.tool_calls:
+            # Servers refuse an empty list of calls.
+            _drop(self, "tool_calls")
+        if self.content is None and self.role != "assistant":
+            raise ValueError(f"A {self.role} message needs `content`")
+
+
+Messages = Annotated[tuple[MessageBody, ...], Meta(min_length=1, max_length=MAX_MESSAGES)]
+
+
+class SkipIfBody(SkipIf, frozen=True, forbid_unknown_fields=True):
+    """If the output of `step` passes the test, the output of `use` stands in for this step's."""
+
+    step: Label
+    use: Label
+
+    def __post_init__(self) -> None:
+        tests = [self.starts_with, self.contains, self.field]
+        if tests.count(None) != 2 or (self.field is None) != (self.equals is UNSET):
+            raise ValueError("Give one of `starts_with`, `contains`, or `field` with `equals`")
+
+
+class StepBody(StepRequest, frozen=True, forbid_unknown_fields=True):
+    """One step of a job or of a workflow."""
+
+    kind: Label = "step"
+    max_tokens: Tokens | None = None
+    min_model: Label | None = None
+    max_model: Label | None = None
+    name: Annotated[str, Meta(min_length=1, max_length=MAX_LABEL_CHARS)] | None = None
+    skip_if: SkipIfBody | None = None
+    tool_call_id: Label | None = None
+
+    def __post_init__(self) -> None:
+        if not self.tools and self.tool_choice not in (None, "auto", "none"):
+            raise ValueError("`tool_choice` needs `tools`")
+
+
+class JobBody(JobFields, frozen=True, forbid_unknown_fields=True):
+    steps: Annotated[tuple[StepBody, ...], Meta(min_length=1, max_length=MAX_STEPS)] = ()
+    workflow: Label | None = None
+    tenant: Label | None = None
+    deadline_s: Seconds | None = None
+    timeout_s: Seconds | None = None
+    messages: Messages | None = None
+    prompt_cache_key: Label | None = None
+    tags: Annotated[tuple[Tag, ...], Meta(max_length=MAX_TAGS)] = ()
+
+
+class TrialBody(Trial, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class AppendBody(Append, frozen=True, forbid_unknown_fields=True):
+    """More steps for an open job that has exactly `after` of them."""
+
+    after: Annotated[int, Meta(ge=0, le=1 << 31)]
+    steps: Annotated[tuple[StepBody, ...], Meta(max_length=MAX_STEPS_IN_ALL)] = ()
