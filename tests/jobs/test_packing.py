@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from importlib import resources
 from random import Random
 
+import msgspec
 import pytest
 import zstandard
 from msgspec.structs import replace
@@ -140,6 +141,6 @@ def test_a_stored_request_opens_with_unknown_fields_and_past_the_limits_of_a_new
         "steps": [step] * 40,
         "trial": {"name": "t", "share": 1, "split": {}} | later,
     }
-    request = unpack_request(msgspec.json.encode(stored | later))
+    request = packing.unpack_request(msgspec.json.encode(stored | later))
     assert (request.input_text, len(request.steps), request.trial.name) == ("Why?", 40, "t")
-    assert unpack_steps(msgspec.json.encode([step])) == request.steps[:1]
+    assert packing.unpack_steps(msgspec.json.encode([step])) == request.steps[:1]

@@ -6,7 +6,6 @@ import msgspec
 
 from keelhaul.jobs.bodies import StepBody, TrialBody
 from keelhaul.jobs.request import Preference
-from keelhaul.jobs.trials import Trial
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from keelhaul.jobs.bodies import StepBody
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.request import JobRequest
 from keelhaul.sim.world import markers
 from keelhaul.sim.world.context import Conversation, Conversations
 from keelhaul.sim.world.phrases import INSTRUCTIONS
