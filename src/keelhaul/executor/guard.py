@@ -3,11 +3,10 @@
 A router holds nothing that the log does not, so one that raises an error is thrown away.
 """
 
-import traceback
 from collections.abc import Callable
 from typing import Any
 
-from keelhaul.routing.interface import BackgroundRoom, Refusal, Router, Task
+from keelhaul.routing.interface import Attempt, BackgroundRoom, Refusal, Router, Task, TaskError
 
 # What each method returns while there is no router. Methods that are not listed return None.
 _WHILE_BROKEN: dict[str, object] = {
@@ -21,14 +20,13 @@ _WHILE_BROKEN: dict[str, object] = {
 # An error in one of these does not replace the router. A client can repeat these calls at will, and
 # must not be able to restart everyone's steps that way.
 _UNGUARDED = ("admit", "feedback")
-# The attributes through which a router's own objects refer to their job.
-_TOWARDS_TASK = ("task", "job", "step")
 
 
 class RouterGuard:
     """Stands in for a `Router`, passing on every call."""
 
-    def __init__(self, router: Router, on_broken: Callable[[Exception], None]) -> None:
+    def __init__(self, router: Router, on_broken: Callable[[Exception, Task | None], None]) -> None:
+        """`on_broken` is given the error, and the job that it is about, if any."""
         self.router: Router | None = router
         self._on_broken = on_broken
 
@@ -37,35 +35,24 @@ class RouterGuard:
             if self.router is not None:
                 try:
                     return getattr(self.router, name)(*arguments)
+                except TaskError as error:
+                    self._break(error.cause, error.task)
                 except Exception as error:
                     if name in _UNGUARDED:
                         raise
-                    self.router = None
-                    self._on_broken(error)
+                    self._break(error, _task_among(arguments))
             return _WHILE_BROKEN.get(name)
 
         setattr(self, name, guarded)
         return guarded
 
-
-def suspects(error: Exception) -> list[Task]:
-    """The jobs that the router was working on where it raised the error.
-
-    The call's own arguments would not do: one job's output frees a slot, and the router then goes
-    on to route another.
-    """
-    for frame, _ in reversed(list(traceback.walk_tb(error.__traceback__))):
-        values = [*frame.f_locals.values()]
-        values += [member for value in values if isinstance(value, tuple) for member in value]
-        found = map(_task_behind, values)
-        if tasks := dict.fromkeys(task for task in found if task is not None):
-            return list(tasks)
-    return []
+    def _break(self, error: Exception, task: Task | None) -> None:
+        self.router = None
+        self._on_broken(error, task)
 
 
-def _task_behind(value: object) -> Task | None:
-    for _ in range(len(_TOWARDS_TASK) + 1):
-        if isinstance(value, Task):
-            return value
-        value = next((v for n in _TOWARDS_TASK if (v := getattr(value, n, None)) is not None), None)
+def _task_among(arguments: tuple[object, ...]) -> Task | None:
+    for argument in arguments:
+        if isinstance(argument, Task | Attempt):
+            return argument if isinstance(argument, Task) else argument.task
     return None

@@ -136,6 +136,15 @@ class Attempt:
         return now - (self.started_at if self.last_heard_at is None else self.last_heard_at)
 
 
+class TaskError(Exception):
+    """A router raised `cause` while it was working on this task."""
+
+    def __init__(self, task: Task, cause: Exception) -> None:
+        super().__init__(task.id)
+        self.task = task
+        self.cause = cause
+
+
 class Completion(msgspec.Struct, frozen=True, gc=False):
     text: str
     # "length" if anything shows that a limit on tokens ended it, whatever the server said.

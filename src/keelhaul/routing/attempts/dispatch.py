@@ -9,6 +9,7 @@ from keelhaul.config.permitted import step_objection
 from keelhaul.routing.attempts import record, requests, vetting
 from keelhaul.routing.attempts.side_requests import SideRequests
 from keelhaul.routing.background.room import SECOND_ATTEMPT_S, Room
+from keelhaul.routing.culprits import works_on_step
 from keelhaul.routing.interface import TICK_S, Commit, Fail
 from keelhaul.routing.policy import Policy
 from keelhaul.routing.pool.model import ModelState
@@ -66,6 +67,7 @@ class Dispatcher:
             choices.append(Choice(model, prospect, stretch, tokens, seconds, limit, stall_s))
         return choices
 
+    @works_on_step
     def start(self, now: float, step: Step) -> None:
         """Route a step, unless every slot is taken and its model is better chosen later."""
         shared_queue = self._state.shared_queue
@@ -92,6 +94,7 @@ class Dispatcher:
         else:
             self.start(now, step)
 
+    @works_on_step
     def route(self, now: float, step: Step) -> None:
         """Find the step a place, from wherever it is waiting."""
         self.withdraw(step)
@@ -242,6 +245,7 @@ class Dispatcher:
             if (stood_aside := stood_aside + len(shunning)) >= MOST_STANDING_ASIDE:
                 return
 
+    @works_on_step
     def _take_slot(self, now: float, step: Step, choice: Choice) -> bool:
         """Whether the waiting step has left its queue."""
         if step.job.task.streaming is not None:
@@ -399,6 +403,7 @@ class Dispatcher:
         step.job.step = None
         self._improving.pop(step, None)
 
+    @works_on_step
     def _commit(self, now: float, step: Step, best: Draft) -> None:
         self.stop(now, step)
         job, best = step.job, vetting.whole_first(step, best)

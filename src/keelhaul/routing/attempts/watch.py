@@ -6,6 +6,8 @@ from keelhaul.clock import PauseAwareClock
 from keelhaul.routing.attempts import requests
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
+from keelhaul.routing.culprits import works_on_step
+from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import CANARY, SILENCE_S, Run
 from keelhaul.routing.server_health import blame
@@ -167,6 +169,7 @@ class Watchdog:
             elif run.live and run.is_being_checked:
                 requests.await_check(self._state, now, run)
 
+    @works_on_step
     def _inspect_silence(self, now: float, run: Run) -> None:
         step, server = run.step, run.host
         silent_s = min(run.silent_s(now), now - self.clock.woke_at)
