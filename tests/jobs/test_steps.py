@@ -6,6 +6,7 @@ import pytest
 from keelhaul.backends.dialect import USUAL
 from keelhaul.backends.prompt import Prompt, step_messages
 from keelhaul.jobs import template
+from keelhaul.jobs.bodies import SkipIfBody
 from keelhaul.jobs.inputs import StepRejectedError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
 from keelhaul.jobs.progress import JobProgress
@@ -81,7 +82,7 @@ def test_a_step_that_makes_no_sense_is_named(step, field):
 @pytest.mark.parametrize("test", [{}, {"field": "a"}, {"equals": 1}, {"contains": "", "field": ""}])
 def test_a_condition_has_exactly_one_test(test):
     with pytest.raises(msgspec.ValidationError, match="Give one of"):
-        msgspec.convert({"skip_if": {"step": "a", "use": "a", **test}}, StepRequest)
+        msgspec.convert({"step": "a", "use": "a", **test}, SkipIfBody)
 
 
 @pytest.mark.parametrize(
