@@ -10,7 +10,7 @@ from keelhaul.jobs.bodies import SkipIfBody
 from keelhaul.jobs.inputs import StepRejectedError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
 from keelhaul.jobs.progress import JobProgress
-from keelhaul.jobs.request import JobRequest, StepRequest
+from keelhaul.jobs.request import JobRequest
 from keelhaul.jobs.result import SKIPPED, StepResult
 from keelhaul.jobs.steps import first_objection
 

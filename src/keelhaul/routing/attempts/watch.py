@@ -7,7 +7,6 @@ from keelhaul.routing.attempts import requests
 from keelhaul.routing.attempts.dispatch import Dispatcher
 from keelhaul.routing.attempts.retries import Retries
 from keelhaul.routing.culprits import works_on_step
-from keelhaul.routing.pool.crashes import CRASH_WINDOW_S
 from keelhaul.routing.pool.server import Server
 from keelhaul.routing.pool.work import CANARY, SILENCE_S, Run
 from keelhaul.routing.server_health import blame
