@@ -1,4 +1,4 @@
-# C70: a follower whose disk had filled kept the text of erased jobs (open for unfinished jobs)
+# C70: a follower whose disk had filled kept the text of erased jobs (for unfinished jobs, part of the fault model)
 
 **Found by** the independent tester of the core and its promises (a model).
 
@@ -33,3 +33,6 @@ was room, every node served all 320 kept jobs.
 
 **Cost.** One new request between peers. A node that cannot follow sends it to each peer for each shard every 2 s.
 If a job and its feedback are erased in different commits, its reports drop that label where its peers' still count it: 1 to 3 of 134 in those runs.
+
+**Moved to the fault model.** Deletion must succeed while a minority is off, so nobody can say when that minority's disks forget, and a follower that cannot write is one.
+Discarding its log would turn a full disk into a lost one. The expected failure is now `test_a_full_follower_serves_no_deleted_job_that_its_log_still_holds` in `tests/disk/test_small_disk.py`.

@@ -1,4 +1,4 @@
-# C80: a restore from backups on both sides of `--abandon-missing-jobs` waits (open)
+# C80: a restore from backups on both sides of `--abandon-missing-jobs` waits
 
 **Found by** the tester of the fix of [W92](bug-W92-holder-of-abandoned-jobs-joins.md) (a model). It is a regression of that fix.
 
@@ -20,3 +20,6 @@ Moving the folder away keeps the only copy, so the manual says that. `HOLDER_JOI
 
 **Test.** `test_disks_from_before_and_after_jobs_were_abandoned_come_up_on_a_vouch` in `tests/consensus/test_backfilling.py` is expected to fail unless
 the holder is emptied.
+
+**Ended by** [`keelhaul recover`](recover.md). It merges the folders before any node runs, and `--abandon-missing-jobs` is gone. The test is now
+`test_jobs_that_were_abandoned_stay_gone_and_a_backup_from_before_that_is_no_obstacle` in `tests/recover/test_histories_of_0_5.py`.

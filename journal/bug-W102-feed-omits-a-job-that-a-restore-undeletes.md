@@ -1,4 +1,4 @@
-# W102: the feed does not give a deleted job that a restore brings back (open)
+# W102: the feed does not give a deleted job that a restore brings back
 
 **Found by** an independent tester of the latest fixes (a model).
 
@@ -16,3 +16,6 @@ is expected to fail.
 
 **Tried.** By reasoning only: neither the cursor nor the restored cluster knows which deletions were lost. So every
 reader would have to get every kept job again after a restore, for the sake of jobs that their owner had deleted.
+
+**Ended by** [`keelhaul recover`](recover.md). Cursors are sealed with the cluster's id, so an old one gets 400 and its reader starts again. The test is now
+`test_jobs_and_keys_outlast_it_and_old_cursors_are_refused` in `tests/recover/test_recovering.py`.

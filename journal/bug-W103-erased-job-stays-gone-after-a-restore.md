@@ -1,4 +1,4 @@
-# W103: a follower that erased ahead differs from its peers after a restore (open)
+# W103: a follower that erased ahead differs from its peers after a restore
 
 **Found by** an independent tester of the last fixes to stored data (a model), on real nodes. It came with the fix of C70.
 
@@ -22,3 +22,6 @@ gave up, and its coverage still claims the job's index.
 expected to fail.
 
 **Cost.** None.
+
+**Ended by** [`keelhaul recover`](recover.md). One folder becomes the cluster, and every other node copies it from empty, so no two can differ. A vouch for a restored folder is refused.
+The tests are now `test_a_vouch_is_refused_on_a_restored_or_empty_folder` and `test_old_machines_that_still_run_neither_join_it_nor_mislead_its_new_nodes` in `tests/recover/test_recovering.py`.

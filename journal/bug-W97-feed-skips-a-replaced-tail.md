@@ -21,3 +21,7 @@ After a restore that gave up the cursor's epoch, every kept job does. Nothing in
 A fork's archive now counts too. The last test in that file failed before.
 
 **Options**, only reasoned. Going back to the known commit at every fork needs no terms, but repeats jobs after a vouch that lost nothing.
+
+**Later.** A cursor of 0.4.0 names no term, so it passed for one from before the tail and kept its place there. It now goes back to the known commit too.
+`test_a_fork_of_format_3_still_moves_a_cursor_back` in `tests/consensus/test_lineage.py` has that case, for which 0.5.0's `shared_through` gives 10 and not 7.
+The test of the deposed leader went with the vouch for empty folders that it needed.

@@ -5,15 +5,17 @@ None has a test. Those that could lose data come first. Paths are under `src/kee
 
 ## Stored data and histories
 
-- A read error that begins just as a copy leaves a lasting bad range of 256 jobs or more is taken for a part of that range (see L56).
-- `check_replaced` holds the GIL while it reads, so a hung read would pause the worker. In 41 commits with scrubs between them, none of its 1,076 reads went to the disk.
-- By reading, a restored node whose writes fail while it hears only a running machine that the restore left out would believe that machine's deletions (see C70).
-  In four runs on nearly full disks no write failed, so it did not show.
-- By reading, a cursor of 0.4.0 has no term, so if it is first used after a vouch, it can still skip a job in a replaced tail (see W97).
-- One `reconfigure` beside a damaged deletion's row took over 20 s on busy cores.
-- Seen once, with no control: a file kept no old node, so the new nodes formed an empty cluster. With old and new nodes in `--url`, `reconfigure` was refused
-  once and then exited 0, though only the old node had the jobs. By reading, `cli/reconfigure.py` checks for such a cluster only after a node was unavailable.
-- With apsw 3.53, a start with two partitions often hung. It no longer does, the cause was not found, and 3.55 is required.
+Each has been followed.
+
+| lead | outcome |
+| --- | --- |
+| A read error at the end of a long bad range is taken for a part of it | Gone with the timer ([L56](bug-L56-new-read-error-passes-for-a-lasting-one.md)). |
+| A `reconfigure` beside a damaged deletion's row took over 20 s | A deletion is rebuilt from the catalog and never waited for. The only wait on that path was L56's 10 s, for rows beside it, and is gone. The run itself was not repeated. |
+| A restored node believes the deletions of a machine that the restore left out | Such a machine now has another id, and gets no link ([recover](recover.md)). |
+| A cursor of 0.4.0 can skip a job in a replaced tail | Fixed: it moves back to what was known to be committed, and after `recover` it is refused ([W97](bug-W97-feed-skips-a-replaced-tail.md)). |
+| `reconfigure` exits 0 beside an empty cluster | Fixed as L59. |
+| `check_replaced` holds the GIL while it reads | Left. SQLite has just read those pages, and none of 1,076 reads went to the disk. A hung read would be a pause, which costs only time. |
+| With apsw 3.53 a start with two partitions often hung | Left. A hung start loses nothing, and 3.55, which does not hang, is required. |
 
 ## Leaders and links
 
@@ -45,9 +47,9 @@ Each was seen in one run, on a machine with more work than cores, and was not re
 
 ## Tried, and left as they are
 
-- A node that knows of no commit past a wrong vouch can follow it. Its disk looks like one with an uncommitted tail after a harmless vouch.
+- A node that knows of no commit past a wrong vouch can follow it. Its disk looks like one with an uncommitted tail.
 - A shrink waits beside an unreadable job and a dead voter, and a change waits for a learner with no room. The manual says how to end each.
-- `backup` passes a node that is apart or recovering. Refusing would stop the backup that one wants just before a vouch.
+- `backup` passes a node that is apart or recovering. Refusing would stop the backup that one wants just before a recovery.
 - A removed node that never voted waits and does not exit. It looks like a wiped node that took a removed id from a stale peer.
 - A change is called off if a new node's workers take over 20 s to start, since they look like dead ones.
 - A runner with round trips over 5 s holds the dead leader's jobs up for 5 s at a fail-over. A new leader cannot yet tell it from one whose claims are on their way (J44).

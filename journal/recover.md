@@ -28,12 +28,12 @@ if a peer has seen the disk further on. A lone node's vouch beside a damaged *ar
 We first meant to delete them outright, as a false vouch is outside the fault model. But a copy made with `cp` looks intact, and a lone node on an old
 snapshot needs no vouch at all. A returning node could then mix two histories, and a cursor could skip jobs. So each shard keeps a **lineage**: the index at which each past term ended, as
 in Kafka's leader epochs. Terms have 20 random bits, so a disk that was put back repeats none. A commit position or cursor that is outside the lineage is
-of another history. That is one rule in 45 lines, it decides nothing, and it also covers old disks that nobody vouched for, which epochs did not.
+of another history. That is one rule, it decides nothing, and it also covers old disks that nobody vouched for, which epochs did not.
 
 `spec/lineage.pml` holds in 3,633,281 states with six entries and two rollbacks. Counted terms let two histories mix, and passing an unknown term lets a cursor skip.
 
 **What failed.** The model's meeting of two nodes is atomic, and the code's was not. Only the node with the later term can tell, so the other read one
-heartbeat first, and its crash vector sent a vouched bare majority back to recovery in 7 of 12 scripted runs. A node now reads no heartbeat of a later
+heartbeat first, and its crash vector sent a vouched bare majority back to recovery in 5 of 12 scripted runs. A node now reads no heartbeat of a later
 committed term until its sender has heard one of its own. Using the echo of stamps for that would deadlock: an old disk is not echoed until it has read a heartbeat.
 
 **A rule that we did not copy.** 0.5.0 dropped a log's whole tail if an archive had a later term. But an archive takes its term from the peer whose page it stored, so such

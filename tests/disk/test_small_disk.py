@@ -245,3 +245,29 @@ def test_a_node_that_has_no_room_to_follow_still_answers_chats_and_waits(tmp_pat
         assert machines.call("n1", "/v1/chat/completions", chat, timeout_s=30)[0] == 200
         machines.call("n2", f"/v1/jobs/{job_id}/cancel", {})
         assert wait.result(10)[1]["status"] == "failed"
+
+
+@pytest.mark.heavy
+def test_a_full_follower_serves_no_deleted_job_that_its_log_still_holds(tmp_path):
+    def is_in_log():
+        with suppress(FileNotFoundError):
+            return any(job.encode() in path.read_bytes() for path in disk.glob("*/*/log/*.segment"))
+        return True
+
+    with small_disk(tmp_path, 60) as (machines, start, disk):
+        machines.start("n2", "n3", file=machines.file(["n1", "n2", "n3"]))
+        start()
+        machines.wait_ready("n1", "n2", "n3")
+        job = machines.submit("n2", open=True)
+        assert within(10, is_in_log)
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - (2 << 20)))
+        assert within(30, lambda: machines.leader("n2") != "n1")
+        for _ in range(40):
+            large = machines.submit("n2", os.urandom(200_000).hex())
+            machines.call("n2", f"/v1/jobs/{large}?wait=10")
+        machines.call("n2", f"/v1/jobs/{job}/cancel", {})
+        assert machines.call("n2", f"/v1/jobs/{job}", method="DELETE")[0] == 204
+        assert not within(6, lambda: machines.call("n1", f"/v1/jobs/{job}")[0] == 200)
+        assert any("n1" in warning for warning in machines.warnings("n2"))
+        (disk / "other").unlink()
+        assert within(150, lambda: not is_in_log())
