@@ -20,11 +20,15 @@ Most had one root: a check listed the bad cases that were known, and passed all 
 | B81 | `keelhaul check` said that a reasoning model sends no logprobs, since its 16 tokens were all reasoning. | It counts those of any token. It made the same mistake about `quality_url`. |
 
 **When the list is read (W107).** Probes fetch it, but a busy server is never probed, and a new server's first requests raced its first probe. So the client reads it itself:
-a server in use is asked every 2 s, beside its requests, and a request waits only if the list is over 5 s old or the server has just dropped a connection. That is one
-small request for each busy server every 2 s, which was not timed. A list of several models proves nothing, since gateways list names that differ from those they take.
+a server in use is asked every 2 s, beside its requests, and a request waits only if the list is over 5 s old or the connection that it came on has closed. That is one
+small request for each busy server every 2 s, which was not timed. A list of several counts only if it has another configured model, since gateways take names that they do not list.
 
 **Patterns (W113).** Python's dialect is not the standard's. `$` is rewritten, since it let "A\n" through. A pattern is tried with `\w` as ASCII and as Unicode, and
-decides only if both agree. One that Python cannot compile, such as `\p{L}`, is still unchecked. An engine for the standard's dialect would be a new native dependency.
+decides only if both agree. `\p{L}` becomes a class of the text's own letters. A pattern that Python still cannot compile is unchecked. An engine for the standard's dialect would be a new native dependency.
+
+**What the first fix missed,** as an independent tester (a model) showed. A server replaced within 0.3 s, while idle, answered 101 of 200 steps on its old list; hence the watch on the
+connection. A list of a model and an adapter was taken for a gateway's. It also passed `required` under `allOf` or `anyOf`, a null for a required string, a tool that was
+never offered, a second `<think>` block, a byte order mark before the first, and a gateway's `native_finish_reason`.
 
 **Left as it was.** An unknown `finish_reason` still counts as `stop`, though more words for a cut are known. Servers have many words for a sound ending, and one that we
 lacked would fail every job there, with no setting to mend that. A tool that is not `strict` has no types checked, since callers' libraries convert "5" to 5.

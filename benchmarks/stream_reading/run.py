@@ -53,7 +53,7 @@ async def measure(source, urls, options):
             wrong.append(completion.text)
         lags.append(time.monotonic() - float(completion.text[len(text) :]))
 
-    client = ModelClient(finished, lambda *failure: wrong.append(failure), reads_listings=False)
+    client = ModelClient(finished, lambda *failure: wrong.append(failure))
     model = Model(name="small", servers=tuple(urls))
     request = JobRequest("question " * (options.input_chars // 9), (StepRequest("Answer."),))
     task, draws, loop = Task("job", request, 0.0), random.Random(1), asyncio.get_running_loop()

@@ -31,7 +31,7 @@ from keelhaul.jobs.request import JobRequest, StepRequest
 from keelhaul.jobs.result import StepResult
 from keelhaul.routing.interface import Fault, Task
 
-TOOLS = ({"type": "function", "function": {"name": "add", "parameters": {"type": "object"}}},)
+TOOLS = tuple({"type": "function", "function": {"name": name}} for name in ("add", "now"))
 CLOSING_HEAD = HEAD[:-2] + b"Connection: close\r\n\r\n"
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 
 import pytest
 from hypothesis import given, settings
@@ -25,8 +26,10 @@ from support.scripted_server import (
 from support.waiting import within
 
 from keelhaul.backends import checks
+from keelhaul.backends.arguments import Requirements
 from keelhaul.backends.drafts import DraftStream
 from keelhaul.backends.faults import AttemptError
+from keelhaul.config.schema import Model
 from keelhaul.jobs.messages import FunctionCall, ToolCall
 from keelhaul.jobs.progress import JobProgress
 from keelhaul.jobs.request import JobRequest, StepRequest
@@ -65,6 +68,57 @@ def calling(arguments, name="ship"):
 async def test_a_call_that_its_tool_could_not_run_is_no_answer(harness, arguments):
     outcome = await harness.play(calling(arguments), task=task(tools=(tool(),)))
     assert not isinstance(outcome, Completion) and outcome[0] is Fault.UNUSABLE
+
+
+@pytest.mark.parametrize(
+    ("schema", "sound", "unsound"),
+    [
+        ({"allOf": [{}, PLACE]}, {"city": 1}, {}),
+        ({"anyOf": [PLACE, {"required": ["zip"]}]}, {"zip": 1}, {}),
+        ({"oneOf": [{"$ref": "#/$defs/place"}, {"type": "null"}]}, None, {}),
+        ({"type": "string"}, 5, None),
+        ({"anyOf": [{"type": "string"}, {"$ref": "#/$defs/place"}]}, [], None),
+    ],
+)
+async def test_required_arguments_are_found_wherever_they_are_stated(
+    harness, schema, sound, unsound
+):
+    parameters = PARAMETERS | {"properties": {"to": schema, "note": {"type": "string"}}}
+    asked = task(tools=(tool(parameters=parameters),))
+    for value in sound, unsound:
+        outcome = await harness.play(calling(json.dumps({"to": value, "note": None})), task=asked)
+        assert isinstance(outcome, Completion) == (value is sound)
+
+
+def test_a_schema_that_forks_costs_the_loop_little():
+    forking = {"allOf": [{"$ref": "#"}] * 1000, "required": ["a"] * 1000}
+    began = time.process_time()
+    assert not Requirements().are_unmet({"a": list(range(100_000))}, forking)
+    assert time.process_time() - began < 0.1
+
+
+@pytest.mark.parametrize("tools", [None, (tool(),)])
+async def test_a_call_of_a_tool_that_was_not_offered_is_no_answer(harness, tools):
+    assert (await harness.play(calling("{}", "wipe"), task=task(tools=tools)))[0] is Fault.UNUSABLE
+
+
+async def test_a_gateways_stop_does_not_hide_its_providers_abort(harness):
+    end = event({"choices": [{"finish_reason": "stop", "native_finish_reason": "abort"}]})
+    assert (await harness.play(streamed(delta("The dose must"), end, DONE)))[0] is Fault.BROKEN
+
+
+async def test_a_server_whose_process_has_changed_is_asked_again():
+    listed, harness = {"id": "small"}, Harness(tuple)
+    async with ScriptedServer(
+        lambda request: answering("Hi") if request.body else reply(200, {"data": [listed]})
+    ) as server:
+        assert (await harness.run(server.url)).model_id is None
+        listed["id"] = "large"
+        for handler in server.handlers:
+            handler.cancel()
+        await asyncio.sleep(0.1)
+        assert (await harness.run(server.url)).model_id == "large"
+        await harness.client.aclose()
 
 
 @pytest.mark.parametrize(("n", "strict"), [(0, False), (1, True), (0, True)])
@@ -195,7 +249,10 @@ def test_by_default_a_draft_is_the_start_of_what_is_committed(tokens, tag, reaso
 
 
 def test_by_default_a_live_stream_leaves_reasoning_out():
-    seen, tokens = [], ["\n<th", "ink>", "PASS?", "</think>", "\n\n", "FAIL", "."]
+    seen, tokens = (
+        [],
+        ["\ufeff<th", "ink>", "Hm</think>", "<", "think>PASS?</think>\n", "FAIL", "."],
+    )
     draft = DraftStream(lambda _, text: seen.append(text), None)
     for count in range(1, len(tokens) + 1):
         draft.update(tokens[:count], reasoned=False)
@@ -234,14 +291,15 @@ def test_a_server_that_repeats_any_id_is_known_by_its_list(tmp_path):
         ([{"id": "large"}], "large"),
         ([{"id": "large"}, {"id": "tuned", "parent": "large"}], "large"),
         ([{"id": "large"}, {"id": "small", "parent": "large"}], "small"),
-        ([{"id": "large"}, {"id": "medium"}], "small"),
+        ([{"id": "theirs"}, {"id": "medium"}], "small"),
+        ([{"id": "large"}, {"id": "tuned"}], "large"),
         ([{"id": "small:latest"}], "small"),
     ],
 )
 async def test_a_first_request_waits_for_the_list(cards, model_id):
     answer = event({"model": "small", "choices": [{"delta": {"content": "Hi"}}]})
     scripts = [0.1, *reply(200, {"data": cards})], streamed(answer, finish(), DONE)
-    harness = Harness(reads_listings=True)
+    harness = Harness(lambda: [Model("small"), Model("large")])
     async with ScriptedServer(*scripts) as server:
         attempt = harness.send(server.url)
         assert (await harness.outcome(attempt)).model_id == attempt.model_id == model_id

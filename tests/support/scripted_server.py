@@ -130,10 +130,12 @@ class ScriptedServer:
 class Harness:
     """An outcome is a Completion, or a fault and its message."""
 
-    def __init__(self, *, reads_listings=False):
+    def __init__(self, configured=None):
         self.outcomes = {}
         self.failures = []
-        self.client = ModelClient(self._record, self._record_failure, reads_listings=reads_listings)
+        self.client = ModelClient(self._record, self._record_failure)
+        if configured is not None:
+            self.client.check_models(configured)
 
     def _record_failure(self, attempt, failure):
         self.failures.append(failure)

@@ -180,6 +180,8 @@ class Answer:
                     if len(pieces) == 1 and delta is not None and delta.content:
                         self._marks_every_chunk = True
                     self._add_finish(choice.finish_reason, chars)
+                    if isinstance(native := choice.native_finish_reason, str):
+                        checks.require_sound_native_ending(native)
                     for matched in (choice.stop_reason, choice.matched_stop):
                         self._names_stops |= matched is not UNSET
                         if matched and isinstance(matched, str):

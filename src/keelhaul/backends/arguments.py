@@ -4,7 +4,9 @@ from typing import Any
 
 import msgspec
 
-_MOST_REFS = 8
+# The schema is a tenant's, and this runs on the event loop. Past these, a call passes in doubt.
+_MOST_STEPS, _MOST_DEPTH = 20_000, 64
+_TYPE_NAMES: dict[type, str] = {dict: "object", list: "array", type(None): "null"}
 
 
 def parse(arguments: str) -> dict[str, Any] | None:
@@ -15,38 +17,64 @@ def parse(arguments: str) -> dict[str, Any] | None:
         return None
 
 
-def lacks_required(arguments: dict[str, Any], parameters: object) -> bool:
-    """Follows only `properties`, `items` and local `$ref`, so its time is linear in the sizes."""
-    parts: dict[int, tuple[frozenset[str], dict[str, Any], object]] = {}
-    pending: list[tuple[object, object]] = [(arguments, parameters)]
-    while pending:
-        value, schema = pending.pop()
-        if not isinstance(value, dict | list) or not isinstance(schema, dict):
-            continue
-        if id(schema) not in parts:
-            parts[id(schema)] = _parts(schema, parameters)
-        required, properties, items = parts[id(schema)]
-        if isinstance(value, list):
-            pending += [(item, items) for item in value]
-        elif required <= value.keys():
-            pending += [(member, properties.get(name)) for name, member in value.items()]
-        else:
+class Requirements:
+    """Finds a required member that is missing, or is null though its type cannot be.
+
+    Other faults are left to the caller, whose library may well take "5" for a number.
+    """
+
+    def __init__(self) -> None:
+        self._steps_left = _MOST_STEPS
+        self._root: object = None
+
+    def are_unmet(self, arguments: dict[str, Any], parameters: object) -> bool:
+        self._root = parameters
+        return self._lacks(arguments, parameters, 0)
+
+    def _lacks(self, value: object, schema: object, depth: int) -> bool:
+        if not isinstance(schema, dict) or type(value) not in _TYPE_NAMES or depth > _MOST_DEPTH:
+            return False
+        if self._steps_left <= 0:
+            return False
+        self._steps_left -= 1
+        if value is None and not (schema.get("nullable") or self._admits(schema, value)):
             return True
-    return False
+        branches = [self._list(schema, "anyOf"), self._list(schema, "oneOf")]
+        for choices in filter(None, branches):
+            fitting = [each for each in choices if self._admits(each, value)]
+            # A value of the wrong type is the caller's to judge, unless it is null.
+            is_judged = bool(fitting) or value is None
+            if is_judged and all(self._lacks(value, each, depth + 1) for each in fitting):
+                return True
+        parts = [(value, each) for each in (*self._list(schema, "allOf"), self._target(schema))]
+        if isinstance(value, list):
+            self._steps_left -= len(value) // 8
+            parts += [(item, schema.get("items")) for item in value if item is not None]
+        elif isinstance(value, dict):
+            required = {name for name in self._list(schema, "required") if isinstance(name, str)}
+            if not required <= value.keys():
+                return True
+            if isinstance(properties := schema.get("properties"), dict):
+                self._steps_left -= len(value) // 8
+                given = (name for name in value if name in required or value[name] is not None)
+                parts += [(value[name], properties.get(name)) for name in given]
+        return any(self._lacks(part, its_schema, depth + 1) for part, its_schema in parts)
 
+    def _admits(self, schema: object, value: object) -> bool:
+        if not isinstance(schema, dict) or "type" not in schema:
+            return True
+        name = _TYPE_NAMES[type(value)]
+        return schema["type"] == name or name in self._list(schema, "type")
 
-def _parts(schema: Any, root: object) -> tuple[frozenset[str], dict[str, Any], object]:
-    for _ in range(_MOST_REFS):
+    def _list(self, schema: dict[str, Any], keyword: str) -> list[object]:
+        members = found if isinstance(found := schema.get(keyword), list) else []
+        self._steps_left -= len(members)
+        return members
+
+    def _target(self, schema: dict[str, Any]) -> object:
         if not (isinstance(ref := schema.get("$ref"), str) and ref.startswith("#")):
-            break
-        target = root
-        for name in ref.split("/")[1:]:
+            return None
+        target = self._root
+        for name in ref[:1000].split("/", _MOST_DEPTH)[1:]:
             target = target.get(name) if isinstance(target, dict) else None
-        schema = target if isinstance(target, dict) else {}
-    required, properties = schema.get("required"), schema.get("properties")
-    names = required if isinstance(required, list) else ()
-    return (
-        frozenset(name for name in names if isinstance(name, str)),
-        properties if isinstance(properties, dict) else {},
-        schema.get("items"),
-    )
+        return target

@@ -21,7 +21,7 @@ from keelhaul.routing.interface import Fault
 _BROKEN_OFF = re.compile(
     r"abort|error|fail|cancel|interrupt|kill|preempt|shutdown|disconnect|time.{0,2}out|deadline"
     r"|insufficient|incomplete|unfinished|overload|unload|malformed"
-    r"|evict|recomput|retract|reject|drop|expire|crash|exhaust|memory|\boom\b|\bnan\b|invalid"
+    r"|pause|evict|recomput|retract|reject|drop|expire|crash|exhaust|memory|\boom\b|\bnan\b|invalid"
 )
 _WITHHELD = re.compile(
     r"filter|safety|refus|block|prohibit|moderat|guardrail|sensitive|recitation|spii"
@@ -50,6 +50,12 @@ def standard_ending(finish_reason: str) -> str:
     if "repetit" in name or "loop" in name:
         raise AttemptError(Fault.UNUSABLE, "the server cut the output short for repetition")
     return "length" if _LIMITED.search(name) else "stop"
+
+
+def require_sound_native_ending(finish_reason: str) -> None:
+    """A gateway may say "stop" for whatever its provider said that it has no word for."""
+    if _BROKEN_OFF.search(finish_reason[:_MAX_FAULT_CHARS].lower()):
+        raise AttemptError(Fault.BROKEN, "the server broke the stream off", finish_reason)
 
 
 def require_sound_stop(matched: str, stops: Sequence[object]) -> None:

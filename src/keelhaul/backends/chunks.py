@@ -53,6 +53,7 @@ class Choice(msgspec.Struct, gc=False):
     finish_reason: str | None = None
     logprobs: Logprobs | None = None
     token_ids: Any = None
+    native_finish_reason: Any = None
     # The stop string or token that ended the text, from vLLM and from SGLang. Others send neither.
     stop_reason: Any = msgspec.UNSET
     matched_stop: Any = msgspec.UNSET

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -42,16 +42,13 @@ class ModelClient:
         self,
         on_finished: Callable[[Attempt, Completion], None],
         on_failed: Callable[[Attempt, Failure], None],
-        *,
-        reads_listings: bool = True,
     ) -> None:
-        """Without `reads_listings`, only `probe` asks a server which model it runs."""
         self._on_finished = on_finished
         self._on_failed = on_failed
         self._streams: dict[Attempt, Stream] = {}
         self._sweeps = Sweeps()
         self._judging: dict[Attempt, asyncio.Task[None]] = {}
-        self._reads_listings = reads_listings
+        self._configured: Callable[[], Iterable[Model]] | None = None
         # Those that wait for their server's list of models, each with any watcher.
         self._unsent: dict[Attempt, tuple[Watcher, Turns] | None] = {}
         # Only unusual ones. Each holds while its model's settings do.
@@ -66,12 +63,16 @@ class ModelClient:
 
     @functools.cached_property
     def _listings(self) -> Listings:
-        return Listings(self._pool)
+        return Listings(lambda: self._configured() if self._configured else ())
+
+    def check_models(self, configured: Callable[[], Iterable[Model]]) -> None:
+        """From now on, ask each server which model it runs. `configured` gives all of ours."""
+        self._configured = configured
 
     def send(self, attempt: Attempt, model: Model) -> None:
         self._unsent[attempt] = None
         begin = functools.partial(self._begin, attempt, Prompt.of(attempt), model)
-        if self._reads_listings:
+        if self._configured is not None:
             self._listings.when_known(attempt.server, model, begin)
         else:
             begin()
@@ -131,8 +132,6 @@ class ModelClient:
         del self._streams[attempt]
         self._sweeps.remove(stream)
         if isinstance(outcome, AttemptError):
-            if outcome.fault in (Fault.UNREACHABLE, Fault.DISCONNECTED):
-                self._listings.doubt(attempt.server)
             if outcome.wording and outcome.fault in (Fault.REJECTED, Fault.BROKEN):
                 sent = chat_body(stream.prompt, model, stream.dialect)
                 outcome.own_wording = before_echo(outcome.wording, sent)

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from keelhaul.backends.checks import is_blank
 from keelhaul.backends.chunks import storable
-from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning
+from keelhaul.backends.reasoning import USUAL_TAG, after_reasoning, start_of
 
 # Called with an offset in code points, and the text that starts there.
 Watcher = Callable[[int, str], None]
@@ -51,7 +51,7 @@ class DraftStream:
         if self._tag != "" and (self._tag is None or reasoned) and not self._is_opened:
             # There is a block only if the text begins by opening it.
             tag = self._tag or USUAL_TAG
-            if fresh.isspace() or f"<{tag}"[: len(start := self._held.lstrip())] == start:
+            if fresh.isspace() or f"<{tag}"[: len(start := start_of(self._held))] == start:
                 return None
             self._is_opened = start.startswith(f"<{tag}>")
             self._tag, fresh = tag if self._is_opened else "", self._held
@@ -63,7 +63,8 @@ class DraftStream:
         self._has_new_closing |= self._is_in_closing_line and "\n" in fresh
         if not self._has_new_closing or is_blank(fresh):
             return None
-        if is_blank(after_closing := self._held.rpartition(closing)[2]):
+        after_closing = self._held.rpartition(closing)[2]
+        if is_blank(after_closing) or f"<{self._tag}".startswith(start_of(after_closing)):
             return None
         self._has_new_closing, self._is_in_closing_line = False, "\n" not in after_closing
         text = after_reasoning(self._held, self._tag, is_whole=False)

@@ -67,7 +67,7 @@ class _Inspector:
         self._pool = ConnectionPool()
         self._listed: dict[tuple[str, str], str | None] = {}
         self._samples: dict[Attempt, asyncio.Future[Completion | Failure]] = {}
-        self._client = ModelClient(self._settle, self._settle, reads_listings=False)
+        self._client = ModelClient(self._settle, self._settle)
 
     async def aclose(self) -> None:
         self._pool.close()
@@ -93,7 +93,7 @@ class _Inspector:
             finding.errors.append(str(error))
             return None
         if status == 200:
-            self._listed[finding.url, model.name] = other_model(body, model)
+            self._listed[finding.url, model.name] = other_model(body, model, self._models)
         if 400 <= status < 500:
             return {}  # a node needs only a sign of life, so the trial decides
         if status != 200:

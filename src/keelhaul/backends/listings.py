@@ -7,12 +7,13 @@ list shows that an address has passed to another model's server.
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
 
 from keelhaul.backends.chunks import storable
+from keelhaul.backends.connection import Connection
 from keelhaul.backends.exchange import FetchError, fetch
 from keelhaul.backends.pool import MAX_ROUTES, ConnectionPool, route
 from keelhaul.config.schema import Model
@@ -38,10 +39,10 @@ class _Listing(msgspec.Struct):
     data: list[_Card]
 
 
-def other_model(listing: bytes, model: Model) -> str | None:
-    """The id of the server's only model, if that is not the one asked for.
+def other_model(listing: bytes, model: Model, configured: Iterable[Model]) -> str | None:
+    """What a server that does not list this model runs: its only one, or another of ours.
 
-    A server that lists several has to choose by the id, and so refuses one that it lacks.
+    A gateway lists many models, and may take ids that it does not list.
     """
     if len(listing) > _MOST_PARSED_BYTES:
         return None
@@ -53,9 +54,12 @@ def other_model(listing: bytes, model: Model) -> str | None:
     # Ollama adds its default tag, and SGLang is asked for an adapter as `base:adapter`.
     names = asked, f"{asked}:latest", asked.partition(":")[2]
     bases = [card.id for card in cards if card.parent in (None, card.id)]
-    if len(bases) != 1 or any(card.id in names for card in cards):
+    if any(card.id in names for card in cards):
         return None
-    return storable(bases[0][:_MAX_NAME_CHARS]) or None
+    if len(bases) > 1:
+        ours = {each.model or each.name for each in configured}
+        bases = [base for base in bases if base in ours]
+    return storable(bases[0][:_MAX_NAME_CHARS]) if bases else None
 
 
 @dataclass(slots=True)
@@ -64,13 +68,16 @@ class _Server:
     # `other_model` of that, by the id that is asked for.
     others: dict[str, str | None] = field(default_factory=dict)
     checked_at: float = -math.inf
+    # The connection that the list came on. While that is open, the same process has the address.
+    witness: Connection | None = None
     asking: asyncio.Task[bool] | None = None
     failure: str | None = None
 
 
 class Listings:
-    def __init__(self, pool: ConnectionPool) -> None:
-        self._pool = pool
+    def __init__(self, configured: Callable[[], Iterable[Model]]) -> None:
+        self._configured = configured
+        self._pool = ConnectionPool()
         self._servers: dict[str, _Server] = {}
 
     async def probe(self, url: str, model: Model) -> bool:
@@ -81,6 +88,8 @@ class Listings:
         """Calls `then` once the server's list is recent or cannot be had, which is mostly now."""
         server = self._server(url)
         age_s = self._pool.loop.time() - server.checked_at
+        if server.witness is not None and not server.witness.is_open:
+            age_s = math.inf
         if age_s > _REFRESH_S and (server.asking is None or server.asking.done()):
             server.asking = self._pool.loop.create_task(self._ask(url, server, model))
         if age_s > _TRUSTED_S and server.asking is not None:
@@ -92,18 +101,14 @@ class Listings:
         if (server := self._servers.get(url)) is None:
             return None
         if (asked := model.model or model.name) not in server.others:
-            server.others[asked] = other_model(server.listing, model)
+            server.others[asked] = other_model(server.listing, model, self._configured())
         return server.others[asked]
-
-    def doubt(self, url: str) -> None:
-        """Its process may have ended, so another may have the address."""
-        if (server := self._servers.get(url)) is not None:
-            server.checked_at = -math.inf
 
     def close(self) -> None:
         for server in self._servers.values():
             if server.asking is not None:
                 server.asking.cancel()
+        self._pool.close()
 
     def _server(self, url: str) -> _Server:
         if (server := self._servers.get(url)) is None:
@@ -120,6 +125,7 @@ class Listings:
             failure = None if status == 200 or 400 <= status < 500 else f"HTTP {status}"
         except FetchError as error:
             status, failure = 0, str(error)
+        server.witness = self._pool.newest(target.origin) if status == 200 else None
         if status == 200:
             server.listing, server.others = body[: _MOST_PARSED_BYTES + 1], {}
         now = self._pool.loop.time()

@@ -88,6 +88,10 @@ class ConnectionPool:
                 return connection
         return None
 
+    def newest(self, origin: Origin) -> Connection | None:
+        idle = self._idle.get(origin)
+        return idle[-1][1] if idle else None
+
     async def connect(self, origin: Origin) -> Connection:
         """Raises OSError."""
         now = self.loop.time()

@@ -8,6 +8,7 @@ USUAL_TAG = "think"
 
 # Text that mentions the closing tag more often than this is about the tag.
 _MOST_MENTIONS = 64
+_MOST_BLOCKS = 8
 _MARK = re.compile(r'"|`+')
 _FENCE_END = re.compile(r"`{3,}[ \t\r]*(\n|\Z)")
 _LEADING_FENCE = re.compile(r"^[ \t]*```", re.MULTILINE)
@@ -17,11 +18,16 @@ _INCHES_OR_QUOTATION = re.compile(
 )
 
 
+def start_of(text: str) -> str:
+    """The text from its first visible character on."""
+    return text.lstrip().lstrip("\ufeff\u200b").lstrip()
+
+
 def tag_of(text: str, setting: str | None) -> str:
     """The tag whose block is cut from this text, or "". By default its opening must be there."""
     if setting is not None:
         return setting
-    return USUAL_TAG if text.lstrip().startswith(f"<{USUAL_TAG}>") else ""
+    return USUAL_TAG if start_of(text).startswith(f"<{USUAL_TAG}>") else ""
 
 
 def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None:
@@ -30,8 +36,18 @@ def after_reasoning(text: str, tag: str, *, is_whole: bool = True) -> str | None
     The opening tag may be missing, because some chat templates put it in the prompt. Of a text
     that is not whole, it gives only an answer that no more text can change.
     """
+    opening, answer = f"<{tag}>", _after_block(text, tag, is_whole=is_whole)
+    for _ in range(_MOST_BLOCKS):
+        if not answer or not start_of(answer).startswith(opening):
+            may_open = not is_whole and answer and opening.startswith(start_of(answer))
+            return None if may_open else answer
+        answer = _after_block(answer, tag, is_whole=is_whole)
+    return ""
+
+
+def _after_block(text: str, tag: str, *, is_whole: bool) -> str | None:
     opening = f"<{tag}>"
-    is_opened = text.lstrip().startswith(opening)
+    is_opened = start_of(text).startswith(opening)
     found = re.finditer(re.escape(f"</{tag}>"), text)
     closings = [match.span() for match in itertools.islice(found, _MOST_MENTIONS)]
     previous_end = 0

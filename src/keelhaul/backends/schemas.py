@@ -6,11 +6,8 @@ Some keywords are not checked, so a subschema can pass in doubt. A failure is al
 A short schema can ask for any amount of work, so this runs only in a process with limits.
 """
 
-import contextlib
 import functools
 import json
-import re
-import warnings
 from collections.abc import Callable, Iterable
 from decimal import Decimal
 from fractions import Fraction
@@ -20,15 +17,13 @@ import jsonschema
 import referencing
 from jsonschema import ValidationError
 
+from keelhaul.backends.patterns import matches
+
 Errors = Iterable[ValidationError] | None
 Keyword = Callable[[Any, Any, Any, Any], Errors]
 
 # The members of these are named by the schema's author, and are no keywords.
 _NAMED_SCHEMAS = ("properties", "$defs", "definitions", "dependentSchemas")
-# Escapes and classes are matched only so that nothing inside them is.
-_PATTERN_PART = re.compile(r"\\.|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTALL)
-# Python's `$` also matches before a last line break.
-_IN_PYTHON = {"$": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]", "\\z": r"\Z"}
 
 
 class _Verdict(NamedTuple):
@@ -91,25 +86,6 @@ def _canonical(value: object) -> str:
 
 def _breach(is_breach: bool) -> Errors:
     return [ValidationError("")] if is_breach else None
-
-
-@functools.lru_cache(maxsize=256)
-def _readings(pattern: str) -> list[re.Pattern[str]]:
-    """The standard's, in which `\\w` and `\\d` are ASCII, and the one that Python users mean."""
-    if "(?m" not in pattern:
-        pattern = _PATTERN_PART.sub(lambda part: _IN_PYTHON.get(part[0], part[0]), pattern)
-    with (
-        warnings.catch_warnings(action="error"),
-        contextlib.suppress(re.error, Warning, ValueError),
-    ):
-        return [re.compile(pattern, flags) for flags in (re.ASCII, re.UNICODE)]
-    return []
-
-
-def _matches(pattern: str, text: str) -> bool | None:
-    """None if the readings differ, or if Python cannot read the pattern."""
-    verdicts = {reading.search(text) is not None for reading in _readings(pattern)}
-    return verdicts.pop() if len(verdicts) == 1 else None
 
 
 class _Check:
@@ -211,14 +187,14 @@ class _Check:
         return keyword
 
     def _pattern(self, validator: Any, pattern: str, value: object, schema: object) -> Errors:
-        is_match = _matches(pattern, value) if isinstance(value, str) else True
+        is_match = matches(pattern, value) if isinstance(value, str) else True
         self._doubts += is_match is None
         return _breach(is_match is False)
 
     def _pattern_properties(self, validator: Any, wanted: Any, value: Any, schema: Any) -> Errors:
         for pattern, subschema in wanted.items() if isinstance(value, dict) else ():
             for name, member in value.items():
-                self._doubts += (is_match := _matches(pattern, name)) is None
+                self._doubts += (is_match := matches(pattern, name)) is None
                 if is_match:
                     yield from validator.descend(member, subschema, path=name, schema_path=pattern)
         return None
@@ -234,7 +210,7 @@ class _Check:
         self, validator: Any, wanted: Any, value: Any, schema: Any
     ) -> Errors:
         if (patterns := schema.get("patternProperties")) and isinstance(value, dict):
-            found = {name: {_matches(each, name) for each in patterns} for name in value}
+            found = {name: {matches(each, name) for each in patterns} for name in value}
             self._doubts += any(None in each for each in found.values())
             value = {name: member for name, member in value.items() if found[name] == {False}}
             schema = {"properties": schema.get("properties", {})}

@@ -6,11 +6,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from keelhaul.backends.arguments import lacks_required, parse
+from keelhaul.backends.arguments import Requirements, parse
 from keelhaul.backends.chunks import CallFragment, storable
 from keelhaul.backends.faults import AttemptError, DemandError
 from keelhaul.jobs.messages import FunctionCall, ToolCall
 from keelhaul.jobs.request import MAX_LABEL_CHARS
+from keelhaul.jobs.tool_choice import name_of
 from keelhaul.routing.interface import Fault
 
 MAX_CALLS = 1024
@@ -55,6 +56,8 @@ class ToolCalls:
     def __init__(self, tools: Sequence[dict[str, Any]]) -> None:
         functions = (tool.get("function") for tool in tools)
         self._declared = {str(f.get("name")): f for f in functions if isinstance(f, dict)}
+        self._offered = set(map(name_of, tools))
+        self._requirements = Requirements()
         self._calls: list[_Call] = []
         self._latest_by_index: dict[int | None, _Call] = {}
 
@@ -142,10 +145,12 @@ class ToolCalls:
         """vLLM ends a stream that has begun a call with "tool_calls", even if it was aborted."""
         if _breaks_off(arguments) if arguments.strip() else self._lacks_more(name):
             raise AttemptError(Fault.UNUSABLE, "a tool call broke off before its arguments ended")
+        if name not in self._offered:
+            raise DemandError("the output called a tool that the step does not offer")
         arguments = "{}" if arguments.strip() in ("", "null") else arguments
         if (members := parse(arguments)) is None:
             raise DemandError("a tool call's arguments were not a JSON object")
-        if lacks_required(members, self._declared.get(name, {}).get("parameters")):
+        if self._requirements.are_unmet(members, self._declared.get(name, {}).get("parameters")):
             raise DemandError("a tool call lacked an argument that its tool requires")
         return arguments
 

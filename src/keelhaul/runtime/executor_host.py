@@ -70,6 +70,7 @@ class ExecutorHost:
         self.load = load
         create_client = spans.model_client if (spans := tracing.spans()) else ModelClient
         self._client = create_client(self._finished, self._failed)
+        self._client.check_models(lambda: self._models.values())
         self._turns = Turns(load)
         self._outputs = OutputBatching(load, self._deliver, self._pump)
         self._starts = Starts(lambda: self.core.start_next(self._now()), self._pump)

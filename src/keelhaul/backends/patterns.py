@@ -1,0 +1,51 @@
+"""Match a schema's pattern, which is in ECMAScript's dialect, with Python's engine."""
+
+import contextlib
+import functools
+import re
+import unicodedata
+import warnings
+
+_ESCAPE = r"\\[pP]\{[A-Z][a-z]?\}|\\."
+_PART = re.compile(rf"{_ESCAPE}|\[(?:\\.|[^\]\\])*\]|\$|\(\?<(?![=!])", re.DOTALL)
+# Python's `$` also matches before a last line break.
+_IN_PYTHON = {"$": r"\Z", r"\z": r"\Z", "(?<": "(?P<", "[^]": r"[\s\S]", r"\D": "[^0-9]"}
+
+
+def matches(pattern: str, text: str) -> bool | None:
+    """None if Python cannot read the pattern, or if it depends on whether `\\w` is only ASCII.
+
+    The standard says that it is, and users of pydantic mean that it is not.
+    """
+    # A category is spelled out as those of this text's characters that are in it.
+    alphabet = "".join(sorted(set(text))) if "\\p{" in pattern or "\\P{" in pattern else ""
+    verdicts = {reading.search(text) is not None for reading in _readings(pattern, alphabet)}
+    return verdicts.pop() if len(verdicts) == 1 else None
+
+
+@functools.lru_cache(maxsize=256)
+def _readings(pattern: str, alphabet: str) -> list[re.Pattern[str]]:
+    def members(escape: str) -> str | None:
+        if escape == r"\d":
+            return "0-9"
+        if not escape.endswith("}") or len(escape) < len(r"\p{L}"):
+            return None
+        is_in, name = escape[1] == "p", escape[3:-1]
+        found = (c for c in alphabet if unicodedata.category(c).startswith(name) == is_in)
+        # The last is no character, and keeps the class from being empty.
+        return "".join(f"\\U{ord(c):08x}" for c in (*found, "\U0010ffff"))
+
+    def in_python(match: re.Match[str]) -> str:
+        if (part := match[0]) in _IN_PYTHON:
+            return part if part == "$" and "(?m" in pattern else _IN_PYTHON[part]
+        if part.startswith("["):
+            return re.sub(_ESCAPE, lambda inner: members(inner[0]) or inner[0], part)
+        return f"[{listed}]" if (listed := members(part)) else part
+
+    translated = _PART.sub(in_python, pattern)
+    with (
+        warnings.catch_warnings(action="error"),
+        contextlib.suppress(re.error, Warning, ValueError),
+    ):
+        return [re.compile(translated, flags) for flags in (re.ASCII, re.UNICODE)]
+    return []
